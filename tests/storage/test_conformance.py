@@ -5,7 +5,6 @@ import random
 import time
 import uuid
 from functools import partial
-from random import Random
 
 import pytest
 from hypothesis import given, settings
@@ -15,7 +14,6 @@ from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import ObjectChangedError, ObjectExistsError, ObjectNotFoundError
-from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from scatterfit.storage.s3 import S3Store
@@ -26,20 +24,28 @@ DATA = random.Random(0).randbytes(200_000)
 
 
 @pytest.fixture(scope="module", params=["memory", "emulator", "minio"])
-def store(request, tmp_path_factory):
+def connect_store(request, tmp_path_factory):
+    """Return a function that creates a client with a connection pool of its own."""
     directory = tmp_path_factory.mktemp(request.param)
     if request.param == "memory":
-        yield MemoryStore()
+        store = MemoryStore()
+        yield lambda: store
     elif request.param == "minio":
         with start_minio(directory, [BUCKET]) as (config, credentials):
-            yield S3Store(config, credentials)
+            yield partial(S3Store, config, credentials)
     else:
         credentials = generate_credentials()
         create_bucket(directory, BUCKET)
         with start_store_server(
             directory, credentials, INSTANT_SETTINGS, process_count=3
         ) as server:
-            yield S3Store(StoreConfig(buckets=("other",), endpoint=server.endpoint), credentials)
+            config = StoreConfig(buckets=("other",), endpoint=server.endpoint)
+            yield partial(S3Store, config, credentials)
+
+
+@pytest.fixture
+def store(connect_store):
+    return connect_store()
 
 
 @pytest.fixture
@@ -96,15 +102,17 @@ def test_if_match_detects_an_overwrite(store, location):
         asyncio.run(store.get(location, range(1, 3), etag))
 
 
-def test_concurrent_creates_have_one_winner(store, prefix):
+def test_concurrent_creates_have_one_winner(connect_store, prefix):
+    """No request is retried: a retry would hide a second winner whose response was an error.
+
+    MinIO closes a connection after a 412, so each request has a client of its own.
+    """
+
     async def race_writers(location):
-        # MinIO closes a connection after a 412, so the next request on it can fail unsent.
-        retry = StoreClient(store, Random(0)).retry
-        writes = [retry(partial(store.create, location, bytes([i]) * 1000)) for i in range(20)]
+        writes = [connect_store().create(location, bytes([index]) * 1000) for index in range(20)]
         results = await asyncio.gather(*writes, return_exceptions=True)
         assert sum(isinstance(result, ObjectExistsError) for result in results) == 19
-        stored = await retry(partial(store.get, location))
-        assert bytes(stored) == bytes([results.index(None)]) * 1000
+        assert bytes(await connect_store().get(location)) == bytes([results.index(None)]) * 1000
 
     for race_index in range(10):
         asyncio.run(race_writers(Location(BUCKET, f"{prefix}{race_index}")))
