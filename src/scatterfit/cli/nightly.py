@@ -15,7 +15,7 @@ from scatterfit.cli.application import (
     create_date_option,
 )
 from scatterfit.cli.display import print_json, print_table
-from scatterfit.service.nightly.operations import ScheduleStatus
+from scatterfit.service.nightly.history import DateStatus, ScheduleStatus
 
 NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The `name` of the job.")]
 
@@ -36,7 +36,7 @@ def schedule_job(
 
 @app.command("schedules")
 def list_schedules(is_json: JsonOption = False, platform: PlatformOption = None) -> None:
-    """List the schedules. Each has the run or the error of its last due date."""
+    """List the schedules. Each has its recent dates, and how to repeat a missed one."""
     _print_schedules(scatterfit.list_schedules(platform=platform), is_json)
 
 
@@ -82,14 +82,19 @@ def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:
     if is_json:
         print_json({"schedules": statuses})
         return
-    rows = [
-        (
-            status.name,
-            status.time,
-            status.first_date,
-            status.due_date,
-            status.error or status.run_id,
-        )
-        for status in statuses
-    ]
-    print_table([("NAME", "UTC", "FIRST DATE", "DUE DATE", "RUN OR ERROR"), *rows])
+    for status in statuses:
+        print(f"{status.name}: every day at {status.time} UTC from {status.first_date}")
+        rows = [(day.date, day.state, day.run_id, _describe_outcome(day)) for day in status.dates]
+        if rows:
+            print_table([("DATE", "STATE", "RUN", "OUTCOME"), *rows])
+
+
+def _describe_outcome(day: DateStatus) -> str | None:
+    if day.promotion is not None:
+        return day.promotion.format_outcome()
+    remedy = None
+    if day.state in ("missed", "failed"):
+        remedy = f"to repeat it: scatterfit train JOB --date {day.date}"
+    elif day.state in ("stalled", "cancelled"):
+        remedy = f"to continue it: scatterfit resume {day.run_id}"
+    return "; ".join(filter(None, (day.reason, remedy))) or None

@@ -40,17 +40,22 @@ def _operate_on_all_runs(
     platform: PlatformSource, operation: Callable[[Connection, Run], Awaitable[Result]]
 ) -> list[Result]:
     async def list_and_operate(connection: Connection) -> list[Result]:
-        async def open_and_operate(key: str) -> Result:
-            run = await connection.open_run(key.removeprefix(RUN_INDEX_PREFIX))
-            return await operation(connection, run)
+        async def open_and_operate(run_id: str) -> Result:
+            return await operation(connection, await connection.open_run(run_id))
 
-        prefix = Location(connection.buckets[0], RUN_INDEX_PREFIX)
-        markers = await connection.client.list_objects(prefix)
-        markers.sort(key=lambda info: info.modified_time)
-        return await map_concurrently(open_and_operate, [info.key for info in markers])
+        return await map_concurrently(open_and_operate, await list_run_ids(connection))
 
     with open_connection(platform) as connection:
         return run_coroutine(list_and_operate(connection))
+
+
+async def list_run_ids(connection: Connection, min_submit_time: float = 0.0) -> list[str]:
+    """Return the runs that were submitted since the Unix time `min_submit_time`, oldest first."""
+    prefix = Location(connection.buckets[0], RUN_INDEX_PREFIX)
+    markers = await connection.client.list_objects(prefix)
+    markers.sort(key=lambda info: info.modified_time)
+    keys = (info.key for info in markers if info.modified_time >= min_submit_time)
+    return [key.removeprefix(RUN_INDEX_PREFIX) for key in keys]
 
 
 def get_status(run_id: str, *, platform: PlatformSource = None) -> RunResult:
@@ -60,7 +65,7 @@ def get_status(run_id: str, *, platform: PlatformSource = None) -> RunResult:
 
 def list_runs(*, platform: PlatformSource = None) -> list[RunResult]:
     """Return the status of every run in the store, without bills, oldest first."""
-    return _operate_on_all_runs(platform, _read_current_status)
+    return _operate_on_all_runs(platform, read_current_status)
 
 
 def cancel(run_id: str, *, platform: PlatformSource = None) -> RunResult:
@@ -129,11 +134,11 @@ def iterate_versions(
 
 
 async def read_billed_status(connection: Connection, run: Run) -> RunResult:
-    status = await _read_current_status(connection, run)
+    status = await read_current_status(connection, run)
     return add_bill(status, await read_usage(connection.platform, run))
 
 
-async def _read_current_status(connection: Connection, run: Run) -> RunResult:
+async def read_current_status(connection: Connection, run: Run) -> RunResult:
     fleet = await fetch_fleet_report(connection.platform, run.spec.run_id)
     is_fleet_dead = fleet is not None and not fleet.invocation_count
     platform_start_time = fleet.platform_start_time if fleet else 0.0

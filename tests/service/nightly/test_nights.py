@@ -153,13 +153,38 @@ def test_warm_start_adopts_the_layout_of_its_base_and_refuses_another(
         scatterfit.train(conflicting_job, platform=platform)
 
 
+def test_missed_and_interrupted_dates_are_listed_until_they_are_repeated(tmp_path, platform):
+    def list_states():
+        (status,) = scatterfit.list_schedules(platform=platform)
+        return {day.date: day.state for day in status.dates if day.date in dates}
+
+    write_night(tmp_path, 0)
+    dates = [get_utc_date(time.time()) - timedelta(day_count) for day_count in (3, 2)]
+    data = {"train": "logs/2024*", "holdout": "logs/holdout*"}
+    job = tmp_path / "job.toml"
+    job.write_text(tomli_w.dumps({**JOB, "data": data}))
+    scatterfit.schedule(job, first_date=dates[0], platform=platform)
+    other_job = replace(scatterfit.load_job(job, dates[0]), name="clicks-other")
+    scatterfit.train(other_job, platform=platform)
+    run_id = scatterfit.submit(scatterfit.load_job(job, dates[1]), platform=platform).run_id
+    scatterfit.cancel(run_id, platform=platform)
+    assert list_states() == {dates[0]: "missed", dates[1]: "cancelled"}
+    output = run_command(tmp_path, "schedules").stdout
+    assert f"scatterfit train JOB --date {dates[0]}" in output
+    assert f"scatterfit resume {run_id}" in output
+
+    run_command(tmp_path, "train", job, "--date", dates[0])
+    run_command(tmp_path, "resume", run_id)
+    assert list_states() == dict.fromkeys(dates, "succeeded")
+
+
 def test_schedule_reports_missing_logs_and_can_be_removed(tmp_path, job, platform):
     (status,) = run_json_command(tmp_path, "schedule", job)["schedules"]
     assert date.fromisoformat(status["first_date"]) >= get_utc_date(time.time() - 60)
     scatterfit.schedule(job, first_date=DATES[0], platform=platform)
     asyncio.run(check_store(Connection(platform), time.time()))
     assert "no input file" in wait_until(
-        lambda: scatterfit.list_schedules(platform=platform)[0].error
+        lambda: scatterfit.list_schedules(platform=platform)[0].dates[0].reason
     )
     run_command(tmp_path, "unschedule", "clicks")
     assert run_json_command(tmp_path, "schedules") == {"schedules": []}

@@ -5,36 +5,19 @@ import os
 import time
 from pathlib import Path
 
-import msgspec
-
 from scatterfit.concurrency import map_concurrently, run_coroutine
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
 from scatterfit.errors import InvalidJobError
-from scatterfit.protocol.records import read_record
 from scatterfit.service.connection import Connection, PlatformSource, open_connection
+from scatterfit.service.nightly.history import ScheduleStatus, describe_schedule
 from scatterfit.service.nightly.registry import Registry, RegistryEntry
 from scatterfit.service.nightly.schedules import (
     Schedule,
-    Submission,
-    SubmissionError,
-    SubmissionKeys,
     get_schedule_location,
     list_schedule_names,
     read_schedule,
     write_schedule,
 )
-
-
-class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
-    name: str
-    time: str
-    first_date: datetime.date
-    due_date: datetime.date | None
-    """The last date whose time has come."""
-    run_id: str | None = None
-    """The run of `due_date`."""
-    error: str | None = None
-    """Why `due_date` has no run yet."""
 
 
 def schedule(
@@ -59,7 +42,7 @@ def schedule(
         previous = await read_schedule(client, bucket, template.name)
         stored = Schedule(template, first_date or (previous.first_date if previous else next_date))
         await write_schedule(client, bucket, stored)
-        return await _describe_schedule(connection, stored)
+        return await describe_schedule(connection, stored, time.time())
 
     with open_connection(platform, template) as connection:
         return run_coroutine(store_schedule(connection))
@@ -79,13 +62,17 @@ def unschedule(name: str, *, platform: PlatformSource = None) -> None:
 
 
 def list_schedules(*, platform: PlatformSource = None) -> list[ScheduleStatus]:
-    """Return each schedule with the run or the error of its due date."""
+    """Return each schedule with the outcomes of its recent dates."""
 
     async def describe_schedules(connection: Connection) -> list[ScheduleStatus]:
         client, bucket = connection.client, connection.buckets[0]
         names = await list_schedule_names(client, bucket)
         schedules = await map_concurrently(lambda name: read_schedule(client, bucket, name), names)
-        return [await _describe_schedule(connection, stored) for stored in schedules if stored]
+        return [
+            await describe_schedule(connection, stored, time.time())
+            for stored in schedules
+            if stored
+        ]
 
     with open_connection(platform) as connection:
         return run_coroutine(describe_schedules(connection))
@@ -122,22 +109,3 @@ def export_promoted(
 
 def _open_registry(connection: Connection, name: str) -> Registry:
     return Registry(connection.client, connection.buckets[0], name)
-
-
-async def _describe_schedule(connection: Connection, stored: Schedule) -> ScheduleStatus:
-    job, date = stored.job, stored.get_due_date(time.time())
-    assert job.schedule is not None
-    submission = error = None
-    if date is not None:
-        keys = SubmissionKeys(connection.buckets[0], job.name, date)
-        submission = await read_record(connection.client, keys.submission, Submission)
-        if await connection.client.head(keys.started_marker) is None:
-            error = await read_record(connection.client, keys.error, SubmissionError)
-    return ScheduleStatus(
-        name=job.name,
-        time=job.schedule.time,
-        first_date=stored.first_date,
-        due_date=date,
-        run_id=submission.run_id if submission else None,
-        error=error.message if error else None,
-    )
