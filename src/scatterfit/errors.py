@@ -1,5 +1,7 @@
 """The exceptions that scatterfit raises. `exit_status` is the command line's exit status."""
 
+INTERRUPTED_EXIT_STATUS = 130
+
 
 class ScatterfitError(Exception):
     """Base class of all expected failures."""

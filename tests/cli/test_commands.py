@@ -1,11 +1,16 @@
 """What the command line does around a run."""
 
 import re
+import signal
+import subprocess
+import sys
+
+import pytest
 
 from scatterfit.cli import display
 from scatterfit.models.interface import Metrics
 from scatterfit.service.status import RunResult
-from tests.jobs import run_command, write_job
+from tests.jobs import COMMAND, run_command, run_json_command, write_job
 
 
 def test_help_starts_with_the_first_commands_of_a_user(tmp_path):
@@ -35,9 +40,38 @@ def test_only_a_large_local_store_gets_a_note(tmp_path, monkeypatch, capsys):
     assert "holds 2.0 GB. `scatterfit prune --all`" in capsys.readouterr().err
 
 
-def test_unused_workers_get_a_note(tmp_path):
+@pytest.mark.parametrize("command", ["plan", "train"])
+def test_unused_workers_get_a_note(tmp_path, command):
     job = write_job(tmp_path, training={"shard_count": 1, "round_count": 1}, workers={"count": 8})
-    assert "workers.count is 8, but" in run_command(tmp_path, "train", job).stderr
+    assert "workers.count is 8, but only 1 will run" in run_command(tmp_path, command, job).stderr
+
+
+def test_interrupt_during_the_imports_prints_no_traceback():
+    program = f"""
+import os, sys
+sys.addaudithook(
+    lambda event, arguments: event == "import"
+    and arguments[0] == "typer"
+    and os.kill(os.getpid(), {signal.SIGINT:d})
+)
+import scatterfit.__main__
+"""
+    process = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (process.returncode, process.stderr) == (130, "")
+
+
+def test_outputs_of_a_run_are_json_on_request_and_may_be_closed_early(tmp_path):
+    job = write_job(tmp_path, training={"shard_count": 1, "round_count": 1})
+    run_id = run_json_command(tmp_path, "train", job)["run_id"]
+    for command, path in (("export", "model"), ("report", "page.html")):
+        output = run_json_command(tmp_path, command, run_id, "--output", path)
+        assert output == {"run_id": run_id, "path": path}
+        assert (tmp_path / path).exists()
+    for arguments in (["predict", "model", "train.tsv"], ["logs", run_id]):
+        streams = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        with subprocess.Popen([*COMMAND, *arguments], cwd=tmp_path, **streams) as process:
+            process.stdout.close()
+            assert (process.stderr.read(), process.wait()) == (b"", 0)
 
 
 def test_platform_file_of_a_stopped_emulator_names_the_variable(tmp_path, monkeypatch):

@@ -44,6 +44,9 @@ def test_permanent_failure_stalls_and_resumes(tmp_path, emulator, cause):
         usage = get_run_usage(platform, result["run_id"])
     assert result["state"] == "stalled"
     assert cause in result["reason"]
+    is_lower_bound = result.get("is_version_lower_bound", False)
+    assert is_lower_bound == ("faults" in emulator)
+    assert result["version"] in ((0, 1) if is_lower_bound else (1,))
     assert result["cost_usd"]["total"] > 0
     assert (usage.running_count, usage.queued_count) == (0, 0)
     assert not (tmp_path / "model").exists()

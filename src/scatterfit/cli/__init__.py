@@ -1,22 +1,17 @@
-"""The `scatterfit` command. Each module registers its commands on `app`."""
+"""The `scatterfit` command."""
 
 import sys
 
-from scatterfit.cli import deployment, local, nightly, plan, report, runs, training
-from scatterfit.cli.application import app
-from scatterfit.errors import ScatterfitError
-
-__all__ = ["deployment", "local", "main", "nightly", "plan", "report", "runs", "training"]
-
-_HELP_ORDER = [
-    module.__name__ for module in (training, plan, runs, report, nightly, local, deployment)
-]
-app.registered_commands.sort(key=lambda command: _HELP_ORDER.index(command.callback.__module__))
+from scatterfit.errors import INTERRUPTED_EXIT_STATUS, ScatterfitError
 
 
 def main() -> None:
     try:
+        from scatterfit.cli.commands import app  # Slow, so Ctrl-C often arrives here.
+
         app()
+    except KeyboardInterrupt:
+        sys.exit(INTERRUPTED_EXIT_STATUS)
     except ScatterfitError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(error.exit_status)

@@ -1,5 +1,6 @@
 """The progress display and the summary of a run."""
 
+import os
 import shlex
 import sys
 from collections.abc import Iterator, Sequence
@@ -13,11 +14,11 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
 from scatterfit.billing import Cost, RequestCounts
+from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.service.connection import LOCAL_DIRECTORY
 from scatterfit.service.follow import ProgressCallback
 from scatterfit.service.status import RunResult
 
-INTERRUPTED_EXIT_STATUS = 130
 DISK_USAGE_NOTE_BYTES = 10**9
 
 
@@ -80,6 +81,17 @@ def _describe_interruption(run_id: str | None, platform: Path | None) -> str:
     )
 
 
+@contextmanager
+def allow_closed_output() -> Iterator[None]:
+    """End the block without an error if the reader of standard output, such as `head`, exits."""
+    try:
+        yield
+        sys.stdout.flush()
+    except BrokenPipeError:
+        # The interpreter flushes the stream again when it exits.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+
+
 def print_disk_usage_note() -> None:
     """Say how to free the local emulator's directory once it is large."""
     size = 0
@@ -96,6 +108,13 @@ def print_disk_usage_note() -> None:
 
 def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
+
+
+def print_output_path(run_id: str, path: Path, is_json: bool) -> None:
+    if is_json:
+        print_json({"run_id": run_id, "path": str(path)})
+    else:
+        print(path)
 
 
 def print_table(rows: Sequence[Sequence[object]]) -> None:
@@ -118,8 +137,9 @@ def format_bill(cost: Cost) -> str:
 
 def format_result(result: RunResult) -> str:
     rows = [("run", result.run_id), ("state", result.state), ("reason", result.reason)]
+    qualifier = "at least " if result.is_version_lower_bound else ""
     rows += [
-        ("version", f"{result.version} of {result.round_count}"),
+        ("version", f"{qualifier}{result.version} of {result.round_count}"),
         ("model digest", result.model_digest),
         ("rows", _describe_rows(result)),
         ("skipped rows", _describe_skipped_rows(result)),

@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 import scatterfit
-from scatterfit.cli.application import PlatformOption, RunArgument, app
+from scatterfit.cli.application import JsonOption, PlatformOption, RunArgument, app
+from scatterfit.cli.display import print_output_path
 
 
 @app.command("report")
@@ -15,9 +16,10 @@ def write_report(
     output_path: Annotated[
         Path | None, typer.Option("--output", metavar="FILE", help="Default: ./RUN.html")
     ] = None,
+    is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Write an HTML page about a run. It has the quality, the bill by cause and the workers."""
     output_path = output_path or Path(f"{run_id}.html")
     scatterfit.write_report(run_id, output_path, platform=platform)
-    print(output_path)
+    print_output_path(run_id, output_path, is_json)

@@ -10,8 +10,16 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import JsonOption, PlatformOption, RunArgument, app
-from scatterfit.cli.display import exit_with_result, print_json, print_result, print_table
+from scatterfit.cli.display import (
+    allow_closed_output,
+    exit_with_result,
+    print_json,
+    print_output_path,
+    print_result,
+    print_table,
+)
 from scatterfit.errors import InvalidJobError
+from scatterfit.service.logs import LogEntry
 
 
 @app.command("status")
@@ -53,17 +61,22 @@ def show_logs(
 ) -> None:
     """Show the events of a run. These are control records, commits, claims and exits."""
     entries = scatterfit.get_logs(run_id, platform=platform)
-    if is_json:
-        print_json({"run_id": run_id, "entries": entries})
-        return
-    for entry in entries:
-        time = datetime.fromtimestamp(entry.time, UTC).isoformat(timespec="milliseconds")
-        worker = ""
-        if entry.invocation_id is not None:
-            worker = f"worker {entry.worker_index} ({entry.invocation_id[:8]}): "
-        print(f"{time}  {entry.kind:<9}  {worker}{entry.message}")
-        if entry.traceback:
-            print(textwrap.indent(entry.traceback.rstrip(), "    "))
+    with allow_closed_output():
+        if is_json:
+            print_json({"run_id": run_id, "entries": entries})
+        else:
+            for entry in entries:
+                _print_log_entry(entry)
+
+
+def _print_log_entry(entry: LogEntry) -> None:
+    time = datetime.fromtimestamp(entry.time, UTC).isoformat(timespec="milliseconds")
+    worker = ""
+    if entry.invocation_id is not None:
+        worker = f"worker {entry.worker_index} ({entry.invocation_id[:8]}): "
+    print(f"{time}  {entry.kind:<9}  {worker}{entry.message}")
+    if entry.traceback:
+        print(textwrap.indent(entry.traceback.rstrip(), "    "))
 
 
 @app.command("verify")
@@ -123,6 +136,7 @@ def export_model(
     run_id: RunArgument,
     directory: Annotated[Path | None, typer.Argument(metavar="[DIR]", help="Default: RUN")] = None,
     output: Annotated[Path | None, typer.Option(metavar="DIR", help="The same as DIR.")] = None,
+    is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Write the model of a run that has succeeded."""
@@ -130,4 +144,4 @@ def export_model(
         raise InvalidJobError(f"DIR is {directory}, but --output is {output}")
     output_directory = directory or output or Path(run_id)
     scatterfit.export(run_id, output_directory, platform=platform)
-    print(output_directory)
+    print_output_path(run_id, output_directory, is_json)

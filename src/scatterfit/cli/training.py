@@ -19,6 +19,7 @@ from scatterfit.cli.application import (
     app,
 )
 from scatterfit.cli.display import (
+    allow_closed_output,
     display_progress,
     display_run,
     exit_with_result,
@@ -124,6 +125,8 @@ def predict_rows(
     paths: Annotated[list[Path], typer.Argument(metavar="FILE...", help="The rows to score.")],
 ) -> None:
     """Print one prediction per row, in input order. For clicks, it is the probability."""
-    for predictions in scatterfit.load_model(model_directory).iterate_predictions(paths):
-        line = "\t".join(["%.9g"] * (predictions.shape[1] if predictions.ndim == 2 else 1)) + "\n"
-        sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))
+    with allow_closed_output():
+        for predictions in scatterfit.load_model(model_directory).iterate_predictions(paths):
+            column_count = predictions.shape[1] if predictions.ndim == 2 else 1
+            line = "\t".join(["%.9g"] * column_count) + "\n"
+            sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))

@@ -1,6 +1,7 @@
 """Fills in what a job leaves open."""
 
 import asyncio
+import logging
 
 from scatterfit.concurrency import ThreadBridge
 from scatterfit.config.job import Job
@@ -17,6 +18,8 @@ from scatterfit.service.planner.skew import measure_skew
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.inputs import Inputs
 
+_logger = logging.getLogger(__name__)
+
 
 def resolve_computation(job: Job, train: Dataset) -> Job:
     """Return `job` with no open setting in `[model]` and `[training]`.
@@ -28,11 +31,21 @@ def resolve_computation(job: Job, train: Dataset) -> Job:
     return apply_shard_count(job, shard_count, train.summary)
 
 
+def log_unused_workers(worker_count: int | None, shard_count: int | None) -> None:
+    if worker_count and shard_count and worker_count > shard_count:
+        _logger.warning(
+            f"note: workers.count is {worker_count}, but only {shard_count} will run, one for each "
+            "shard. training.shard_count changes the model, so it never follows workers.count: "
+            f"to use all workers, train with shard_count = {worker_count}"
+        )
+
+
 async def resolve_job(
     job: Job, inputs: Inputs, client: StoreClient | None, environment: Environment
 ) -> tuple[Job, InputProfile]:
     """Return `job` with no open setting, and the description of its input after a sample."""
     job = resolve_computation(job, inputs.train)
+    log_unused_workers(job.workers.count, job.training.shard_count)
     with ThreadBridge() as bridge:
         skew = await asyncio.to_thread(measure_skew, inputs.train, ClientStorage(client, bridge))
     profile = profile_inputs(inputs, skew)

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from scatterfit.concurrency import TaskScope
 from scatterfit.errors import FunctionError, StoreUnavailableError
 from scatterfit.protocol.control import find_latest_control
@@ -39,8 +41,15 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
         return await correct_wall_seconds(run, describe_run(run, control, agent.get_wall_time()))
     except StoreUnavailableError as error:
         cause = f"the store was unavailable for {run.client.retry_timeout_seconds:g} s: {error}"
-        control = derive_stall(run, control, agent.get_wall_time(), cause)
-    return describe_run(run, control, agent.get_wall_time())
+    now = agent.get_wall_time()
+    result = describe_run(run, derive_stall(run, control, now, cause), now)
+    if result.state == "succeeded":
+        return result
+    reason = (
+        f"{cause}. Version {result.version} is the last that this client read, and later ones may "
+        "be committed: once the store answers, `status` shows them and `resume` keeps them"
+    )
+    return replace(result, reason=reason, is_version_lower_bound=True)
 
 
 async def _act_as_watchdog(agent: Agent, run: Run) -> None:

@@ -26,6 +26,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """Why the run stalled, failed or was cancelled."""
     version: int
     """The latest committed version."""
+    is_version_lower_bound: bool | None = None
+    """True if the store stopped answering: `version` and the counts are the last that were read."""
     round_count: int
     model_digest: str | None = None
     row_count: int

@@ -1,7 +1,6 @@
 """The Python API that runs jobs."""
 
 import asyncio
-import logging
 import os
 import tempfile
 import time
@@ -23,7 +22,7 @@ from scatterfit.reference import run_reference
 from scatterfit.service.bill import read_usage, wait_for_workers
 from scatterfit.service.compilation import start_compilation, wait_for_compilation
 from scatterfit.service.connection import Connection, PlatformSource, open_connection
-from scatterfit.service.defaults import resolve_computation, resolve_job
+from scatterfit.service.defaults import log_unused_workers, resolve_computation, resolve_job
 from scatterfit.service.export import export_run, write_export
 from scatterfit.service.follow import ProgressCallback, follow_run
 from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs, upload_inputs
@@ -42,8 +41,6 @@ from scatterfit.warmup import compile_kernels
 from scatterfit.worker.warm_start import open_base_version
 
 OutputDirectory = str | os.PathLike[str] | None
-
-_logger = logging.getLogger(__name__)
 
 
 def train(
@@ -103,6 +100,7 @@ def resume(
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
         agent, control = connection.create_agent(), await find_latest_control(run)
         requested, _ = changes.apply_to(control, run.spec.shard_count)
+        log_unused_workers(changes.worker_count, run.spec.shard_count)
         function = connection.platform.function
         check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
         fleet = await fetch_fleet_report(connection.platform, run_id)
@@ -144,18 +142,10 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     inputs = await inspect_inputs(job, connection.client)
     job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
     environment = describe_environment(connection.platform, job.emulator)
-    requested_count = job.workers.count or 0
     job, profile = await resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
-    assert job.workers.memory_mb and job.training.shard_count
-    if requested_count > job.training.shard_count:
-        _logger.warning(
-            "note: workers.count is %d, but a run has at most one worker per shard, and "
-            "training.shard_count is %d",
-            requested_count,
-            job.training.shard_count,
-        )
+    assert job.workers.memory_mb
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
     if connection.platform.is_emulated:
