@@ -1,6 +1,6 @@
 # Review against the documentation of S3, Lambda, EventBridge and obstore
 
-The emulator and the client were written from the same notes, so they can share a mistake. This review compared the client, the handler and the function emulator's Invoke and Runtime APIs with the documentation, and sent scripted S3 responses to obstore 0.12.1 to see what it raises. Nothing here ran on AWS. The store emulator was not reviewed line by line: its conformance suite also runs on MinIO.
+The emulator and the client were written from the same notes, so they can share a mistake. This review compared the client, the handler and the function emulator's Invoke and Runtime APIs with the documentation, and sent scripted S3 responses to obstore 0.12.1 to see what it raises. Nothing here ran on AWS. The store emulator has [its own section](#the-store-emulator).
 
 ## Mismatches, all fixed
 
@@ -36,6 +36,28 @@ Measured over 14 jobs on one warm worker with 8 buckets, once each: 80 to 298 de
 | Frozen environments (12) | A request that resumes late is a stale write, which write-once keys make harmless |
 | Scheduler | The event is constant, and a repeated or missed tick changes only when work starts |
 
+## The store emulator
+
+Its request path was compared line by line with the API reference of its 12 operations (13). Most mismatches made it more lenient than S3, which can hide a client's bug. None did: the client passes its tests unchanged.
+
+| Behavior of S3 | What the emulator did | Source |
+| --- | --- | --- |
+| Each key of DeleteObjects counts against the write limit | One write for up to 1,000 keys. A round at 300 shards deletes about 600 keys, which is 2% of one second's limit of 8 buckets (computed), so the earlier figures stand | 14 |
+| `LastModified` has whole seconds, in a listing as in HEAD | Milliseconds in listings. So on S3, `list` orders the runs of one second by id | 17 |
+| DeleteObjects requires `Content-MD5` or a checksum | Accepted without | 13 |
+| `VersionId` and `ETag` restrict a deletion, and `x-amz-write-offset-bytes` appends | Ignored them: it deleted or replaced the object. Now 501 | 13 |
+| The checksum header of CompleteMultipartUpload covers the object | Compared it with the XML body, and refused a correct request | 13 |
+| `x-amz-mp-object-size` must match, and an empty part list is `MalformedXML` | Ignored; `InvalidPartOrder` | 13, 15 |
+| A common prefix must be greater than `start-after` | Returned it if one of its keys was | 13 |
+| A page repeats `StartAfter` and `ContinuationToken` | Left them out | 13 |
+| `x-amz-checksum-md5` and `-sha512` are verified | Ignored | 13 |
+| `MissingContentLength` (411), `EntityTooLarge`, `InvalidDigest`, `XAmzContentSHA256Mismatch` | `InvalidArgument` or `BadDigest` | 16, 17 |
+| A bucket name has no `..` and is no IP address | Accepted both | 17 |
+
+Correct as they were: one winner and 412 for `If-None-Match: *`, also on completion of an upload; `If-Match` before `If-None-Match` before `Range`; suffix, open, clipped, unsatisfiable and multiple ranges; byte order, page size and URL encoding of listings; part numbers, order and minimum size; deletion of a missing key; 503 `SlowDown`, which is free.
+
+S3's ETag is a digest of the content, so rewriting the same bytes keeps it, while the emulator's changes. The watchdog detects life by changed ETags. That holds on S3, because each heartbeat contains its time. docs/store-emulator.md lists the differences that remain. One more is cautious: LIST shares the limit of GET.
+
 ## Known differences that remain
 
 - The emulator delivers a queued event as soon as there is capacity. Lambda backs off from 1 s to 5 minutes (8), so a job above the quota is slower on AWS.
@@ -56,3 +78,8 @@ Measured over 14 jobs on one warm worker with 8 buckets, once each: 80 to 298 de
 10. AWS SDK reference for S3: `ifNoneMatch`
 11. Third-party write-ups of S3's 403 for missing keys
 12. Lambda Developer Guide: "Understanding the Lambda execution environment lifecycle"
+13. The S3 API reference, as shipped in botocore's service model
+14. Apache Hadoop: the documentation of `BulkDelete`, and HADOOP-17935
+15. ceph/s3-tests: `test_multipart_upload_empty`
+16. Third-party copies of S3's list of error codes
+17. Known behavior of S3, for which no page was opened

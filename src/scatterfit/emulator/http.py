@@ -57,13 +57,14 @@ class Request:
             yield chunks
 
     async def read_body(self, max_bytes: int = 8 * 1024 * 1024) -> bytes:
-        """Return the whole body, or raise `BodyTooLargeError` above `max_bytes`."""
+        """Return the whole body, on every call, or raise `BodyTooLargeError` above `max_bytes`."""
         body = bytearray()
         async for chunks in self.iterate_body():
             body += b"".join(chunks)
             if len(body) > max_bytes:
                 raise BodyTooLargeError(f"the request body exceeds {max_bytes} bytes")
-        return bytes(body)
+        self._chunks = [bytes(body)]
+        return self._chunks[0]
 
     async def buffer_body(self) -> None:
         """Return when the whole body is in memory. It can still be read afterwards."""

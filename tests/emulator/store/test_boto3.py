@@ -1,9 +1,11 @@
 """The wire protocol, as unmodified boto3 sees it."""
 
+import base64
 import io
 import random
 import urllib.error
 import urllib.request
+import zlib
 
 import pytest
 from botocore.exceptions import ClientError
@@ -28,11 +30,23 @@ def list_names(client, **arguments):
     return names
 
 
+def change_header(client, operation, name, value):
+    """Send `value`, or with None no such header, in later requests of `operation`."""
+
+    def change_request(request, **_):
+        del request.headers[name]
+        if value is not None:
+            request.headers[name] = value
+
+    client.meta.events.register(f"before-sign.s3.{operation}", change_request)
+
+
 def test_buckets_must_be_created(client):
     assert get_error_code(client.put_object, Bucket="new", Key="a") == "NoSuchBucket"
     client.create_bucket(Bucket="new")
     assert client.head_bucket(Bucket="new")["ResponseMetadata"]["HTTPStatusCode"] == 200
-    assert get_error_code(client.create_bucket, Bucket="..") == "InvalidBucketName"
+    for name in ("..", "a..b", "192.168.5.4"):
+        assert get_error_code(client.create_bucket, Bucket=name) == "InvalidBucketName"
 
 
 def test_conditions_and_ranges(client):
@@ -63,6 +77,30 @@ def test_delimiter_groups_keys_across_pages(client):
         client.put_object(Bucket="main", Key=key)
     assert list_names(client, Prefix="p/", Delimiter="/", MaxKeys=1) == ["p/a/", "p/b", "p/c/"]
     assert list_names(client, StartAfter="p/b") == ["p/c/1", "q"]
+    assert list_names(client, Prefix="p/", Delimiter="/", StartAfter="p/a/1") == ["p/b", "p/c/"]
+
+
+def test_listing_repeats_its_position_and_has_the_time_of_head(client):
+    for key in ("a b", "c", "object"):
+        client.put_object(Bucket="main", Key=key)
+    page = client.list_objects_v2(Bucket="main", StartAfter="a b", MaxKeys=1)
+    assert page["StartAfter"] == "a b"
+    token = page["NextContinuationToken"]
+    page = client.list_objects_v2(Bucket="main", ContinuationToken=token)
+    assert page["ContinuationToken"] == token
+    assert page["Contents"][0]["LastModified"] == client.head_object(**TARGET)["LastModified"]
+
+
+def test_invalid_bulk_deletions_delete_nothing(client):
+    def get_deletion_error(**conditions):
+        document = {"Objects": [{"Key": "object", **conditions}]}
+        return get_error_code(client.delete_objects, Bucket="main", Delete=document)
+
+    client.put_object(**TARGET)
+    assert get_deletion_error(ETag="other") == get_deletion_error(VersionId="1") == "NotImplemented"
+    change_header(client, "DeleteObjects", "x-amz-checksum-crc32", None)
+    assert get_deletion_error() == "InvalidRequest"
+    assert list_names(client) == ["object"]
 
 
 def test_managed_multipart_transfer(client):
@@ -79,16 +117,28 @@ def test_invalid_multipart_uploads_write_nothing(client):
         for n in (1, 2)
     ]
 
-    def get_completion_error(parts):
+    def get_completion_error(parts, **arguments):
         complete = client.complete_multipart_upload
-        return get_error_code(complete, **upload, MultipartUpload={"Parts": parts})
+        return get_error_code(complete, **upload, MultipartUpload={"Parts": parts}, **arguments)
 
+    assert get_completion_error([]) == "MalformedXML"
+    assert get_completion_error(parts[:1], MpuObjectSize=2) == "InvalidRequest"
     assert get_completion_error(parts) == "EntityTooSmall"
     assert get_completion_error(parts[::-1]) == "InvalidPartOrder"
     assert get_completion_error([parts[0] | {"ETag": "other"}]) == "InvalidPart"
     client.abort_multipart_upload(**upload)
     assert get_completion_error(parts[:1]) == "NoSuchUpload"
     assert list_names(client) == []
+
+
+def test_completion_takes_the_checksum_of_the_object(client):
+    upload = TARGET | {"UploadId": client.create_multipart_upload(**TARGET)["UploadId"]}
+    part = {"PartNumber": 1, "ETag": client.upload_part(**upload, PartNumber=1, Body=b"x")["ETag"]}
+    checksum = base64.b64encode(zlib.crc32(b"x").to_bytes(4)).decode()
+    client.complete_multipart_upload(
+        **upload, MultipartUpload={"Parts": [part]}, ChecksumCRC32=checksum, MpuObjectSize=1
+    )
+    assert client.get_object(**TARGET)["Body"].read() == b"x"
 
 
 def test_aws_chunked_body_is_decoded(client):
@@ -109,9 +159,34 @@ def test_aws_chunked_body_is_decoded(client):
     assert client.get_object(**TARGET)["Body"].read() == data
 
 
-def test_wrong_checksum_writes_nothing(client):
-    code = get_error_code(client.put_object, **TARGET, Body=b"data", ChecksumCRC32="AAAAAA==")
-    assert (code, list_names(client)) == ("BadDigest", [])
+@pytest.mark.parametrize(
+    ("name", "value", "expected"),
+    [
+        ("x-amz-checksum-crc32", "AAAAAA==", "BadDigest"),
+        ("x-amz-checksum-sha512", "A" * 86 + "==", "BadDigest"),
+        ("content-md5", "A" * 22 + "==", "BadDigest"),
+        ("content-md5", "text", "InvalidDigest"),
+        ("x-amz-decoded-content-length", str(6 * 2**30), "EntityTooLarge"),
+        ("x-amz-write-offset-bytes", "0", "NotImplemented"),
+    ],
+)
+def test_wrong_header_writes_nothing(client, name, value, expected):
+    change_header(client, "PutObject", name, value)
+    code = get_error_code(client.put_object, **TARGET, Body=b"data")
+    assert (code, list_names(client)) == (expected, [])
+
+
+def test_body_must_have_its_signed_hash_and_a_length(client):
+    def replace_body(request, **_):
+        request.body = b"atad"
+        if is_chunked:
+            del request.headers["Content-Length"]
+            request.headers["Transfer-Encoding"] = "chunked"
+
+    client.meta.events.register("before-send.s3.PutObject", replace_body)
+    for is_chunked in (False, True):
+        expected = "MissingContentLength" if is_chunked else "XAmzContentSHA256Mismatch"
+        assert get_error_code(client.put_object, **TARGET, Body=b"data") == expected
 
 
 def test_unsupported_features_are_refused(client):

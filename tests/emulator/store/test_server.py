@@ -83,6 +83,14 @@ def test_rate_limit_is_per_bucket_and_shared_by_processes(start_server, credenti
     assert counts == RequestCounts(put=1, get=20, throttled=60)
 
 
+def test_each_deleted_key_counts_against_the_write_limit(start_server, credentials):
+    settings = replace(INSTANT_SETTINGS, writes_per_second=0.001, burst_seconds=10_500.0)
+    store = connect_store(start_server(settings), credentials)
+    asyncio.run(store.delete("main", list("abcdefg")))
+    results = asyncio.run(gather_results([store.put(LOCATION, b"") for _ in range(10)]))
+    assert results.count(None) == 3
+
+
 def test_worker_transfers_share_one_link(start_server, credentials):
     server = start_server(replace(INSTANT_SETTINGS, worker_bytes_per_second=4e6), process_count=3)
 

@@ -70,13 +70,14 @@ class RateLimiter:
         self._interval_seconds = 1 / requests_per_second
         self._burst_seconds = max(burst_seconds, self._interval_seconds)
 
-    def admit_request(self, now: float) -> bool:
-        """Take one token at the monotonic time `now`, or return False if there is none."""
+    def admit_request(self, now: float, token_count: int = 1) -> bool:
+        """Take tokens at the monotonic time `now`, or return False if there is none at all."""
         fcntl.flock(self._lock_file, fcntl.LOCK_EX)
         try:
-            debt_seconds = max(_TIME.unpack(self._state)[0] - now, 0) + self._interval_seconds
-            if debt_seconds > self._burst_seconds:
+            debt_seconds = max(_TIME.unpack(self._state)[0] - now, 0)
+            if debt_seconds + self._interval_seconds > self._burst_seconds:
                 return False
+            debt_seconds += token_count * self._interval_seconds
             _TIME.pack_into(self._state, 0, now + debt_seconds)
             return True
         finally:
@@ -91,10 +92,10 @@ class BucketLimits:
         self._settings = settings
         self._get_limiter = functools.lru_cache(maxsize=128)(self._open_limiter)
 
-    def admit_request(self, bucket: str, is_read: bool) -> bool:
+    def admit_request(self, bucket: str, is_read: bool, token_count: int) -> bool:
         """Return whether the request is within the rate limit of `bucket`."""
         limiter = self._get_limiter(bucket, is_read)
-        return limiter is None or limiter.admit_request(time.monotonic())
+        return limiter is None or limiter.admit_request(time.monotonic(), token_count)
 
     def _open_limiter(self, bucket: str, is_read: bool) -> RateLimiter | None:
         rate = self._settings.reads_per_second if is_read else self._settings.writes_per_second

@@ -23,7 +23,7 @@ from scatterfit.emulator.store.wire import S3Error
 
 MAX_KEY_BYTES = 1024
 _MAX_FILE_NAME_BYTES = 255
-_BUCKET_NAME = re.compile(r"[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")
+_BUCKET_NAME = re.compile(r"(?!.*\.\.|(\d+\.){3}\d+\Z)[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")
 
 
 def sync_directory(path: Path) -> None:

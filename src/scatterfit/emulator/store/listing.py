@@ -29,7 +29,7 @@ def _select_entries(bucket: Bucket, query: dict[str, str]) -> list[tuple[str, bo
     for key in bucket.iterate_keys(prefix):
         index = key.find(delimiter, len(prefix)) if delimiter else -1
         name = key if index < 0 else key[: index + len(delimiter)]
-        if key > start_after and name > previous_name:
+        if name > max(start_after, previous_name):
             entries.add((name, index >= 0))
     return sorted(entries)
 
@@ -41,9 +41,9 @@ def _describe_object(bucket: Bucket, key: str, hidden_keys: dict[str, float]) ->
         return None
     if status.st_mtime >= hidden_keys.get(key, math.inf):
         return None
-    modified = datetime.fromtimestamp(status.st_mtime, UTC).isoformat(timespec="milliseconds")
+    modified = datetime.fromtimestamp(int(status.st_mtime), UTC)  # S3 keeps whole seconds.
     return [
-        ("LastModified", modified.replace("+00:00", "Z")),
+        ("LastModified", modified.strftime("%Y-%m-%dT%H:%M:%S.000Z")),
         ("ETag", get_etag(status)),
         ("Size", status.st_size),
         ("StorageClass", "STANDARD"),
@@ -74,6 +74,10 @@ def _build_page(bucket: Bucket, query: dict[str, str], hidden_keys: dict[str, fl
     ]
     if query.get("delimiter"):
         fields.append(("Delimiter", encode(query["delimiter"])))
+    if query.get("start-after"):
+        fields.append(("StartAfter", encode(query["start-after"])))
+    if "continuation-token" in query:
+        fields.append(("ContinuationToken", query["continuation-token"]))
     if is_url_encoded:
         fields.append(("EncodingType", "url"))
     if is_truncated:

@@ -55,28 +55,37 @@ async def upload_part(call: Call) -> Response:
 
 
 async def complete_upload(call: Call) -> Response:
-    upload_path = _find_upload(call)
-    parts = [
-        (
-            parse_integer("PartNumber", part.findtext("{*}PartNumber", ""), PART_NUMBERS),
-            part.findtext("{*}ETag", ""),
-        )
-        for part in (await receive_xml(call)).iterfind("{*}Part")
-    ]
-    numbers = [number for number, _ in parts]
-    if not numbers or numbers != sorted(set(numbers)):
-        raise S3Error(400, "InvalidPartOrder", "part numbers must be present and ascending")
+    upload_path, parts = _find_upload(call), await _receive_parts(call)
     with stage_file(call) as staged:
         for number, etag in parts:
-            min_bytes = 0 if number == numbers[-1] else MIN_PART_BYTES
+            min_bytes = 0 if number == parts[-1][0] else MIN_PART_BYTES
             await asyncio.to_thread(
                 _append_part, staged, upload_path / str(number), etag, min_bytes
             )
         status = await asyncio.to_thread(staged.sync)
+        size = str(status.st_size)
+        if call.request.headers.get("x-amz-mp-object-size", size) != size:
+            raise S3Error(400, "InvalidRequest", f"x-amz-mp-object-size is not {size}")
         await publish_object(call, staged, status.st_size)
     await asyncio.to_thread(shutil.rmtree, upload_path, ignore_errors=True)
     fields = [("Bucket", call.bucket.name), ("Key", call.key), ("ETag", get_etag(status))]
     return build_xml_response("CompleteMultipartUploadResult", fields)
+
+
+async def _receive_parts(call: Call) -> list[tuple[int, str]]:
+    """Return each part's number and ETag. A checksum header describes the object, not the XML."""
+    headers = call.request.headers
+    headers = {name: headers[name] for name in headers if not name.startswith("x-amz-checksum-")}
+    elements = (await receive_xml(call, headers)).findall("{*}Part")
+    if not elements:
+        raise S3Error(400, "MalformedXML", "the request names no part")
+    numbers = [
+        parse_integer("PartNumber", part.findtext("{*}PartNumber", ""), PART_NUMBERS)
+        for part in elements
+    ]
+    if numbers != sorted(set(numbers)):
+        raise S3Error(400, "InvalidPartOrder", "part numbers must be ascending")
+    return list(zip(numbers, (part.findtext("{*}ETag", "") for part in elements), strict=True))
 
 
 def _append_part(staged: StagedFile, path: Path, etag: str, min_bytes: int) -> None:

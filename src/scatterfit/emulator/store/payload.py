@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from scatterfit.emulator.store.wire import S3Error
 
 _CHUNK_HEADER = re.compile(rb"([0-9a-fA-F]{1,16})(;.*)?")
+_MD5_DIGEST = re.compile("[A-Za-z0-9+/]{22}==")
 _MAX_LINE_BYTES = 4096
 
 
@@ -65,9 +66,7 @@ _PAYLOAD_HASH = "x-amz-content-sha256"
 _ALGORITHMS = {
     _PAYLOAD_HASH: "sha256",
     "content-md5": "md5",
-    "x-amz-checksum-sha1": "sha1",
-    "x-amz-checksum-sha256": "sha256",
-    "x-amz-checksum-crc32": "crc32",
+    **{f"x-amz-checksum-{name}": name for name in ("crc32", "md5", "sha1", "sha256", "sha512")},
 }
 
 
@@ -108,4 +107,7 @@ class Payload:
             digest = running_hash.digest()
             actual = digest.hex() if name == _PAYLOAD_HASH else base64.b64encode(digest).decode()
             if declared.get(name) != actual:
-                raise S3Error(400, "BadDigest", f"{name} does not match the body's {actual}")
+                code = "XAmzContentSHA256Mismatch" if name == _PAYLOAD_HASH else "BadDigest"
+                if name == "content-md5" and not _MD5_DIGEST.fullmatch(declared[name]):
+                    code = "InvalidDigest"
+                raise S3Error(400, code, f"{name} does not match the body's {actual}")

@@ -1,6 +1,7 @@
 """The table of supported S3 operations, and the small ones."""
 
 import asyncio
+import re
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from scatterfit.emulator.store.upload import put_object, receive_xml
 from scatterfit.emulator.store.wire import S3Error, build_xml_response
 
 MAX_DELETED_KEYS = 1000
+_CHECKSUM_HEADER = re.compile("content-md5|x-amz-checksum-|x-amz-trailer")
 
 
 class Operation(NamedTuple):
@@ -37,7 +39,11 @@ async def delete_object(call: Call) -> Response:
 
 
 async def delete_objects(call: Call) -> Response:
-    document = await receive_xml(call)
+    if not any(map(_CHECKSUM_HEADER.match, call.request.headers)):
+        raise S3Error(400, "InvalidRequest", "DeleteObjects requires Content-MD5 or a checksum")
+    document = await receive_xml(call, call.request.headers)
+    if len(document.findall("{*}Object/*")) > len(document.findall("{*}Object/{*}Key")):
+        raise S3Error(501, "NotImplemented", "the emulator deletes by Key only, with no condition")
     keys = [item.findtext("{*}Key", "") for item in document.iterfind("{*}Object")]
     if not 0 < len(keys) <= MAX_DELETED_KEYS:
         message = f"the request has {len(keys)} keys, expected 1 to {MAX_DELETED_KEYS}"
@@ -45,6 +51,13 @@ async def delete_objects(call: Call) -> Response:
     await asyncio.to_thread(call.delete_objects, keys)
     reported_keys = [] if document.findtext("{*}Quiet") == "true" else keys
     return build_xml_response("DeleteResult", [("Deleted", [("Key", k)]) for k in reported_keys])
+
+
+async def count_tokens(operation: Operation, request: Request) -> int:
+    """Return the share of the rate limit. S3 counts each key of DeleteObjects as a write."""
+    if operation.serve is not delete_objects:
+        return 1
+    return min(max(1, (await request.read_body()).count(b"<Key>")), MAX_DELETED_KEYS)
 
 
 _OPERATIONS = {
@@ -66,7 +79,10 @@ _PLAIN_PARAMETERS = {
     *("prefix", "delimiter", "start-after", "continuation-token"),
     *("max-keys", "encoding-type", "fetch-owner", "x-id"),
 }
-_UNSUPPORTED_HEADERS = {"x-amz-copy-source", "if-modified-since", "if-unmodified-since"}
+_UNSUPPORTED_HEADERS = {
+    *("x-amz-copy-source", "x-amz-write-offset-bytes"),
+    *("if-modified-since", "if-unmodified-since"),
+}
 
 
 def find_operation(request: Request, has_key: bool) -> Operation:

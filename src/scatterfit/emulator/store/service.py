@@ -17,7 +17,7 @@ from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.faults import Serve, StoreFaults
 from scatterfit.emulator.store.latency import draw_latency_seconds
 from scatterfit.emulator.store.report import REPORT_PATH, RUN_ID_PATTERN, serve_report
-from scatterfit.emulator.store.routes import Operation, create_bucket, find_operation
+from scatterfit.emulator.store.routes import Operation, count_tokens, create_bucket, find_operation
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.emulator.store.wire import S3Error
 
@@ -78,7 +78,8 @@ class StoreService:
         """Admit, bill and apply one request."""
         bucket = call.bucket
         if bucket.name in self._existing_buckets:
-            if not self._limits.admit_request(bucket.name, _is_read(call.request)):
+            token_count = await count_tokens(operation, call.request)
+            if not self._limits.admit_request(bucket.name, _is_read(call.request), token_count):
                 call.counters[Counter.THROTTLED] += 1
                 raise S3Error(503, "SlowDown", "Please reduce your request rate.")
         elif operation.serve is not create_bucket:

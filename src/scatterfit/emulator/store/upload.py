@@ -33,7 +33,11 @@ async def receive_body(call: Call, staged: StagedFile) -> os.stat_result:
     """Write the verified body to `staged` durably. The latency starts when the transfer ends."""
     headers = call.request.headers
     length = headers.get("x-amz-decoded-content-length", headers.get("content-length", ""))
-    size = parse_integer("Content-Length", length, range(MAX_UPLOAD_BYTES + 1))
+    if not length:
+        raise S3Error(411, "MissingContentLength", "the Content-Length header is required")
+    size = parse_integer("Content-Length", length, range(2**63))
+    if size > MAX_UPLOAD_BYTES:
+        raise S3Error(400, "EntityTooLarge", f"{size} bytes exceed {MAX_UPLOAD_BYTES}")
     transfer = asyncio.create_task(_wait_for_upload(call, size))
     try:
         payload = Payload(headers)
@@ -52,9 +56,9 @@ async def _wait_for_upload(call: Call, size: int) -> None:
     call.response_time = time.monotonic() + call.latency_seconds
 
 
-async def receive_xml(call: Call) -> Element:
-    """Return the verified XML body of the request."""
-    payload = Payload(call.request.headers)
+async def receive_xml(call: Call, headers: dict[str, str]) -> Element:
+    """Return the XML body of the request, verified against the checksums in `headers`."""
+    payload = Payload(headers)
     encoded_body = await call.request.read_body()
     await _wait_for_upload(call, len(encoded_body))
     body = b"".join(payload.decode([encoded_body]))
