@@ -36,7 +36,8 @@ def train_shard(table, batches, settings, collinearity, totals):
     log = undo_log.create_undo_log(table, FM_SHAPE)
     for batch in batches:
         train_batch(table, FM_SHAPE, batch, settings, 0, log)
-    touched = undo_log.list_touched_hash_buckets(log)
+    undo_log.flush_undo_log(log)
+    touched = undo_log.list_touched_hash_buckets(log, range(len(table)))
     old, new, _ = undo_log.undo_changes(table, FM_SHAPE, log, touched)
     scales, offsets = np.array([settings.linear, settings.factor]).T
     start, end = (np.sqrt(scales * values[:, 8:] + offsets) for values in (old, new))

@@ -27,3 +27,11 @@ def kernel(function: Function) -> Function:
 def inline_kernel(function: Function) -> Function:
     """Compile `function` into the kernels that call it."""
     return cast(Function, numba.njit(forceinline=True, **_OPTIONS)(function))
+
+
+def borrowing_kernel(function: Function) -> Function:
+    """Like `inline_kernel`, without reference counts. `function` must not create or return arrays.
+
+    Numba does not remove these atomic operations from a function with several returns.
+    """
+    return cast(Function, numba.njit(forceinline=True, _nrt=False, **_OPTIONS)(function))

@@ -9,13 +9,13 @@ import numpy as np
 from scatterfit.buffers import Buffer
 from scatterfit.config.model import TrainingConfig
 from scatterfit.data.interface import RowBatch
-from scatterfit.models.arrays import Floats, allocate_rows
+from scatterfit.models.arrays import Floats, Indices, allocate_rows
 from scatterfit.models.divergence import check_final_loss, check_progressive_loss
 from scatterfit.models.interface import Statistics, sum_statistics
 from scatterfit.models.logits import compute_logits
 from scatterfit.models.merge_rule import MergeRule
 from scatterfit.models.metrics import evaluate_logits, sum_losses
-from scatterfit.models.partition import TablePartition
+from scatterfit.models.partition import TablePartition, split_into_blocks
 from scatterfit.models.shape import RowShape
 from scatterfit.models.step_sizes import StepSettings, derive_shard_settings
 from scatterfit.models.table_exchange import TableExchange
@@ -23,13 +23,14 @@ from scatterfit.models.training import train_batch
 from scatterfit.models.undo_log import (
     UndoLog,
     create_undo_log,
+    flush_undo_log,
     list_touched_hash_buckets,
     reset_undo_log,
     undo_changes,
     undo_remaining_changes,
 )
 
-INITIALIZATION_BLOCK_ROW_COUNT = 2**15
+BLOCK_ROW_COUNT = 2**15
 INITIALIZATION_THREAD_COUNT = 4
 """Creating version 0 mostly waits for page faults, which threads take in parallel."""
 
@@ -51,15 +52,17 @@ class HashedLearner:
 
     def __init__(self, spec: HashedSpec) -> None:
         self._spec, self._bias = spec, float(spec.step_settings.bias)
-        self._table = allocate_rows(spec.partition.row_count, spec.shape.column_count)
+        is_inline = spec.exchange.is_bfloat16 and not spec.step_settings.is_sequential
+        column_count = spec.shape.inline_column_count if is_inline else spec.shape.column_count
+        self._table = allocate_rows(spec.partition.row_count, column_count)
         self.arrays = [self._table]
-        self._log = create_undo_log(self._table, spec.shape)
+        self._log = create_undo_log(self._table, spec.shape, is_inline)
 
         def initialize_block(start: int) -> None:
-            rows = self._table[start : start + INITIALIZATION_BLOCK_ROW_COUNT]
+            rows = self._table[start : start + BLOCK_ROW_COUNT]
             spec.exchange.initialize_rows(rows, start)
 
-        starts = range(0, len(self._table), INITIALIZATION_BLOCK_ROW_COUNT)
+        starts = range(0, len(self._table), BLOCK_ROW_COUNT)
         with ThreadPoolExecutor(INITIALIZATION_THREAD_COUNT) as executor:
             list(executor.map(initialize_block, starts))
 
@@ -74,10 +77,13 @@ class HashedLearner:
             for batch in batches:
                 row_index = first_row_index + statistics.row_count
                 part = train_batch(table, shape, batch, settings, row_index, log)
+                flush_undo_log(log)
                 statistics = sum_statistics((statistics, part))
             return [self._extract_sections(log, shard_index)], statistics
         except BaseException:
-            undo_remaining_changes(table, shape, log)
+            flush_undo_log(log)
+            for block in split_into_blocks(range(len(table)), BLOCK_ROW_COUNT):
+                undo_remaining_changes(table, shape, log, block)
             raise
         finally:
             self._log = reset_undo_log(table, shape, log)
@@ -107,10 +113,12 @@ class HashedLearner:
 
     def _extract_sections(self, log: UndoLog, shard_index: int) -> list[Buffer]:
         """Restore and encode one block at a time, while its rows are in the CPU's cache."""
-        spec, touched = self._spec, list_touched_hash_buckets(log)
+        spec = self._spec
 
-        def build_report(entries: slice) -> Floats:
-            changes = undo_changes(self._table, spec.shape, log, touched[entries])
-            return spec.rule.build_report(changes)
+        def build_block(block: range) -> tuple[Indices, Floats] | None:
+            if not len(touched := list_touched_hash_buckets(log, block)):
+                return None
+            changes = undo_changes(self._table, spec.shape, log, touched)
+            return touched, spec.rule.build_report(changes)
 
-        return spec.exchange.build_sections(touched, build_report, shard_index)
+        return spec.exchange.stream_sections(build_block, log.counts[0], shard_index)

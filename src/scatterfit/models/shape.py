@@ -20,6 +20,8 @@ class RowShape:
     group_count: int
     column_count: int
     """A power of two, so that no row spans two cache lines. The last one is the undo log's."""
+    inline_column_count: int
+    """Replaces `column_count` if the undo log is inline."""
 
     @property
     def value_count(self) -> int:
@@ -35,6 +37,8 @@ class RowShape:
         return (*groups[: self.group_count], ColumnGroup(Kind.NON_NEGATIVE, self.group_count))
 
 
-FM_SHAPE = RowShape(parameter_count=1 + FACTOR_COUNT, group_count=2, column_count=16)
-LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4)
+FM_SHAPE = RowShape(
+    parameter_count=1 + FACTOR_COUNT, group_count=2, column_count=16, inline_column_count=16
+)
+LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4, inline_column_count=3)
 ROW_SHAPES = {"fm": FM_SHAPE, "linear": LINEAR_SHAPE}

@@ -66,7 +66,7 @@ class TableExchange:
         self._partition, self._grid, self._rule, self._settings = partition, grid, rule, settings
         self._initialize_values = initialize_values
         self._value_count = count_columns(value_layout)
-        self._is_bfloat16 = settings.is_quantized and settings.has_bfloat16_values
+        self.is_bfloat16 = settings.is_quantized and settings.has_bfloat16_values
         self._report_codec = RowCodec(rule.report_layout, settings)
         self._delta_codec = DeltaCodec(value_layout, settings)
         max_row_count = max(1, MAX_BLOCK_VALUE_COUNT // self._report_codec.column_count)
@@ -75,7 +75,7 @@ class TableExchange:
     def initialize_rows(self, rows: Floats, first_row: int) -> None:
         """Write version 0 into the first columns of `rows`, which must be 0."""
         self._initialize_values(rows, first_row)
-        if self._is_bfloat16:
+        if self.is_bfloat16:
             round_to_bfloat16(rows)
 
     def encode_sections(self, indices: Indices, report: Floats, shard_index: int) -> list[Buffer]:
@@ -89,21 +89,36 @@ class TableExchange:
 
         It is called once for each block with entries, possibly by several threads at a time.
         """
+
+        def build_block(block: range) -> tuple[Indices, Floats] | None:
+            entries = slice(*indices.searchsorted(np.array([block.start, block.stop], np.uint32)))
+            is_empty = entries.start == entries.stop
+            return None if is_empty else (indices[entries], build_report(entries))
+
+        return self.stream_sections(build_block, len(indices), shard_index)
+
+    def stream_sections(
+        self,
+        build_block: Callable[[range], tuple[Indices, Floats] | None],
+        entry_count: int,
+        shard_index: int,
+    ) -> list[Buffer]:
+        """Like `build_sections`. `build_block` returns a block's indices and report, if any."""
         column, settings = self._rule.squared_error_column, self._settings
         threshold = settings.sampling_threshold * (settings.is_quantized and column is not None)
         description = f"the contribution of shard {shard_index}"
 
         def encode_block(block: range) -> bytes:
-            entries = slice(*indices.searchsorted(np.array([block.start, block.stop], np.uint32)))
-            if entries.start == entries.stop:
+            if (entries := build_block(block)) is None:
                 return EMPTY_BLOCK
-            offsets = indices[entries] - np.uint32(block.start)
-            return self._encode_report(offsets, build_report(entries), threshold, description)
+            indices, report = entries
+            offsets = indices - np.uint32(block.start)
+            return self._encode_report(offsets, report, threshold, description)
 
         def encode_section(group: range) -> Buffer:
             return b"".join(encode_block(block) for index in group for block in self._blocks[index])
 
-        if len(indices) < MIN_PARALLEL_ENTRY_COUNT:
+        if entry_count < MIN_PARALLEL_ENTRY_COUNT:
             return list(map(encode_section, self._grid.slice_groups))
         with ThreadPoolExecutor(ENCODING_THREAD_COUNT) as executor:
             return list(executor.map(encode_section, self._grid.slice_groups))
@@ -149,7 +164,7 @@ class TableExchange:
     def load_slice(self, table: Floats, slice_index: int, parameters: Buffer) -> None:
         """Overwrite the first columns of a slice of `table` with `SliceState.parameters`."""
         rows = self._partition.slices[slice_index]
-        values = StoredMatrix((len(rows), self._value_count), self._is_bfloat16, parameters)
+        values = StoredMatrix((len(rows), self._value_count), self.is_bfloat16, parameters)
         for block in self._blocks[slice_index]:
             part = slice(block.start - rows.start, block.stop - rows.start)
             table[block.start : block.stop, : self._value_count] = values.read_block(part)
@@ -167,7 +182,7 @@ class TableExchange:
         values, owner_state = (state.parameters, state.optimizer_state) if state else (None, None)
         widths = self._value_count, self._rule.state_column_count + self._value_count * is_quantized
         return [
-            StoredMatrix((row_count, widths[0]), self._is_bfloat16, values),
+            StoredMatrix((row_count, widths[0]), self.is_bfloat16, values),
             StoredMatrix((row_count, widths[1]), is_quantized, owner_state),
         ]
 

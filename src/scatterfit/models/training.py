@@ -21,7 +21,12 @@ from scatterfit.models.interface import LOSS_SCALE, Statistics
 from scatterfit.models.logits import ZERO, combine_sums, get_hash_bucket, load_parameters
 from scatterfit.models.shape import FACTOR_COUNT, FM_SHAPE, LINEAR_SHAPE, RowShape
 from scatterfit.models.step_sizes import StepSettings, compute_inverse_step
-from scatterfit.models.undo_log import UndoLog
+from scatterfit.models.undo_log import (
+    UndoLog,
+    load_linear_accumulator,
+    load_saved_parameters,
+    save_values,
+)
 from scatterfit.models.vector import (
     Vector,
     blend_vectors,
@@ -102,23 +107,17 @@ def _load_fields(
     """Log the first of `rows`, prefetch the others, and return its logit and parameter sums."""
     sums = squares = fill_vector(ZERO, ZERO)
     for field in range(hashes.shape[1]):
-        prefetch_row(table, get_hash_bucket(table, hashes[rows[2], field]))
+        prefetched = get_hash_bucket(table, hashes[rows[2], field])
+        prefetch_row(table, prefetched)
+        if not has_factors:  # A row of 3 columns can end in the next cache line.
+            prefetch_row(table, prefetched + np.uint64(log.is_inline))
         hash_bucket = fields.hash_buckets[field] = get_hash_bucket(table, hashes[rows[0], field])
-        if log.entry_numbers[hash_bucket, -1] == 0:
-            entry = np.uint64(log.entry_count[0])
-            log.hash_buckets[entry] = hash_bucket
-            for column in range(FM_PROGRESS if has_factors else LINEAR_PROGRESS):
-                log.values[entry, column] = table[hash_bucket, column]
-            log.entry_numbers[hash_bucket, -1] = log.entry_count[0] = log.entry_count[0] + 1
+        save_values(table, has_factors, log, hash_bucket)
         if is_sequential:
             parent = load_parameters(table, has_factors, hash_bucket)
         else:
             later_hash_bucket = get_hash_bucket(table, hashes[rows[1], field])
-            later_entry = max(log.entry_numbers[later_hash_bucket, -1] - 1, 0)
-            prefetch_row(log.values, later_entry)
-            prefetch_row(log.values, later_entry + 1)  # An entry can end in the next cache line.
-            entry = np.uint64(log.entry_numbers[hash_bucket, -1] - 1)
-            parent = load_parameters(log.values, has_factors, entry)
+            parent = load_saved_parameters(has_factors, log, hash_bucket, later_hash_bucket)
         store_vector(fields.parents, field, 0, parent)
         sums, squares = sums + parent, squares + parent * parent
     return combine_sums(sums, squares), sums
@@ -131,6 +130,7 @@ def _prepare_steps(
     settings: StepSettings,
     sums: Vector,
     curvature: np.float32,
+    log: UndoLog,
     fields: _Fields,
 ) -> tuple[np.float32, np.float32]:
     """Fill the gradients and step sizes.
@@ -138,7 +138,6 @@ def _prepare_steps(
     Returns the logit's change by the earlier steps, and by a step on an error of -1.
     """
     hash_buckets, parents, gradients, norms, linear_steps, factor_steps = fields
-    accumulator = FM_WIDTH if has_factors else LINEAR_WIDTH
     progress = FM_PROGRESS if has_factors else LINEAR_PROGRESS
     changes, amplification = fill_vector(ZERO, ZERO), settings.amplification
     for field in range(np.uint64(len(hash_buckets))):
@@ -146,12 +145,13 @@ def _prepare_steps(
         gradient = blend_vectors(fill_vector(ONE, ONE), sums - parent)
         changes = changes + gradient * (load_parameters(table, has_factors, hash_bucket) - parent)
         local_sum = table[hash_bucket, progress] + curvature
-        linear_steps[field] = table[hash_bucket, accumulator] + amplification * local_sum
+        accumulator = load_linear_accumulator(table, has_factors, log, hash_bucket)
+        linear_steps[field] = accumulator + amplification * local_sum
         if has_factors:
             store_vector(gradients, field, 0, gradient)
             norms[field] = sum_rest(gradient * gradient) * np.float32(1 / FACTOR_COUNT)
             local_sum = table[hash_bucket, progress + 1] + curvature * norms[field]
-            factor_steps[field] = table[hash_bucket, accumulator + 1] + amplification * local_sum
+            factor_steps[field] = table[hash_bucket, FM_WIDTH + 1] + amplification * local_sum
     # In loops of their own, the roots are vectorized.
     for field in range(np.uint64(len(hash_buckets))):
         linear_steps[field] = ONE / compute_inverse_step(settings.linear, linear_steps[field])
@@ -222,7 +222,9 @@ def _train_rows(
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability /= probability + (1 - probability) * settings.negative_rate
         curvature = np.float32(probability * (1 - probability))
-        change, response = _prepare_steps(table, has_factors, settings, sums, curvature, fields)
+        change, response = _prepare_steps(
+            table, has_factors, settings, sums, curvature, log, fields
+        )
         decay = (settings.decay_end_index - first_row_index - row) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
         weight = np.float32(min(max(FINAL_DECAY + decay, FINAL_DECAY), 1.0))

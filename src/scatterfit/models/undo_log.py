@@ -1,30 +1,52 @@
-"""The values that training overwrote, so that a replica needs no second copy of its table."""
+"""The values that training overwrote, so that a replica needs no second copy of its table.
+
+An *inline* log takes no memory per touched hash bucket. It requires a version in bfloat16 whose
+accumulators training leaves unchanged, and saves the parameters in unused bits of their own row,
+inverted, so that a finite value is never 0. Any other log has one entry per touched hash bucket.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from scatterfit.kernels import inline_kernel, kernel
+from scatterfit.kernels import borrowing_kernel, kernel
 from scatterfit.models.arithmetic import prefetch_row
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
-from scatterfit.models.shape import FM_SHAPE, RowShape
+from scatterfit.models.logits import ZERO, load_parameters
+from scatterfit.models.shape import FM_SHAPE, LINEAR_SHAPE, RowShape
+from scatterfit.models.vector import (
+    Vector,
+    fill_vector,
+    load_inverted_bfloat16,
+    load_vector,
+    store_inverted_bfloat16,
+)
 
 PREFETCH_DISTANCE = 32
-FM_VALUE_COUNT = FM_SHAPE.value_count
+FM_WIDTH, FM_VALUE_COUNT = FM_SHAPE.parameter_count, FM_SHAPE.value_count
+LINEAR_WIDTH, LINEAR_VALUE_COUNT = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count
+FM_SAVED_START, LINEAR_SAVED_START = 2 * (FM_VALUE_COUNT + FM_SHAPE.group_count), 2 * LINEAR_WIDTH
+"""Indices into `UndoLog.halves`: the last 4 columns, or the lower half of the accumulator."""
 MAX_REUSED_SIZE = 96 * 2**20
 """A log that used more bytes is released after training, so that the merge has the memory."""
 
 
 class UndoLog(NamedTuple):
-    """One entry per touched hash bucket. Unused capacity takes no memory."""
-
+    is_inline: bool
+    halves: NDArray[np.uint16]
+    """The table. Each value is its lower half, then its upper half."""
     entry_numbers: Indices
-    """The table as integers. Its last column is 1 plus the index of the entry, or 0."""
-    hash_buckets: Indices
+    """The table. Unless the log is inline, its last column is 1 plus the entry's index, or 0."""
     values: Floats
-    entry_count: NDArray[np.int64]
-    """One element."""
+    """The entries. Unused capacity takes no memory."""
+    pending: Indices
+    """The hash buckets that were recorded since `flush_undo_log`."""
+    touched_bits: NDArray[np.uint64]
+    """The earlier ones, as one bit per hash bucket."""
+    counts: NDArray[np.int64]
+    """The number of recorded hash buckets, then the number of those that are not pending."""
 
 
 class LocalChanges(NamedTuple):
@@ -36,28 +58,36 @@ class LocalChanges(NamedTuple):
     """One column per parameter group."""
 
 
-def create_undo_log(table: Floats, shape: RowShape) -> UndoLog:
+def create_undo_log(table: Floats, shape: RowShape, is_inline: bool = False) -> UndoLog:
     return UndoLog(
+        is_inline=is_inline,
+        halves=table.view(np.uint16),
         entry_numbers=table.view(np.uint32),
-        hash_buckets=allocate_rows(len(table), 1).reshape(-1).view(np.uint32),
-        values=allocate_rows(len(table), shape.value_count),
-        entry_count=np.zeros(1, np.int64),
+        values=allocate_rows(0 if is_inline else len(table), shape.value_count),
+        pending=allocate_rows(len(table), 1).reshape(-1).view(np.uint32),
+        touched_bits=np.zeros(-(-len(table) // 64), np.uint64),
+        counts=np.zeros(2, np.int64),
     )
 
 
 def reset_undo_log(table: Floats, shape: RowShape, log: UndoLog) -> UndoLog:
     """Return an empty log after all changes were undone. Reusing pages avoids their faults."""
-    if log.entry_count[0] * (log.values.strides[0] + log.hash_buckets.itemsize) > MAX_REUSED_SIZE:
-        return create_undo_log(table, shape)
-    log.entry_count[0] = 0
+    if log.values[: log.counts[0]].nbytes > MAX_REUSED_SIZE:
+        return create_undo_log(table, shape, log.is_inline)
+    log.touched_bits[:], log.counts[:] = 0, 0
     return log
 
 
-def list_touched_hash_buckets(log: UndoLog) -> Indices:
-    """Sort the hash buckets in `log` and return them. The table has their entry numbers."""
-    hash_buckets = log.hash_buckets[: log.entry_count[0]]
-    hash_buckets.sort()
-    return hash_buckets
+def flush_undo_log(log: UndoLog) -> None:
+    """Move the pending hash buckets into the bitmap. Doing this during training is slower."""
+    _set_bits(log.touched_bits, log.pending[: log.counts[0] - log.counts[1]])
+    log.counts[1] = log.counts[0]
+
+
+def list_touched_hash_buckets(log: UndoLog, rows: range) -> Indices:
+    """Return the flushed hash buckets among `rows`, in ascending order."""
+    hash_buckets = np.empty(len(rows), np.uint32)
+    return hash_buckets[: _list_set_bits(log.touched_bits, rows.start, rows.stop, hash_buckets)]
 
 
 def undo_changes(
@@ -70,36 +100,126 @@ def undo_changes(
     return changes
 
 
-def undo_remaining_changes(table: Floats, shape: RowShape, log: UndoLog) -> None:
-    """Restore every hash bucket in `log` that `undo_changes` has not restored."""
-    hash_buckets = list_touched_hash_buckets(log)
-    undo_changes(table, shape, log, hash_buckets[log.entry_numbers[hash_buckets, -1] != 0])
+def undo_remaining_changes(table: Floats, shape: RowShape, log: UndoLog, rows: range) -> None:
+    """Restore every hash bucket among `rows` that `undo_changes` has not restored."""
+    hash_buckets = list_touched_hash_buckets(log, rows)
+    saved_start = FM_SAVED_START if shape.group_count > 1 else LINEAR_SAVED_START
+    markers = log.halves[:, saved_start] if log.is_inline else log.entry_numbers[:, -1]
+    undo_changes(table, shape, log, hash_buckets[markers[hash_buckets] != 0])
 
 
-@inline_kernel
+@borrowing_kernel
+def save_values(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint64) -> None:
+    """Record `hash_bucket` in `log`, unless it is there."""
+    if log.is_inline:
+        if log.halves[hash_bucket, FM_SAVED_START if has_factors else LINEAR_SAVED_START]:
+            return
+        if has_factors:
+            parameters = load_vector(table, hash_bucket, 0)
+            store_inverted_bfloat16(log.halves, hash_bucket, FM_SAVED_START, parameters)
+        else:
+            log.halves[hash_bucket, LINEAR_SAVED_START] = ~log.halves[hash_bucket, 1]
+    else:
+        if log.entry_numbers[hash_bucket, -1]:
+            return
+        entry = np.uint64(log.counts[0])
+        for column in range(FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT):
+            log.values[entry, column] = table[hash_bucket, column]
+        log.entry_numbers[hash_bucket, -1] = log.counts[0] + 1
+    log.pending[np.uint64(log.counts[0] - log.counts[1])] = hash_bucket
+    log.counts[0] += 1
+
+
+@borrowing_kernel
+def load_saved_parameters(
+    has_factors: bool, log: UndoLog, hash_bucket: np.uint64, later_hash_bucket: np.uint64
+) -> Vector:
+    """Return the parameters that `save_values` recorded, and prefetch `later_hash_bucket`'s."""
+    if not log.is_inline:
+        _prefetch_entry(log, later_hash_bucket)
+        entry = np.uint64(log.entry_numbers[hash_bucket, -1] - 1)
+        return load_parameters(log.values, has_factors, entry)
+    if has_factors:
+        return load_inverted_bfloat16(log.halves, hash_bucket, FM_SAVED_START)
+    return fill_vector(_decode_bfloat16(~log.halves[hash_bucket, LINEAR_SAVED_START]), ZERO)
+
+
+@borrowing_kernel
+def load_linear_accumulator(
+    table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint64
+) -> np.float32:
+    """Return the accumulator of the linear weight, without the bits that `log` keeps in it."""
+    if log.is_inline and not has_factors:
+        return _decode_bfloat16(log.halves[hash_bucket, LINEAR_SAVED_START + 1])
+    return np.float32(table[hash_bucket, FM_WIDTH if has_factors else LINEAR_WIDTH])
+
+
+@borrowing_kernel
+def _decode_bfloat16(bits: np.uint16) -> np.float32:
+    return np.uint32(np.uint32(bits) << 16).view(np.float32)
+
+
+@borrowing_kernel
+def _prefetch_entry(log: UndoLog, hash_bucket: np.uint64) -> None:
+    entry = max(log.entry_numbers[hash_bucket, -1] - 1, 0)
+    prefetch_row(log.values, entry)
+    prefetch_row(log.values, entry + 1)  # An entry can end in the next cache line.
+
+
+@kernel
+def _set_bits(words: NDArray[np.uint64], indices: Indices) -> None:
+    for index in indices:
+        words[index >> 6] |= np.uint64(1) << np.uint64(index & 63)
+
+
+@kernel
+def _list_set_bits(words: NDArray[np.uint64], start: int, stop: int, indices: Indices) -> int:
+    """Write the indices of the set bits from `start` up to `stop`, and return their number."""
+    count = 0
+    for word_index in range(start // 64, (stop + 63) // 64):
+        word = words[word_index]
+        while word:
+            index = 64 * word_index + np.int64(trailing_zeros(word))
+            word &= word - np.uint64(1)
+            if start <= index < stop:
+                indices[count] = index
+                count += 1
+    return count
+
+
+@borrowing_kernel
 def _restore_rows(
-    table: Floats, log: UndoLog, hash_buckets: Indices, changes: LocalChanges, value_count: int
+    table: Floats, has_factors: bool, log: UndoLog, hash_buckets: Indices, changes: LocalChanges
 ) -> None:
     old_values, new_values, progress = changes
-    entry_numbers, saved_values = log.entry_numbers, log.values
-    saved_ends, row_count = saved_values[:, value_count - 1 :], len(hash_buckets)
-    for step in range(row_count + 2 * PREFETCH_DISTANCE):
-        if step < row_count:
+    width = FM_WIDTH if has_factors else LINEAR_WIDTH
+    value_count = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT
+    saved_start = FM_SAVED_START if has_factors else LINEAR_SAVED_START
+    for step in range(len(hash_buckets) + 2 * PREFETCH_DISTANCE):
+        if step < len(hash_buckets):
             prefetch_row(table, hash_buckets[step])
-        if 0 <= step - PREFETCH_DISTANCE < row_count:
-            later_entry = entry_numbers[hash_buckets[step - PREFETCH_DISTANCE], -1] - 1
-            prefetch_row(saved_values, later_entry)
-            prefetch_row(saved_ends, later_entry)
+        if not log.is_inline and 0 <= step - PREFETCH_DISTANCE < len(hash_buckets):
+            _prefetch_entry(log, hash_buckets[step - PREFETCH_DISTANCE])
         if step < 2 * PREFETCH_DISTANCE:
             continue
         row = np.uint64(step - 2 * PREFETCH_DISTANCE)
         hash_bucket = hash_buckets[row]
-        entry = np.uint32(entry_numbers[hash_bucket, -1] - 1)
-        entry_numbers[hash_bucket, -1] = 0
+        if log.is_inline:
+            for column in range(width):
+                half = saved_start + column
+                old_values[row, column] = _decode_bfloat16(~log.halves[hash_bucket, half])
+                log.halves[hash_bucket, half] = 0
+            for column in range(width, value_count):
+                old_values[row, column] = table[hash_bucket, column]
+        else:
+            entry = np.uint32(log.entry_numbers[hash_bucket, -1] - 1)
+            log.entry_numbers[hash_bucket, -1] = 0
+            for column in range(value_count):
+                old_values[row, column] = log.values[entry, column]
         for column in range(value_count):
             new_values[row, column] = table[hash_bucket, column]
-            old_values[row, column] = table[hash_bucket, column] = saved_values[entry, column]
-        for group in range(progress.shape[1]):
+            table[hash_bucket, column] = old_values[row, column]
+        for group in range(value_count - width):
             progress[row, group] = table[hash_bucket, value_count + group]
             table[hash_bucket, value_count + group] = 0
 
@@ -109,6 +229,6 @@ def _undo_changes(
     table: Floats, log: UndoLog, hash_buckets: Indices, changes: LocalChanges
 ) -> None:
     if log.values.shape[1] == FM_VALUE_COUNT:  # A constant lets the compiler unroll the copies.
-        _restore_rows(table, log, hash_buckets, changes, int(FM_VALUE_COUNT))
+        _restore_rows(table, True, log, hash_buckets, changes)
     else:
-        _restore_rows(table, log, hash_buckets, changes, log.values.shape[1])
+        _restore_rows(table, False, log, hash_buckets, changes)

@@ -16,6 +16,8 @@ from numba.extending import intrinsic, models, overload, register_model
 
 LANE_COUNT = 8
 _LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_LLVM_WORDS = ir.VectorType(cgutils.int32_t, LANE_COUNT)
+_LLVM_HALVES = ir.VectorType(ir.IntType(16), LANE_COUNT)
 
 Vector = Any
 """The annotation of a vector in a kernel."""
@@ -35,12 +37,14 @@ def _shuffle_lanes(builder: Any, first: Any, second: Any, lanes: list[int]) -> A
     return builder.shuffle_vector(first, second, mask)
 
 
-def _get_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+def _get_pointer(
+    context: Any, builder: Any, signature: Any, arguments: Any, target: Any = _LLVM_VECTOR
+) -> Any:
     """Return the address of `table[row, column]`, which are the first three arguments."""
     table = context.make_array(signature.args[0])(context, builder, arguments[0])
     indices = [context.cast(builder, arguments[i], signature.args[i], types.intp) for i in (1, 2)]
     pointer = cgutils.get_item_pointer(context, builder, signature.args[0], table, indices)
-    return builder.bitcast(pointer, _LLVM_VECTOR.as_pointer())
+    return builder.bitcast(pointer, target.as_pointer())
 
 
 def _define_load(_context: Any, table: Any, row: Any, column: Any) -> Any:
@@ -56,6 +60,26 @@ def _define_store(_context: Any, table: Any, row: Any, column: Any, vector: Any)
         return context.get_dummy_value()
 
     return types.void(table, row, column, vector), generate_code
+
+
+def _define_load_halves(_context: Any, halves: Any, row: Any, column: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointer = _get_pointer(context, builder, signature, arguments, _LLVM_HALVES)
+        words = builder.zext(builder.not_(builder.load(pointer, align=2)), _LLVM_WORDS)
+        return builder.bitcast(builder.shl(words, _LLVM_WORDS([16] * LANE_COUNT)), _LLVM_VECTOR)
+
+    return _VECTOR(halves, row, column), generate_code
+
+
+def _define_store_halves(_context: Any, halves: Any, row: Any, column: Any, vector: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointer = _get_pointer(context, builder, signature, arguments, _LLVM_HALVES)
+        words = builder.bitcast(arguments[3], _LLVM_WORDS)
+        upper = builder.trunc(builder.lshr(words, _LLVM_WORDS([16] * LANE_COUNT)), _LLVM_HALVES)
+        builder.store(builder.not_(upper), pointer, align=2)
+        return context.get_dummy_value()
+
+    return types.void(halves, row, column, vector), generate_code
 
 
 def _define_fill(_context: Any, _first: Any, _rest: Any) -> Any:
@@ -117,6 +141,10 @@ load_vector = intrinsic(_define_load)
 """`load_vector(table, row, column)` returns `table[row, column : column + 8]`."""
 store_vector = intrinsic(_define_store)
 """`store_vector(table, row, column, vector)` assigns to `table[row, column : column + 8]`."""
+load_inverted_bfloat16 = intrinsic(_define_load_halves)
+"""Like `load_vector`, from a uint16 matrix that `store_inverted_bfloat16` wrote."""
+store_inverted_bfloat16 = intrinsic(_define_store_halves)
+"""Like `store_vector`, but stores each lane's upper 16 bits, inverted, in a uint16 matrix."""
 fill_vector = intrinsic(_define_fill)
 """`fill_vector(first, rest)` has the scalar `first` in lane 0 and `rest` in lanes 1 to 7."""
 blend_vectors = intrinsic(_define_blend)
