@@ -37,6 +37,8 @@ class InvocationReport(msgspec.Struct, frozen=True, kw_only=True):
     usage: Usage
     input_bytes: int
     """The part of `usage.downloaded_bytes` that was input rows."""
+    first_row_seconds: float | None = None
+    """When the model received its first rows, if ever."""
     peak_memory_mb: float
     spans: list[Span]
 

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from scatterfit.concurrency import get_monotonic_time
 from scatterfit.data.interface import RowBatch
 from scatterfit.worker.runtime import Chunk, RowSource
 
@@ -30,6 +31,8 @@ class Prefetcher:
 
     def __init__(self, source: RowSource, buffer_bytes: int) -> None:
         self.input_bytes = 0
+        self.first_row_time: float | None = None
+        """The monotonic time at which the first batch was consumed."""
         self._source = source
         self._buffer_bytes = buffer_bytes
         self._plan: list[RowKey] = []
@@ -56,6 +59,7 @@ class Prefetcher:
             queue.started.popleft()
             queue.started_bytes -= chunk.size
             self.input_bytes += chunk.size
+            self.first_row_time = self.first_row_time or get_monotonic_time()
             yield batch
 
     def release(self, key: RowKey) -> None:

@@ -74,6 +74,7 @@ class _Worker:
             exit_reason, error = "error", traceback.format_exc()
         if self._context is not None:
             self._context.prefetcher.set_plan([])
+        first_row_time = self._context.prefetcher.first_row_time if self._context else None
         gb_seconds = self._timeline.get_elapsed_seconds() * self._invocation.fleet.memory_mb / 1024
         report = InvocationReport(
             invocation_id=self._runtime.agent_id,
@@ -84,6 +85,7 @@ class _Worker:
             error=error,
             usage=replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds),
             input_bytes=self._context.prefetcher.input_bytes if self._context else 0,
+            first_row_seconds=first_row_time and first_row_time - self._timeline.start_time,
             peak_memory_mb=self._runtime.get_peak_memory_mb(),
             spans=self._timeline.spans,
         )
