@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
-from scatterfit.data import criteo, text_kernels
+from scatterfit.data import criteo, field_kernels, text_kernels
 from scatterfit.data.columns import Columns
-from scatterfit.data.schema import MAX_ROW_SIZE
-from scatterfit.data.text import MalformedRowError
+from scatterfit.data.schema import MAX_ROW_SIZE, create_criteo_schema
+from scatterfit.data.text import MalformedRowError, TextParser
 from scatterfit.data.warmup import compile_kernels
 from tests.data.helpers import (
     COLUMNS,
@@ -117,9 +118,49 @@ def test_shortest_rows_fit_the_output():
     assert len(parse_lines(join_lines([b"\t" * 38] * 500), has_label=False).labels) == 500
 
 
+def test_output_grows_if_later_rows_are_shorter():
+    lines = [make_line(token=b"x" * 50_000)] * 4
+    lines += [make_line(number=b"%d" % index) for index in range(700)]
+    expected = compute_expected_rows(lines, COLUMNS.numeric_count)
+    assert list_rows([parse_lines(join_lines(lines))]) == expected
+
+
+LINES = {
+    b"0,7,8,a": None,
+    b'1,"-3",0.5,"a, ""b"""': None,
+    b"true,,1e3,an.identifier.of.28.letters": None,
+    b'0,1,2,"' + b"x" * 40_000 + b'"': None,
+    b"": None,
+    b"2,x,y,a": "invalid label '2'",
+    b'0,"x",y,a': "invalid number 'x' in column 2",
+    b"0,1,y,a": "invalid number 'y' in column 3",
+    b"0,x,a": "found 3",
+}
+
+
+@settings(deadline=None, derandomize=True)
+@given(st.lists(st.tuples(st.sampled_from(list(LINES)), st.sampled_from([1, 2, 63])), max_size=8))
+def test_rows_and_errors_do_not_depend_on_the_other_rows_of_a_block(runs):
+    def parse_text(lines, max_skipped_count):
+        text = join_lines(lines)
+        return parser.parse_text(text, len(text), True, max_skipped_count)[0]
+
+    schema = replace(create_criteo_schema(3), delimiter=",", quoting="standard")
+    parser = TextParser(schema, Columns(3, 2))
+    lines = [line for line, count in runs for _ in range(count)]
+    invalid_indices = [index for index, line in enumerate(lines) if LINES[line]]
+    batch = parse_text(lines, len(invalid_indices))
+    assert list_rows([batch]) == list_rows([parse_text([line], 1) for line in lines])
+    assert batch.skipped_row_count == len(invalid_indices)
+    for skipped_count, index in list(enumerate(invalid_indices))[::20]:
+        with pytest.raises(MalformedRowError, match=LINES[lines[index]]) as caught:
+            parse_text(lines, skipped_count)
+        assert caught.value.offset == sum(len(line) + 1 for line in lines[:index])
+
+
 def test_every_buffer_type_uses_one_signature():
     compile_kernels()
     for buffer_type in (bytes, bytearray, memoryview):
         assert len(parse_lines(buffer_type(make_line())).labels) == 1
-    assert len(text_kernels.parse_rows.signatures) == 1
+    assert len(field_kernels.parse_rows.signatures) == 1
     assert len(text_kernels.count_line_feeds.signatures) == 1

@@ -3,15 +3,21 @@
 A row has at most `MAX_ROW_SIZE` bytes, so one of the lines in any span of that size starts a row.
 Parsing forward from every one of them gives a set of possible row starts that contains the true
 one. If the set has one element, that is where a sequential parser would be.
-
-Numba's cache does not notice a change to `split_row`: change this file with it.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.data.field_kernels import Workspace, get_separators
 from scatterfit.data.schema import MAX_ROW_SIZE
-from scatterfit.data.text_kernels import PADDING_SIZE, ROW_TOO_LONG, STOPPED, Dialect, split_row
+from scatterfit.data.text_kernels import (
+    PADDING_SIZE,
+    ROW_TOO_LONG,
+    STOPPED,
+    Dialect,
+    get_address,
+    split_row,
+)
 from scatterfit.kernels import kernel
 
 AMBIGUOUS = -1
@@ -20,7 +26,7 @@ _LINE_FEED = ord("\n")
 
 @kernel
 def find_row_start(
-    text: NDArray[np.uint8], offset: int, is_row_start: bool, dialect: Dialect
+    text: NDArray[np.uint8], offset: int, is_row_start: bool, dialect: Dialect, workspace: Workspace
 ) -> int:
     """Return the start of the first row at or after `offset`, or `AMBIGUOUS`.
 
@@ -28,10 +34,9 @@ def find_row_start(
     `MAX_ROW_SIZE` past `offset`, or to the end of the file, and is followed by a line feed and
     padding. An overlong line gives `offset`: the range in which it starts fails the job.
     """
-    base = int(np.int64(text.ctypes.data))
+    base = get_address(text)
     limit = base + len(text) - PADDING_SIZE
-    separators = np.empty(66, np.int64)
-    unquoted = np.empty(MAX_ROW_SIZE + PADDING_SIZE, np.uint8)
+    separators, unquoted = get_separators(workspace, 0), get_address(workspace.unquoted)
     is_possible = np.zeros(len(text), np.bool_)
     is_possible[0] = is_row_start
     if not is_row_start:

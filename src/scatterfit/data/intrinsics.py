@@ -1,11 +1,12 @@
 # mypy: allow-untyped-defs, allow-untyped-decorators, allow-untyped-calls
 """Machine operations that Numba does not expose, in portable LLVM IR. All are little-endian.
 
-The loads take raw addresses and check no bounds.
+The loads and stores take raw addresses and check no bounds.
 """
 
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 _BYTE = ir.IntType(8)
@@ -35,6 +36,41 @@ def load_word(_typing_context, address):
         return _emit_load(builder, arguments[0], _WORD)
 
     return types.uint64(types.int64), generate_code
+
+
+def _define_store(value_type):
+    def define_store(_typing_context, address, value):
+        def generate_code(context, builder, _signature, arguments):
+            pointer = builder.inttoptr(arguments[0], value_type.as_pointer())
+            builder.store(builder.trunc(arguments[1], value_type), pointer, align=1)
+            return context.get_dummy_value()
+
+        return types.void(types.int64, types.int64), generate_code
+
+    return intrinsic(define_store)
+
+
+store_byte, store_word = _define_store(_BYTE), _define_store(_WORD)
+"""`store_byte(address, value)` writes 1 byte, and `store_word(address, value)` writes 8."""
+
+
+def emit_prefetch(builder: ir.IRBuilder, pointer: ir.Value) -> None:
+    """Emit a prefetch of the byte at `pointer`."""
+    function_type = ir.FunctionType(ir.VoidType(), [pointer.type] + [cgutils.int32_t] * 3)
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    # A read, into every cache level, of data.
+    builder.call(function, [pointer, *map(cgutils.int32_t, (0, 3, 1))])
+
+
+@intrinsic
+def prefetch_address(_typing_context, address):
+    """Start loading the cache line at `address`, which need not be valid."""
+
+    def generate_code(context, builder, _signature, arguments):
+        emit_prefetch(builder, builder.inttoptr(arguments[0], cgutils.voidptr_t))
+        return context.get_dummy_value()
+
+    return types.void(types.int64), generate_code
 
 
 @intrinsic

@@ -8,7 +8,7 @@ from scatterfit.data.columns import Columns
 from scatterfit.data.interface import FileSource, InputFile, RowBatch
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, create_row_error
 from scatterfit.data.text import TERMINATOR, MalformedRowError, TextParser, view_bytes
-from scatterfit.data.text_kernels import PADDING_SIZE, Dialect
+from scatterfit.data.text_kernels import PADDING_SIZE
 from scatterfit.errors import InvalidInputError
 
 OVERLAP_SIZE = 4096
@@ -38,7 +38,7 @@ def read_text_range(
     if start >= end:
         return parser.parse_text(b"", 0, is_final=False)[0]
     if parser.dialect.has_quotes:
-        text, first = _read_quoted_text(file, schema, parser.dialect, start, end, storage)
+        text, first = _read_quoted_text(file, schema, parser, start, end, storage)
     else:
         text, first = _read_lines(file, schema, start, end, storage)
     try:
@@ -70,7 +70,7 @@ def _read_lines(
 
 
 def _read_quoted_text(
-    file: InputFile, schema: Schema, dialect: Dialect, start: int, end: int, storage: FileSource
+    file: InputFile, schema: Schema, parser: TextParser, start: int, end: int, storage: FileSource
 ) -> tuple[Buffer, int]:
     """Like `_read_lines`, where a line feed may be inside quotes."""
     from scatterfit.data.boundaries import AMBIGUOUS, find_row_start
@@ -82,7 +82,8 @@ def _read_quoted_text(
         text = memoryview(storage.read_file(file, read_start, read_end))
         offset = start - read_start
         window = view_bytes(b"".join((text[: offset + _ROW_OVERLAP_SIZE], TERMINATOR)))
-        first = find_row_start(window, offset, read_start == schema.header_size, dialect)
+        is_row_start = read_start == schema.header_size
+        first = find_row_start(window, offset, is_row_start, parser.dialect, parser.workspace)
         if first != AMBIGUOUS:
             return text[first:], read_start + first
         lookbehind_size *= 8

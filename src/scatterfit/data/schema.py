@@ -9,7 +9,7 @@ from scatterfit.config.data import DataConfig, Format, Quoting
 from scatterfit.errors import InvalidInputError
 
 MAX_ROW_SIZE = 65536
-"""The limit on a text row, in bytes. It is compiled into `text_kernels.py`."""
+"""The limit on a text row, in bytes."""
 MAX_COLUMN_COUNT = 10_000
 
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"

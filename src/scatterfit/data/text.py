@@ -2,21 +2,28 @@
 
 import ctypes
 from itertools import accumulate
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.buffers import Buffer
-from scatterfit.data import text_kernels
+from scatterfit.data import field_kernels, text_kernels
 from scatterfit.data.columns import Columns
-from scatterfit.data.field_kernels import LANE_COUNT
+from scatterfit.data.field_kernels import Workspace
 from scatterfit.data.interface import RowBatch
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
-from scatterfit.data.text_kernels import PADDING_SIZE, Dialect, Workspace
+from scatterfit.data.text_kernels import (
+    BLOCK_ROW_COUNT,
+    PADDING_SIZE,
+    SPARE_SEPARATOR_COUNT,
+    Dialect,
+)
 
 TERMINATOR = b"\n" + bytes(PADDING_SIZE - 1)
 MAX_QUOTED_SIZE = 40
 
+_SAMPLE_SIZE, _CAPACITY_FACTOR = 1 << 17, 1.05
 _DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
 
 
@@ -43,25 +50,23 @@ class TextParser:
         constants = [source for source in (schema.label, *schema.fields) if isinstance(source, str)]
         tokens = [constant.encode(errors="surrogateescape") + b"\n" for constant in constants]
         self._constant_text = view_bytes(b"".join(tokens) + TERMINATOR)
-        self._first_token_index = len(tokens) + 1
-        separators = np.empty(self._first_token_index + schema.column_count + 65, np.int64)
+        separator_count = len(tokens) + schema.column_count + 2 + SPARE_SEPARATOR_COUNT
+        separators = _allocate_block(separator_count)
         address = self._constant_text.ctypes.data
-        separators[: len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
+        separators.T[:, : len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
 
         def get_token_index(source: Source) -> int:
             is_constant = isinstance(source, str)
             return constants.index(str(source)) if is_constant else len(tokens) + 1 + int(source)
 
-        self._label_token_index = -1 if schema.label is None else get_token_index(schema.label)
-        word_count = columns.field_count + -columns.field_count % LANE_COUNT
-        token_indices = np.array([get_token_index(source) for source in schema.fields], np.uint64)
-        self._workspace = Workspace(
+        self.workspace = Workspace(
             separators,
-            token_indices,
-            len(token_indices) > 0 and bool((np.diff(token_indices) == 1).all()),
-            np.zeros(word_count, np.uint64),
-            np.zeros(word_count, np.int64),
-            np.empty(MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
+            first_token_index=len(tokens) + 1,
+            label_token_index=-1 if schema.label is None else get_token_index(schema.label),
+            token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
+            words=_allocate_block(columns.field_count).view(np.uint64),
+            unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
         )
 
     def parse_text(
@@ -74,20 +79,19 @@ class TextParser:
         `MalformedRowError` for an overlong row, or after skipping `max_skipped_count` rows.
         """
         view, columns = view_bytes(text), self._columns
-        max_row_count = min(count_line_feeds(text), len(view) // self._schema.column_count) + 1
-        labels = np.full(max_row_count + LANE_COUNT, np.nan, np.float32)
-        hashes = np.empty((len(labels), columns.field_count), np.uint32)
-        values = np.empty((len(labels), columns.value_count), np.float32)
+        capacity = _estimate_row_count(view, self._schema.column_count)
+        labels = np.empty(capacity, np.float32)
+        hashes = np.empty((capacity, columns.field_count), np.uint32)
+        values = np.empty((capacity, columns.value_count), np.float32)
         source, is_padded = view, False
         offset = row_count = skipped_count = 0
         while True:
-            status, parsed_count, row_offset, next_offset, detail = text_kernels.parse_rows(
+            status, parsed_count, row_offset, next_offset, detail = field_kernels.parse_rows(
                 source,
                 stop - offset,
                 is_padded,
                 self.dialect,
-                self._workspace,
-                self._label_token_index,
+                self.workspace,
                 columns.options.has_real_labels,
                 columns.numeric_count,
                 labels[row_count:],
@@ -102,11 +106,14 @@ class TextParser:
                     raise MalformedRowError(offset + row_offset, cause)
                 source, offset = source[next_offset:], offset + next_offset
                 continue
-            offset += row_offset
-            if is_padded or not is_final or offset >= stop:
+            source, offset = source[row_offset:], offset + row_offset
+            if offset < stop and row_count == len(labels):
+                labels, hashes, values = map(_double_capacity, (labels, hashes, values))
+            elif offset < stop and is_final and not is_padded:
+                # The kernel stops before the last rows, so only those are copied to be padded.
+                source, is_padded = view_bytes(source.tobytes() + TERMINATOR), True
+            else:
                 break
-            # The kernel stops before the last rows, so only those are copied to a padded buffer.
-            source, is_padded = view_bytes(view[offset:].tobytes() + TERMINATOR), True
         numeric_values = values[:row_count] if columns.options.has_numeric_values else None
         return RowBatch(
             labels[:row_count], hashes[:row_count], numeric_values, skipped_count
@@ -125,14 +132,33 @@ class TextParser:
         if status == text_kernels.WRONG_COLUMN_COUNT:
             count, name = self._schema.column_count, _DELIMITER_NAMES[self._schema.delimiter]
             return f"expected {count} {name}-separated fields, found {detail}"
-        start, end = self._workspace.separators[detail : detail + 2].tolist()
+        token_index, row = divmod(detail, BLOCK_ROW_COUNT)
+        start, end = self.workspace.separators[token_index : token_index + 2, row].tolist()
         size = min(end - start - 1, MAX_QUOTED_SIZE)
         token = ctypes.string_at(start + 1, size).decode(errors="replace")
         if status == text_kernels.INVALID_LABEL:
             return describe_invalid_label(token, self._columns)
-        column = detail - self._first_token_index + 1
+        column = token_index - self.workspace.first_token_index + 1
         location = f"column {column}" if column > 0 else "a partition directory"
         return f"invalid number {token!r} in {location}"
+
+
+def _estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
+    """Return a likely upper bound. Counting every line would read `text` from memory twice."""
+    sample = text[:_SAMPLE_SIZE]
+    row_count = _CAPACITY_FACTOR * count_line_feeds(sample.data) * len(text) / max(len(sample), 1)
+    return min(int(row_count), len(text) // column_count) + 1
+
+
+def _double_capacity(rows: NDArray[Any]) -> NDArray[Any]:
+    return np.concatenate((rows, np.empty_like(rows)))
+
+
+def _allocate_block(size: int) -> NDArray[np.int64]:
+    """Return `size` words for each row of a block, aligned to the cache lines."""
+    words = np.empty(size * BLOCK_ROW_COUNT + 8, np.int64)
+    aligned = words[-words.ctypes.data % 64 // 8 :][: size * BLOCK_ROW_COUNT]
+    return aligned.reshape(size, BLOCK_ROW_COUNT)
 
 
 def describe_invalid_label(value: object, columns: Columns) -> str:

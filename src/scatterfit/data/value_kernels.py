@@ -1,8 +1,6 @@
 """Kernels that parse and hash one value of any format. docs/feature-hashing.md is their spec.
 
 Tokens are (start, end) pairs of memory addresses, and loads may run up to 8 bytes past a token.
-Numba's cache does not notice a change to this file: change `text_kernels.py` and
-`column_kernels.py` with it.
 """
 
 import numpy as np
@@ -25,9 +23,9 @@ _MAX_MANTISSA = 10**17
 
 @inline_kernel
 def truncate_word(word: uint64, size: int) -> uint64:
-    """Keep the first `size` bytes. One shift by 64 bits would be undefined, so there are two."""
-    half_shift = uint64(4 * min(max(size, 0), 8))
-    return word ^ (word >> half_shift >> half_shift << half_shift << half_shift)
+    """Keep the first `size` bytes."""
+    shift = uint64(8 * size)
+    return word & ~(~uint64(0) << shift if shift < uint64(64) else uint64(0))
 
 
 @inline_kernel
@@ -205,27 +203,24 @@ def hash_category(field_index: int, start: int, end: int) -> uint64:
 
 
 @inline_kernel
-def _has_byte(word: uint64, byte: int) -> bool:
-    difference = word ^ (_ALL_BYTES * uint64(byte))
-    return bool((difference - _ALL_BYTES) & ~difference & (_ALL_BYTES << uint64(7)) != 0)
+def hash_short_number(field_index: int, word: uint64, size: int) -> tuple[uint64, bool]:
+    """Like `hash_short_category` for a numeric field, where an integer's hash is correct."""
+    value, is_integer = _parse_short_integer(word, size)
+    code = _get_bucket_code(value)
+    return _hash_first_word(field_index, 8 if size else 0, code) >> uint64(32), is_integer
 
 
 @inline_kernel
-def hash_short_value(
-    field_index: int, word: uint64, size: int, is_numeric: bool
-) -> tuple[uint64, bool]:
+def hash_short_category(field_index: int, word: uint64, size: int) -> tuple[uint64, bool]:
     """Return (hash, is correct) without branches, from the first 8 bytes of a token.
 
-    The hash is correct for an integer, and for a category that needs no normalization.
+    The hash is correct if the token is no longer than that and needs no normalization.
     """
     word = truncate_word(word, size)
-    value, is_integer = _parse_short_integer(word, size)
-    is_bucketed = is_numeric & (size > 0)
-    code = _get_bucket_code(value)
-    state = _hash_first_word(field_index, 8 if is_bucketed else size, code if is_bucketed else word)
+    # This is 0 for a space and a point, and for the few other symbols that share their bits.
+    difference = (word ^ _ALL_BYTES * uint64(_SPACE)) & ~(_ALL_BYTES * uint64(_SPACE ^ _POINT))
+    has_symbol = (difference - _ALL_BYTES) & ~difference & (_ALL_BYTES << uint64(7)) != 0
     lowercase = word | uint64(0x20202020)
     is_boolean = (lowercase == _TRUE) | (lowercase | uint64(0x20 << 32) == _FALSE)
-    is_normal = not (_has_byte(word, _POINT) | _has_byte(word, _SPACE) | is_boolean)
-    return state >> uint64(32), (is_numeric & is_integer) | (
-        (not is_numeric) & is_normal & (size <= 8)
-    )
+    state = _hash_first_word(field_index, size & 15, word)
+    return state >> uint64(32), not (has_symbol | is_boolean | (size > 8))

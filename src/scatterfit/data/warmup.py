@@ -20,8 +20,8 @@ def compile_other_kernels() -> None:
     from scatterfit.data.boundaries import find_row_start
     from scatterfit.data.tables import TableConverter
 
-    dialect = TextParser(create_criteo_schema(2), _COLUMNS).dialect
-    find_row_start(view_bytes(TERMINATOR), 0, True, dialect)
+    parser = TextParser(create_criteo_schema(2), _COLUMNS)
+    find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
     batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)

@@ -3,11 +3,11 @@
 from typing import Any
 
 import numpy as np
-from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from scatterfit.data.intrinsics import emit_prefetch
 from scatterfit.kernels import inline_kernel, kernel
 
 LN_2 = 0.6931471805599453
@@ -71,11 +71,9 @@ def _define_prefetch(_context: Any, table_type: Any, index_type: Any) -> Any:
         table = context.make_array(table_type)(context, builder, arguments[0])
         index = context.cast(builder, arguments[1], index_type, types.intp)
         offset = builder.mul(index, builder.extract_value(table.strides, 0))
-        address = builder.gep(builder.bitcast(table.data, cgutils.voidptr_t), [offset])
-        function_type = ir.FunctionType(ir.VoidType(), [address.type] + [cgutils.int32_t] * 3)
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-        # A read, into every cache level, of data.
-        builder.call(function, [address, *map(cgutils.int32_t, (0, 3, 1))])
+        emit_prefetch(
+            builder, builder.gep(builder.bitcast(table.data, cgutils.voidptr_t), [offset])
+        )
         return context.get_dummy_value()
 
     return types.void(table_type, index_type), generate_code
