@@ -18,7 +18,13 @@ from scatterfit.emulator.functions.runtime_api import handle_runtime_request
 from scatterfit.emulator.http import start_http_server
 
 _INHERITED_PREFIXES = ("PYTHON", "NUMBA_", "LD_LIBRARY_PATH")
-_THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+_THREAD_COUNT_VARIABLES = (
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "TOKIO_WORKER_THREADS",
+)
+"""As in the Dockerfile. By default, each library starts a thread for every core of the host."""
 
 
 def draw_cold_start_seconds(median_seconds: float, generator: random.Random) -> float:
