@@ -31,7 +31,9 @@ class Round:
         self._worker, self._topology = worker, worker.run.topology
         self._index = self.outputs.round_index
         self._first_step = self._topology.get_first_step(self._index)
-        self._waiter = Waiter(worker.durations, worker.progress, worker.runtime.random)
+        self._waiter = Waiter(
+            worker.durations, worker.progress, worker.runtime.random, self._topology.grid
+        )
         self._steps = Steps(worker, worker.run.latest, self.outputs, self._waiter)
         self._scope = TaskScope()
         control = worker.supervisor.control
@@ -126,8 +128,9 @@ class Round:
 
     async def _read_update(self) -> None:
         worker, waiter = self._worker, self._waiter
-        if self._first_step is Step.CONTRIBUTION:
-            tasks = self._topology.list_update_inputs(self._index)
+        tasks = self._topology.list_update_inputs(self._index)
+        has_deltas = all(task in worker.replica.prefetched_deltas for task in tasks)
+        if self._first_step is Step.CONTRIBUTION and not has_deltas:
             with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
                 await waiter.read_all("read deltas", tasks, self._prefetch_deltas)
         with worker.timeline.record_span(self._index, "read manifest"):

@@ -159,6 +159,8 @@ class Steps:
             fields = {"staged": tuple(map(bytes, payloads))}
         elif step is Step.CONTRIBUTION:
             fields = self._describe_version(headers, payloads, coverage)
+            if not self._topology.grid.is_two_level:
+                self._keep_deltas(task, headers, payloads)
             totals = sum_first_epoch(fields["history"], worker.run.spec.job.training)
             skipped_row_count = totals.skipped_row_count
         else:
@@ -177,6 +179,12 @@ class Steps:
         with self._record_work(task, "write manifest"):
             commit = await worker.run.commit(manifest)
         worker.scope.start(collect_garbage(worker.run, commit))
+
+    def _keep_deltas(self, task: Task, headers: list[Header], deltas: list[Buffer]) -> None:
+        """With one level, the inputs of the commit are the deltas that the replica needs next."""
+        sources = self._topology.list_inputs(task)
+        for source, header, delta in zip(sources, headers, deltas, strict=True):
+            self._worker.replica.prefetched_deltas[source] = [Section(header, delta)]
 
     def _describe_version(
         self, headers: list[Header], payloads: list[Buffer], coverage: Coverage

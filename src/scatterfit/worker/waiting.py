@@ -8,6 +8,7 @@ from random import Random
 from typing import TypeVar
 
 from scatterfit.concurrency import get_monotonic_time, map_concurrently
+from scatterfit.grid import Grid
 from scatterfit.protocol.topology import Task
 from scatterfit.worker.timing import Durations, Progress
 
@@ -21,6 +22,13 @@ MIN_PROBE_SECONDS = 0.15
 MAX_FIRST_ATTEMPT_SECONDS = 0.3
 MAX_OVERDUE_SECONDS = 4.0
 READ_CONCURRENCY = 48
+MAX_EAGER_SHARD_COUNT = 16
+"""With so few inputs, the polls that a late first attempt saves cost less than its delay."""
+
+
+def is_polling_eager(grid: Grid) -> bool:
+    """Return whether a reader polls all its inputs from the start of a wait."""
+    return grid.shard_count <= MAX_EAGER_SHARD_COUNT and not grid.is_two_level
 
 
 @dataclass(eq=False)
@@ -34,18 +42,21 @@ class Wait:
 class Waiter:
     """Reads task outputs as they appear, and shows the takeover monitor what is overdue."""
 
-    def __init__(self, durations: Durations, progress: Progress, random: Random) -> None:
+    def __init__(
+        self, durations: Durations, progress: Progress, random: Random, grid: Grid
+    ) -> None:
         self.waits: list[Wait] = []
         self.present: set[Task] = set()
         self._durations, self._progress, self._random = durations, progress, random
+        self._is_eager = is_polling_eager(grid)
 
     async def read_all(
         self, activity: str, tasks: Sequence[Task], read: Callable[[Task], Awaitable[Result | None]]
     ) -> list[Result]:
         """Return `read(task)` for all `tasks`, once none of them is None.
 
-        The first attempt comes shortly before the last output usually appears. If that is far off,
-        one output is polled until it appears, and only then all others.
+        Unless polling is eager, the first attempt comes shortly before the last output usually
+        appears. If that is far off, one output is polled until it appears, and then the others.
         """
         start_time = ready_time = get_monotonic_time()
         typical_seconds = self._durations.get_typical(activity, default=0.6)
@@ -66,7 +77,7 @@ class Waiter:
 
         self.waits.append(wait)
         try:
-            ready_seconds = self._durations.get_typical(f"{activity} delay", default=math.inf)
+            ready_seconds = self._get_ready_seconds(activity)
             delay = FIRST_ATTEMPT_FACTOR * ready_seconds if ready_seconds < math.inf else 0.0
             await asyncio.sleep(min(delay, MAX_FIRST_ATTEMPT_SECONDS))
             ready_time = start_time + delay / 2
@@ -78,6 +89,12 @@ class Waiter:
         self._durations.add_sample(activity, get_monotonic_time() - start_time)
         self._durations.add_sample(f"{activity} delay", ready_time - start_time)
         return [results[task] for task in tasks]
+
+    def _get_ready_seconds(self, activity: str) -> float:
+        """Return how long after the start of `activity` its last input is expected."""
+        if self._is_eager:
+            return 0.0
+        return self._durations.get_typical(f"{activity} delay", default=math.inf)
 
     def _get_poll_interval(self, start_time: float, poll_count: int) -> float:
         waited_seconds = get_monotonic_time() - start_time

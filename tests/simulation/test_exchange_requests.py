@@ -1,0 +1,22 @@
+"""The requests of a run without faults."""
+
+from collections import Counter
+
+import pytest
+
+from scatterfit.worker.waiting import MAX_EAGER_SHARD_COUNT
+from simulation.checker import check_history
+from simulation.scenario import Scenario
+from simulation.world import simulate
+
+
+@pytest.mark.parametrize("shard_count", [MAX_EAGER_SHARD_COUNT, MAX_EAGER_SHARD_COUNT + 1])
+def test_the_committer_reads_the_deltas_no_more_often_than_other_workers(shard_count):
+    world = simulate(Scenario(shard_count=shard_count, round_count=4, is_client_attached=False))
+    assert check_history(world.history) == []
+    reads = [r for r in world.history.requests if r.method == "get" and r.status < 300]
+    read_counts = Counter(
+        read.agent for read in reads if "versions/0004/" in read.key and "worker" in read.agent
+    )
+    assert len(read_counts) == shard_count
+    assert max(read_counts.values()) < 1.5 * shard_count
