@@ -3,6 +3,7 @@ from itertools import repeat
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.schema import create_criteo_schema
@@ -70,3 +71,12 @@ def test_criteo_value_that_equals_a_column_name_is_not_a_header(tmp_path):
 def test_list_of_records_is_refused_with_the_accepted_types():
     with pytest.raises(InvalidInputError, match="a mapping from column names"):
         list(iterate_input_batches([{"I1": 1}], CONFIG))
+
+
+@pytest.mark.parametrize(
+    ("source", "message"),
+    [({"x": 1.0}, "is one value"), ({"x": "ab"}, "is one value"), ("s3://a/b", "not s3:// URLs")],
+)
+def test_single_values_and_urls_are_refused(source, message):
+    with pytest.raises(InvalidInputError, match=message):
+        list(iterate_input_batches(source, replace(CONFIG, categorical=("x",))))

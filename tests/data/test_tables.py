@@ -47,6 +47,14 @@ def test_values_hash_like_their_text(array, texts):
         assert hash_column(array, NUMERIC) == [hash_number(0, text) for text in numbers]
 
 
+def test_list_may_hold_unsigned_64_bit_identifiers():
+    rows = list_rows(iterate_input_batches({"x": [2**64 - 1, None]}, CATEGORICAL))
+    assert [row[1] for row in rows] == [
+        hash_category(0, b"%d" % (2**64 - 1)),
+        hash_category(0, b""),
+    ]
+
+
 @pytest.mark.parametrize("kind", [pa.timestamp("s"), pa.timestamp("ns"), pa.date32()])
 def test_times_hash_like_iso_text(kind):
     value = NOON.date() if kind == pa.date32() else NOON

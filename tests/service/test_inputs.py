@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import asdict
 
 import scatterfit
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from tests.data.formats import CONFIG, ENCODERS, generate_rows
 from tests.jobs import INSTANT_EMULATOR
 
@@ -49,6 +49,26 @@ def test_tolerance_applies_to_the_total_of_all_shards(job):
     assert "30 malformed rows" in result.reason
     with pytest.raises(InvalidInputError, match="30 malformed rows"):
         scatterfit.train_reference(job)
+
+
+def test_holdout_that_is_trained_on_is_noted_or_refused(job, caplog):
+    job["data"]["max_skipped_row_count"] = 30
+    scatterfit.plan(job)
+    assert "data.train also selects 1 of the files of data.holdout" in caplog.text
+    with pytest.raises(InvalidJobError, match="cannot rely on them"):
+        scatterfit.plan({**job, "registry": {"warm_start": False}})
+
+
+def test_file_behind_a_symbolic_link_is_not_read_twice(job, tmp_path):
+    (tmp_path / "logs" / "latest").symlink_to("csv")
+    with pytest.raises(InvalidJobError, match=r"logs/csv is selected again as .*logs/latest"):
+        scatterfit.plan(job)
+
+
+def test_label_in_another_letter_case_is_not_a_feature(job):
+    job["data"]["categorical"] = ["Clicked"]
+    with pytest.raises(InvalidInputError, match="label column 'clicked' is also listed"):
+        scatterfit.plan(job)
 
 
 def test_worker_imports_no_library_of_another_format():

@@ -67,6 +67,8 @@ def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
 
 def _expand_path(path: Path) -> list[str]:
     """Return absolute paths, in which all partition directories are visible."""
+    if path.parts[:1] == ("s3:",):
+        raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
     name = str(path.absolute())
     if path.exists() and not path.is_dir():
         return [name]

@@ -77,6 +77,10 @@ def match_columns(
             f"{_list_names(names)}; the job selects from them with data.label, data.numeric and "
             "data.categorical"
         )
+    if has_label and isinstance(sources[0], int) and sources[0] in sources[1:]:
+        raise InvalidInputError(
+            f"{file_name}: the label column {names[sources[0]]!r} is also listed as a feature"
+        )
     return (sources[0] if has_label else None), tuple(sources[has_label:])
 
 

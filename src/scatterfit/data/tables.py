@@ -127,7 +127,7 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
             keys = list(table)
             converter = TableConverter(list(map(str, keys)), TABLE_NAME, config, columns, False)
             arrays = {
-                str(key): pa.array(table[key], from_pandas=True)
+                str(key): _convert_column(table[key])
                 for key in keys
                 if str(key) in converter.column_names
             }
@@ -138,3 +138,12 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
         yield from converter.convert_batches(batches, 0, 0)
     except (pa.ArrowInvalid, pa.ArrowTypeError, OverflowError) as error:
         raise InvalidInputError(f"{TABLE_NAME} cannot be converted to Arrow: {error}") from None
+
+
+def _convert_column(values: Any) -> pa.Array:
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
+    try:
+        return pa.array(values, from_pandas=True)
+    except OverflowError:  # Arrow infers int64, and identifiers can have all 64 bits.
+        return pa.array(values, pa.uint64(), from_pandas=True)

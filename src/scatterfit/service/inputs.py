@@ -1,7 +1,8 @@
 """Lists, inspects and uploads the input files of a job."""
 
 import asyncio
-from collections import Counter
+import logging
+import os
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -33,6 +34,8 @@ UPLOAD_CONCURRENCY = 16
 SMALL_UPLOAD_CONCURRENCY = 64
 SMALL_FILE_SIZE = 1 << 20
 
+_logger = logging.getLogger(__name__)
+
 
 class ClientStorage(LocalStorage):
     """Reads local files and objects from threads, and keeps staged parts on disk."""
@@ -62,18 +65,48 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
             return await _list_objects(client, pattern)
         return list_local_files(pattern)
 
-    async def inspect_patterns(patterns: str | tuple[str, ...], seed: int | None = None) -> Dataset:
+    async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
         listings = await map_concurrently(list_files, list_patterns(patterns), LISTING_CONCURRENCY)
-        files = [file for listing in listings for file in listing]
-        name, count = Counter(file.name for file in files).most_common(1)[0]
-        if count > 1:
-            raise InvalidJobError(f"{name} is selected {count} times, so its rows would repeat")
+        return _index_files([file for listing in listings for file in listing])
+
+    async def inspect_selection(selection: dict[str, InputFile], seed: int | None) -> Dataset:
+        files = list(selection.values())
         with ThreadBridge() as bridge:
             storage, options = ClientStorage(client, bridge), get_row_options(job.model)
             return await asyncio.to_thread(inspect_files, files, job.data, storage, options, seed)
 
-    train = await inspect_patterns(job.data.train, job.training.seed if job.data.shuffle else None)
-    return Inputs(train, await inspect_patterns(job.data.holdout) if job.data.holdout else None)
+    train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
+    _check_holdout(job, [file for name, file in holdout.items() if name in train and file.size])
+    return Inputs(
+        await inspect_selection(train, job.training.seed if job.data.shuffle else None),
+        await inspect_selection(holdout, None) if holdout else None,
+    )
+
+
+def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
+    """Return `files` by their URL or by their path without symbolic links, which must be unique."""
+    selection: dict[str, InputFile] = {}
+    for file in files:
+        name = file.name if file.bucket else os.path.realpath(file.name)
+        if name in selection:
+            raise InvalidJobError(
+                f"{selection[name].name} is selected again as {file.name}, so its rows would repeat"
+            )
+        selection[name] = file
+    return selection
+
+
+def _check_holdout(job: Job, shared_files: list[InputFile]) -> None:
+    """Note holdout files that are also trained on, or refuse them if a gate relies on them."""
+    if not shared_files:
+        return
+    message = (
+        f"data.train also selects {len(shared_files)} of the files of data.holdout, such as "
+        f"{shared_files[0].name}, so the metrics overstate the model"
+    )
+    if job.registry is not None:
+        raise InvalidJobError(f"{message}, and the gate of [registry] cannot rely on them")
+    _logger.warning("note: %s", message)
 
 
 async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs) -> Inputs:

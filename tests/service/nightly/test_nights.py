@@ -113,6 +113,10 @@ def test_three_scheduled_nights_warm_start_and_each_trains_once(tmp_path, job, p
     backfill = run_json_command(tmp_path, "train", job, "--date", DATES[1])
     assert backfill["model_digest"] == runs[1].model_digest
     assert "later than" in backfill["promotion"]["failures"][0]
+    scatterfit.write_report(backfill["run_id"], tmp_path / "page.html", platform=platform)
+    assert (
+        f"from run {run_ids[0]}. The model was not promoted" in (tmp_path / "page.html").read_text()
+    )
 
 
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
@@ -179,6 +183,7 @@ def test_missed_and_interrupted_dates_are_listed_until_they_are_repeated(tmp_pat
 
 
 def test_schedule_reports_missing_logs_and_can_be_removed(tmp_path, job, platform):
+    assert "fires only while" in run_command(tmp_path, "schedule", job).stderr
     (status,) = run_json_command(tmp_path, "schedule", job)["schedules"]
     assert date.fromisoformat(status["first_date"]) >= get_utc_date(time.time() - 60)
     scatterfit.schedule(job, first_date=DATES[0], platform=platform)

@@ -1,6 +1,7 @@
 """The Python API of schedules and the registry."""
 
 import datetime
+import logging
 import os
 import time
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 from scatterfit.concurrency import map_concurrently, run_coroutine
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
 from scatterfit.errors import InvalidJobError
-from scatterfit.service.connection import Connection, PlatformSource, open_connection
+from scatterfit.service.connection import Connection, PlatformSource, find_platform, open_connection
 from scatterfit.service.nightly.history import ScheduleStatus, describe_schedule
 from scatterfit.service.nightly.registry import Registry, RegistryEntry
 from scatterfit.service.nightly.schedules import (
@@ -18,6 +19,8 @@ from scatterfit.service.nightly.schedules import (
     read_schedule,
     write_schedule,
 )
+
+_logger = logging.getLogger(__name__)
 
 
 def schedule(
@@ -44,6 +47,8 @@ def schedule(
         await write_schedule(client, bucket, stored)
         return await describe_schedule(connection, stored, time.time())
 
+    if find_platform(platform, template) is None:
+        _logger.warning("note: a local schedule fires only while `scatterfit emulator` runs here")
     with open_connection(platform, template) as connection:
         return run_coroutine(store_schedule(connection))
 

@@ -75,6 +75,7 @@ def _create_summary(history: RunHistory, tenures: list[Tenure]) -> list[Element]
     figures = {
         "version": f"{status.version} of {status.round_count}",
         "rows": f"{status.row_count:,}",
+        **({"skipped rows": f"{status.skipped_row_count:,}"} if status.skipped_row_count else {}),
         "time": f"{status.wall_seconds or 0:,.1f} s",
         "bill": f"${status.cost_usd.total:.4f}" if status.cost_usd else "unknown",
         **{name.replace("_", " "): f"{x:.4f}" for name, x in metrics.items() if x is not None},
@@ -91,9 +92,15 @@ def _create_summary(history: RunHistory, tenures: list[Tenure]) -> list[Element]
     )
     state = create_element("span", status.state, class_=f"state {status.state}")
     submit_time = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(history.submit_time))
+    notes = [
+        f"Submitted at {submit_time} UTC.",
+        f"The job's date is {status.date}." if status.date else None,
+        f"It continues from run {status.warm_start_run}." if status.warm_start_run else None,
+        f"The model was {status.promotion.format_outcome()}." if status.promotion else None,
+    ]
     return [
         create_element("h1", str(status.run_id), state),
-        create_note(f"Submitted at {submit_time} UTC."),
+        create_note(" ".join(filter(None, notes))),
         *([create_element("pre", status.reason, class_="reason")] if status.reason else []),
         create_element("dl", *cards),
     ]
