@@ -24,6 +24,7 @@ from scatterfit.service.operations import operate_on_run
 
 PR_SET_THP_DISABLE = 41
 ROWS_PER_SHARD = 400_000
+"""Also the size of the holdout. A much smaller one would be staged before the first row."""
 
 
 def create_parser():
@@ -69,7 +70,10 @@ def main():
         ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
     with tempfile.TemporaryDirectory() as name:
         workload = scatterfit.Workload(seed=secrets.randbelow(2**32))
-        scatterfit.generate_logs(name, ROWS_PER_SHARD * arguments.shard_count, workload=workload)
+        row_count = ROWS_PER_SHARD * arguments.shard_count
+        scatterfit.generate_logs(
+            name, row_count, workload=workload, holdout_row_count=ROWS_PER_SHARD
+        )
         for memory_mb in arguments.memory_mb:
             jobs = [
                 measure_job(arguments, Path(name), memory_mb) for _ in range(arguments.job_count)

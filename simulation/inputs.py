@@ -88,6 +88,7 @@ class SimulatedRowSource:
         inputs = self._inputs
         file = inputs.files[sum(chunk.label) % len(inputs.files)]
         data = await read_input_range(self._run.client, file, 0, inputs.get_stored_size(chunk))
+        await self._runtime.has_kernels.wait()
         batch = inputs.create_batch(chunk, data)
         await self._runtime.processor.consume(self._workload.parse_seconds * batch.round_fraction)
         return batch

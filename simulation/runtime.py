@@ -35,6 +35,7 @@ class SimulatedRuntime(Process):
         self.clock_offset_seconds = self.cut_off_end_time = self._charged_seconds = 0.0
         self._serial_lock, self._invoker_lock = asyncio.Lock(), asyncio.Lock()
         self._has_invoker = not is_function
+        self.has_kernels = asyncio.Event()
 
     def create_client(self):
         return StoreClient(self.store, self.random)
@@ -64,11 +65,14 @@ class SimulatedRuntime(Process):
                 self._has_invoker = True
         await self.world.functions.invoke(self, invocation)
 
-    async def load_computation(self, run):
+    async def load_model(self, run):
         scenario = self.world.scenario
         await self.run_serially(lambda: self.charge_cpu(scenario.workload.import_seconds))
-        model = MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self)
-        return model, SimulatedRowSource(self, run)
+        self.has_kernels.set()
+        return MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self)
+
+    async def open_rows(self, run):
+        return SimulatedRowSource(self, run)
 
     async def run_blocking(self, function):
         await asyncio.sleep(0)

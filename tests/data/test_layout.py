@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.dataset import inspect_files
-from scatterfit.data.layout import build_layout, list_chunks
+from scatterfit.data.layout import build_layout, list_chunks, read_chunk
 from scatterfit.data.staging import stage_shard
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 from tests.data import helpers
@@ -139,3 +139,18 @@ def test_input_that_changed_after_inspection_is_rejected():
     storage.contents["day_0"] = join_lines([b"\n" * len(LINES[0]), *LINES[1:]])
     with pytest.raises(InvalidInputError, match="day_0: the input changed"):
         build_layout(dataset, [stage_shard(dataset, 0, 1, storage)])
+
+
+@settings(deadline=None, derandomize=True, max_examples=20)
+@given(st.fractions(0, 1))
+def test_text_is_downloaded_once_and_before_the_kernels_are_needed(position):
+    storage, events = MemoryStorage(join_lines(LINES)), []
+    with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0):
+        layout = create_layout(storage)
+    chunks = list_chunks(layout, Fraction(0), position) + list_chunks(layout, position, Fraction(1))
+    storage.read_sizes = events
+    batches = [
+        read_chunk(layout, chunk, storage, lambda: events.append("wait")) for chunk in chunks
+    ]
+    assert helpers.list_rows(batches) == EXPECTED_ROWS
+    assert [event == "wait" for event in events] == [False, True] * len(chunks)

@@ -1,11 +1,13 @@
 """What an invocation leaves behind in a warm process."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 from concurrent.futures import CancelledError
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import uvloop
 
@@ -26,11 +28,11 @@ class SlowVersion:
 def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch):
     version, threads = SlowVersion(), []
     run = SimpleNamespace(
-        client=None, spec=SimpleNamespace(job=SimpleNamespace(warm_start_run="base"), round_count=1)
+        client=None, spec=SimpleNamespace(job=Mock(warm_start_run="base"), round_count=1)
     )
 
     async def exit_during_load(runtime, invocation):
-        model, _ = await runtime.load_computation(run)
+        model = await runtime.load_model(run)
         threads.append(threading.Thread(target=lambda: create_replica(model), daemon=True))
         threads[0].start()
         await version.has_reader.wait()
@@ -41,9 +43,15 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
 
     monkeypatch.setattr(handler, "S3Store", Mock())
     monkeypatch.setattr(handler, "run_worker", exit_during_load)
-    monkeypatch.setattr(handler.LambdaRuntime, "_load_computation", lambda *_: (Mock(), None))
+    monkeypatch.setattr(handler, "_create_model", Mock())
+    monkeypatch.setattr(handler.LambdaRuntime, "_decode_inputs", MagicMock())
     monkeypatch.setattr(warm_start, "open_run", AsyncMock(return_value=run))
     monkeypatch.setattr(warm_start, "open_version", AsyncMock(return_value=version))
     uvloop.run(handler.serve_event(Mock(), context=None))
     threads[0].join(timeout=30)
     assert not threads[0].is_alive()
+
+
+def test_the_handler_imports_no_numpy():
+    code = "import sys, scatterfit.service.handler; print('numpy' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"

@@ -10,8 +10,7 @@ import msgspec
 import xxhash
 
 from scatterfit.data.inflate import RestartPoint
-from scatterfit.data.interface import InputStorage
-from scatterfit.data.parts import StagedPart
+from scatterfit.data.interface import InputStorage, StagedPart
 from scatterfit.data.stream import TextPosition
 
 _CHECKSUM_SIZE = 8

@@ -70,6 +70,24 @@ class RowBatch:
         return replace(self, is_divergence_check=True, skipped_row_count=0)
 
 
+class StagedPart(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive rows of one or more consecutive files."""
+
+    name: str
+    row_count: int
+    file_index: int
+    """The first file of the sequence that this part belongs to. It orders the parts."""
+
+
+class StagedShard(msgspec.Struct, frozen=True):
+    """The result of `stage_shard`."""
+
+    shard_index: int
+    shard_count: int
+    parts: list[StagedPart]
+    skipped_row_count: int
+
+
 class FileSource(Protocol):
     """Blocking, thread-safe access to input files."""
 

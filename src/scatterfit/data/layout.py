@@ -1,8 +1,11 @@
-"""Random access to an input by position, from 0 (its first row) to 1 (its end)."""
+"""Random access to an input by position, from 0 (its first row) to 1 (its end).
+
+Imports no kernel, so that a cold worker downloads its first chunks while it loads them.
+"""
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from itertools import accumulate, pairwise
@@ -11,10 +14,9 @@ from typing import NamedTuple
 import msgspec
 
 from scatterfit.data.dataset import Dataset, create_empty_input_error, describe_files
-from scatterfit.data.interface import InputStorage, RowBatch
-from scatterfit.data.parts import StagedPart, StagedShard, concatenate_batches, read_part_rows
-from scatterfit.data.ranges import read_text_range
-from scatterfit.data.schema import check_skipped_row_count
+from scatterfit.data.interface import FileSource, InputStorage, RowBatch, StagedPart, StagedShard
+from scatterfit.data.reading import FileReader, create_reader
+from scatterfit.data.schema import OVERLAP_SIZE, check_skipped_row_count
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 
 CHUNK_SIZE = 8 << 20
@@ -100,9 +102,21 @@ def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> list[Chunk]:
     return chunks
 
 
-def read_chunk(layout: Layout, chunk: Chunk, storage: InputStorage) -> RowBatch:
-    """Read and parse a chunk. Thread-safe, and the parsers release the GIL."""
-    batch = _read_units(layout.dataset, layout.segments[chunk.segment_index], chunk, storage)
+def read_chunk(
+    layout: Layout,
+    chunk: Chunk,
+    storage: InputStorage,
+    wait_for_kernels: Callable[[], object] | None = None,
+) -> RowBatch:
+    """Read and parse a chunk. Thread-safe, and the parsers release the GIL.
+
+    `wait_for_kernels` is called before any import, and after the download of unquoted text.
+    """
+    segment, source = layout.segments[chunk.segment_index], None
+    if wait_for_kernels is not None:
+        source = _prefetch_text(layout.dataset, segment, chunk, storage)
+        wait_for_kernels()
+    batch = _read_units(layout.dataset, segment, chunk, storage, source or storage)
     if chunk.segment_index == chunk.start == 0:
         batch = replace(batch, skipped_row_count=batch.skipped_row_count + layout.skipped_row_count)
     if layout.dataset.shuffle_seed is None:
@@ -112,17 +126,29 @@ def read_chunk(layout: Layout, chunk: Chunk, storage: InputStorage) -> RowBatch:
     return shuffle_rows(batch, (layout.dataset.shuffle_seed, chunk.segment_index, chunk.start))
 
 
+def _prefetch_text(
+    dataset: Dataset, segment: Segment, chunk: Chunk, source: FileSource
+) -> FileSource:
+    """Return a source that holds the bytes that `read_text_range` reads first."""
+    if isinstance(segment, TextFile) and dataset.get_schema(segment.file_index).quoting == "none":
+        source = reader = FileReader(dataset.files[segment.file_index], source)
+        reader.prefetch_ranges([range(max(chunk.start - 1, 0), chunk.end + OVERLAP_SIZE)])
+    return source
+
+
 def _read_units(
-    dataset: Dataset, segment: Segment, chunk: Chunk, storage: InputStorage
+    dataset: Dataset, segment: Segment, chunk: Chunk, storage: InputStorage, source: FileSource
 ) -> RowBatch:
+    from scatterfit.data.parts import concatenate_batches, read_part_rows
+    from scatterfit.data.ranges import read_text_range
+
     config, columns, start, end = dataset.config, dataset.columns, chunk.start, chunk.end
     if isinstance(segment, StagedPart):
         return read_part_rows(segment.name, segment.row_count, columns, start, end, storage)
     file, schema = dataset.files[segment.file_index], dataset.get_schema(segment.file_index)
     if isinstance(segment, TextFile):
-        return read_text_range(file, schema, start, end, config, columns, storage)
+        return read_text_range(file, schema, start, end, config, columns, source)
     from scatterfit.data.parquet import MAX_GAP_SIZE, iterate_parquet_batches
-    from scatterfit.data.reading import create_reader
 
     reader = create_reader(file, storage, MAX_GAP_SIZE)
     rows = slice(segment.first_row + start, segment.first_row + end)

@@ -8,7 +8,6 @@ block's index.
 
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
@@ -20,24 +19,6 @@ from scatterfit.errors import CorruptObjectError
 
 BLOCK_ROW_COUNT = 1024
 _CHECKSUM_SIZE = 8
-
-
-class StagedPart(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive rows of one or more consecutive files."""
-
-    name: str
-    row_count: int
-    file_index: int
-    """The first file of the sequence that this part belongs to. It orders the parts."""
-
-
-class StagedShard(msgspec.Struct, frozen=True):
-    """The result of `stage_shard`."""
-
-    shard_index: int
-    shard_count: int
-    parts: list[StagedPart]
-    skipped_row_count: int
 
 
 def concatenate_batches(batches: Sequence[RowBatch], columns: Columns) -> RowBatch:

@@ -6,12 +6,11 @@ from scatterfit.buffers import Buffer
 from scatterfit.config.data import DataConfig
 from scatterfit.data.columns import Columns
 from scatterfit.data.interface import FileSource, InputFile, RowBatch
-from scatterfit.data.schema import MAX_ROW_SIZE, Schema, create_row_error
+from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema, create_row_error
 from scatterfit.data.text import TERMINATOR, MalformedRowError, TextParser, view_bytes
 from scatterfit.data.text_kernels import PADDING_SIZE
 from scatterfit.errors import InvalidInputError
 
-OVERLAP_SIZE = 4096
 LOOKBEHIND_SIZE = 2 * MAX_ROW_SIZE + 2
 MAX_LOOKBEHIND_SIZE = 128 << 20
 

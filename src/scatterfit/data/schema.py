@@ -8,6 +8,8 @@ import msgspec
 from scatterfit.config.data import DataConfig, Format, Quoting
 from scatterfit.errors import InvalidInputError
 
+OVERLAP_SIZE = 4096
+"""The bytes that are read past a range of text, which usually complete its last row."""
 MAX_ROW_SIZE = 65536
 """The limit on a text row, in bytes."""
 MAX_COLUMN_COUNT = 10_000

@@ -12,14 +12,8 @@ from scatterfit.data.checkpoints import Checkpoint, Cursor, read_latest_checkpoi
 from scatterfit.data.compression import MAGIC_SIZE, detect_compression, iterate_blocks
 from scatterfit.data.dataset import Dataset, StagingUnit
 from scatterfit.data.inflate import RestartPoint, iterate_gzip_blocks
-from scatterfit.data.interface import InputStorage, RowBatch
-from scatterfit.data.parts import (
-    StagedPart,
-    StagedShard,
-    concatenate_batches,
-    encode_records,
-    write_part,
-)
+from scatterfit.data.interface import InputStorage, RowBatch, StagedPart, StagedShard
+from scatterfit.data.parts import concatenate_batches, encode_records, write_part
 from scatterfit.data.reading import FileReader, create_reader, map_ahead
 from scatterfit.data.schema import check_skipped_row_count
 from scatterfit.data.stream import StreamParser, iterate_stored_batches

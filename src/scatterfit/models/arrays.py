@@ -1,7 +1,5 @@
 """Conversions between arrays and bytes that give every kernel a single signature."""
 
-import mmap
-from contextlib import suppress
 from typing import Any, TypeVar
 
 import numpy as np
@@ -10,6 +8,7 @@ from numpy.typing import NDArray
 
 from scatterfit.buffers import Buffer
 from scatterfit.errors import ModelError
+from scatterfit.models.pages import map_pages
 
 Bytes = NDArray[np.uint8]
 DIGEST_BLOCK_ROW_COUNT = 16384
@@ -46,9 +45,7 @@ def allocate_rows(row_count: int, column_count: int) -> Floats:
 
     Pages use memory from their first write until the matrix is released.
     """
-    memory = mmap.mmap(-1, max(1, 4 * row_count * column_count), flags=mmap.MAP_PRIVATE)
-    with suppress(AttributeError, OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE)
+    memory = map_pages(4 * row_count * column_count)
     return np.ndarray((row_count, column_count), np.float32, memory)
 
 

@@ -15,6 +15,7 @@ from scatterfit.models.interface import Statistics, sum_statistics
 from scatterfit.models.logits import compute_logits
 from scatterfit.models.merge_rule import MergeRule
 from scatterfit.models.metrics import evaluate_logits, sum_losses
+from scatterfit.models.pages import FAULT_THREAD_COUNT
 from scatterfit.models.partition import TablePartition, split_into_blocks
 from scatterfit.models.shape import RowShape
 from scatterfit.models.step_sizes import StepSettings, derive_shard_settings
@@ -31,8 +32,6 @@ from scatterfit.models.undo_log import (
 )
 
 BLOCK_ROW_COUNT = 2**15
-INITIALIZATION_THREAD_COUNT = 4
-"""Creating version 0 mostly waits for page faults, which threads take in parallel."""
 
 
 @dataclass(frozen=True)
@@ -63,7 +62,7 @@ class HashedLearner:
             spec.exchange.initialize_rows(rows, start)
 
         starts = range(0, len(self._table), BLOCK_ROW_COUNT)
-        with ThreadPoolExecutor(INITIALIZATION_THREAD_COUNT) as executor:
+        with ThreadPoolExecutor(FAULT_THREAD_COUNT) as executor:
             list(executor.map(initialize_block, starts))
 
     def train_shard(

@@ -37,19 +37,24 @@ def apply_warm_start(model: Model, base: BaseVersion | None) -> Model:
     return _WarmModel(model, base)
 
 
+def remove_warm_start(model: Model) -> Model:
+    """Invert `apply_warm_start`, for a replica that loads a later version anyway."""
+    return model.inner if isinstance(model, _WarmModel) else model
+
+
 class _WarmModel:
     def __init__(self, model: Model, base: BaseVersion) -> None:
-        self._model, self._base = model, base
+        self.inner, self._base = model, base
 
     def create_replica(self) -> Replica:
-        replica, indices = self._model.create_replica(), range(self._base.slice_count)
+        replica, indices = self.inner.create_replica(), range(self._base.slice_count)
         with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
             for index, parameters in enumerate(executor.map(self._base.read_parameters, indices)):
                 replica.load_slice(index, parameters)
         return replica
 
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
-        return self._model.sum_sections(slice_group_index, sections)
+        return self.inner.sum_sections(slice_group_index, sections)
 
     def merge_slice(
         self,
@@ -59,13 +64,13 @@ class _WarmModel:
         history: Sequence[Statistics],
     ) -> tuple[SliceState, Buffer]:
         parent = parent or self._base.read_state(slice_index)
-        return self._model.merge_slice(slice_index, parent, sections, history)
+        return self.inner.merge_slice(slice_index, parent, sections, history)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
-        return self._model.compute_metrics(evaluations)
+        return self.inner.compute_metrics(evaluations)
 
 
 class _WarmProbabilisticModel(_WarmModel):
     def compute_reliability(self, evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
-        assert isinstance(self._model, ProbabilisticModel)
-        return self._model.compute_reliability(evaluations)
+        assert isinstance(self.inner, ProbabilisticModel)
+        return self.inner.compute_reliability(evaluations)

@@ -23,9 +23,18 @@ def retain_freed_memory() -> None:
 
 @contextmanager
 def pause_garbage_collection() -> Iterator[None]:
-    """Skip the collections that an import triggers, which find almost nothing to free."""
+    """Skip the collections that an import triggers, which find almost nothing to free.
+
+    Later collections also skip every object that exists afterwards, until `collect_all_garbage`.
+    """
     gc.disable()
     try:
         yield
     finally:
+        gc.freeze()
         gc.enable()
+
+
+def collect_all_garbage() -> None:
+    gc.unfreeze()
+    gc.collect()

@@ -1,12 +1,12 @@
 """A worker's entry point, and the `Runtime` of a real invocation."""
 
 import asyncio
-import gc
 import os
 import resource
 import sys
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from importlib import import_module
 from random import Random
 from typing import Any, TypeVar
 
@@ -14,18 +14,26 @@ import msgspec
 import uvloop
 
 from scatterfit.concurrency import ThreadBridge
-from scatterfit.data.interface import RowBatch
+from scatterfit.config.model import ModelConfig
+from scatterfit.data.interface import InputSummary, RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.models.interface import KERNEL_VERSION, Model
+from scatterfit.models.pages import release_reserved_pages, reserve_pages
+from scatterfit.models.shape import ROW_SHAPES
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
-from scatterfit.worker.allocator import pause_garbage_collection, retain_freed_memory
+from scatterfit.worker.allocator import (
+    collect_all_garbage,
+    pause_garbage_collection,
+    retain_freed_memory,
+)
 from scatterfit.worker.inputs import Inputs
 from scatterfit.worker.invoker import Event, LambdaAgent
 from scatterfit.worker.prefetch import MAX_PENDING_COUNT
+from scatterfit.worker.rows import StoreRowSource
 from scatterfit.worker.runtime import RowSource
 from scatterfit.worker.warm_start import open_base_version
 from scatterfit.worker.worker import run_worker
@@ -37,7 +45,7 @@ def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, and return why it exited."""
     event = msgspec.convert(payload, Event)
     # In a warm process, reference cycles hold the previous invocation's sockets and replica.
-    gc.collect()
+    collect_all_garbage()
     retain_freed_memory()
     report = uvloop.run(serve_event(event, context))
     if report.error:
@@ -53,10 +61,13 @@ async def serve_event(event: Event, context: Any) -> InvocationReport:
     assert event.invocation is not None
     with ThreadBridge() as bridge:
         runtime = LambdaRuntime(event, context, bridge)
+        if not event.invocation.descendant_count:  # Imports would delay their invocations.
+            runtime.start_imports()
         try:
             return await run_worker(runtime, event.invocation)
         finally:
             runtime.stop_threads()
+            release_reserved_pages()
 
 
 class LambdaRuntime(LambdaAgent):
@@ -69,6 +80,8 @@ class LambdaRuntime(LambdaAgent):
         self._serial_executor = ThreadPoolExecutor(1)
         self._compute_executor = ThreadPoolExecutor(2)
         self._input_executor = ThreadPoolExecutor(MAX_PENDING_COUNT + 2)
+        self._has_kernels = asyncio.Event()
+        self._inputs: Inputs | None = None
 
     def get_remaining_seconds(self) -> float:
         return float(self._context.get_remaining_time_in_millis()) / 1000
@@ -76,10 +89,25 @@ class LambdaRuntime(LambdaAgent):
     def get_peak_memory_mb(self) -> float:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
 
-    async def load_computation(self, run: Run) -> tuple[Model, RowSource]:
-        model, source = await self.run_serially(lambda: self._load_computation(run))
+    def start_imports(self) -> None:
+        """Import Numba while the spec is being read. `load_model` reports a failure."""
+        self._serial_executor.submit(pause_garbage_collection()(import_module), "scatterfit.warmup")
+
+    async def load_model(self, run: Run) -> Model:
+        inputs = self._decode_inputs(run)
+        # Staging a large input needs the memory first.
+        if all(dataset.is_exact or not dataset.needs_staging for dataset in inputs.list_datasets()):
+            _reserve_table(run.spec.job.model)
+        model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
+        self._has_kernels.set()
         base = await open_base_version(run.client, self.buckets, run.spec.job, self._bridge)
-        return apply_warm_start(model, base), source
+        return apply_warm_start(model, base)
+
+    async def open_rows(self, run: Run) -> RowSource:
+        inputs = self._decode_inputs(run)
+        if inputs.train.shuffle_seed is not None:  # Only one thread at a time may import NumPy.
+            await self._has_kernels.wait()
+        return StoreRowSource(run, inputs, self._input_executor, self._has_kernels)
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_executor, function)
@@ -104,21 +132,28 @@ class LambdaRuntime(LambdaAgent):
         for executor in (self._serial_executor, self._compute_executor, self._input_executor):
             executor.shutdown(wait=False, cancel_futures=True)
 
-    @pause_garbage_collection()
-    def _load_computation(self, run: Run) -> tuple[Model, RowSource]:
-        """Import Numba only here, so that starting descendants and claiming come first."""
-        from scatterfit.models.factory import create_model
-        from scatterfit.warmup import compile_kernels
-        from scatterfit.worker.rows import StoreRowSource
+    def _decode_inputs(self, run: Run) -> Inputs:
+        self._inputs = self._inputs or msgspec.json.decode(run.spec.inputs, type=Inputs)
+        return self._inputs
 
-        spec = run.spec
-        if spec.kernel_version != KERNEL_VERSION:
-            raise ModelError(
-                f"the run needs kernel version {spec.kernel_version}, "
-                f"and the worker has {KERNEL_VERSION}"
-            )
-        compile_kernels(spec.job)
-        inputs = msgspec.json.decode(spec.inputs, type=Inputs)
-        job, summary = spec.job, inputs.train.summary
-        model = create_model(job.model, job.training, summary, run.topology.grid)
-        return model, StoreRowSource(run, inputs, self._input_executor)
+
+def _reserve_table(model: ModelConfig) -> None:
+    """Take the page faults of a hashed model during the imports."""
+    if (shape := ROW_SHAPES.get(model.type)) and model.parameter_count:
+        column_size = 4 * (model.parameter_count // shape.parameter_count)
+        reserve_pages(column_size * shape.inline_column_count, column_size * shape.column_count)
+
+
+@pause_garbage_collection()
+def _create_model(run: Run, summary: InputSummary) -> Model:
+    from scatterfit.models.factory import create_model
+    from scatterfit.warmup import compile_kernels
+
+    spec = run.spec
+    if spec.kernel_version != KERNEL_VERSION:
+        raise ModelError(
+            f"the run needs kernel version {spec.kernel_version}, "
+            f"and the worker has {KERNEL_VERSION}"
+        )
+    compile_kernels(spec.job)
+    return create_model(spec.job.model, spec.job.training, summary, run.topology.grid)

@@ -3,9 +3,10 @@
 import asyncio
 from contextlib import suppress
 
-from scatterfit.concurrency import TaskScope, map_concurrently
+from scatterfit.concurrency import TaskScope, gather, map_concurrently
 from scatterfit.errors import CorruptObjectError, VersionPrunedError
 from scatterfit.models.interface import Model, Replica
+from scatterfit.models.warm_start import remove_warm_start
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import DELTA_SECTION, PARAMETER_SECTION, Task
@@ -14,6 +15,7 @@ from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.signals import RoundInterrupted
 from scatterfit.worker.timing import Timeline
 
+SLICE_REQUEST_COUNT = 32
 DELTA_LATENCY_BYTES = 8 << 20
 """What the link could carry during the request latency of one version's deltas."""
 
@@ -22,56 +24,82 @@ class ReplicaKeeper:
     """Advances a replica. An advance continues when the round that requested it is interrupted."""
 
     def __init__(
-        self, runtime: Runtime, run: Run, model: Model, scope: TaskScope, timeline: Timeline
+        self,
+        runtime: Runtime,
+        run: Run,
+        model: asyncio.Task[Model],
+        scope: TaskScope,
+        timeline: Timeline,
     ) -> None:
         self.prefetched_deltas: dict[Task, list[Section]] = {}
         """Bundles or slices that were read before their manifest. They are not trusted yet."""
         self._runtime, self._run, self._model = runtime, run, model
         self._scope, self._timeline = scope, timeline
-        self._replica: Replica | None = None
+        self._replica: asyncio.Task[Replica] | None = None
         self._version: int | None = None
         self._advance: asyncio.Task[None] | None = None
+
+    def start_advance(self, version: int) -> asyncio.Task[None]:
+        """Return the running step toward `version`, or start one."""
+        if self._advance is None or self._advance.done():
+            self._advance = self._scope.start(self._advance_toward(version))
+        return self._advance
 
     async def get_replica(self, version: int) -> Replica:
         """Return the replica at `version`, which is committed and not older than earlier ones."""
         while self._version != version or self._replica is None:
-            if self._advance is None or self._advance.done():
-                if self._version is None and self._run.get_open_round_index() > version + 2:
-                    raise RoundInterrupted
-                self._advance = self._scope.start(self._advance_toward(version))
-            await asyncio.shield(self._advance)
-        return self._replica
+            is_idle = self._advance is None or self._advance.done()
+            if is_idle and self._version is None and self._run.get_open_round_index() > version + 2:
+                raise RoundInterrupted
+            await asyncio.shield(self.start_advance(version))
+        return self._replica.result()
 
     async def _advance_toward(self, target: int) -> None:
         version, self._version = self._version, None
         try:
             if self._replica is None:
-                with self._timeline.record_span(target + 1, "create replica"):
-                    self._replica = await self._runtime.run_serially(self._model.create_replica)
-                self._version = 0 if await self._is_replay_faster(target) else None
-            elif version is None:
+                is_replayed = await self._is_replay_faster(target)
+                self._replica = self._scope.start(self._create_replica(target, is_replayed))
+                if is_replayed:
+                    await self._replica
+                    self._version = 0
+                    return
+            if version is None:
                 await self._load_version(self._replica, await open_version(self._run, target))
                 self._version = target
             else:
-                await self._apply_deltas(self._replica, await open_version(self._run, version + 1))
+                next_version = await open_version(self._run, version + 1)
+                await self._apply_deltas(self._replica.result(), next_version)
                 self._version = version + 1
         except VersionPrunedError:
             await self._run.find_latest_commit()
 
     async def _is_replay_faster(self, target: int) -> bool:
         """Return whether applying all deltas to version 0 beats loading version `target`."""
+        if self._run.spec.job.warm_start_run is not None:  # Its version 0 is a download too.
+            return target == 0
         sizes = (await self._run.get_commit(target)).manifest.payload_sizes
         shard_count = self._run.spec.shard_count
         replay_bytes = target * (sizes.delta * shard_count + DELTA_LATENCY_BYTES)
         return replay_bytes <= sizes.parameters * shard_count + DELTA_LATENCY_BYTES
 
-    async def _load_version(self, replica: Replica, version: Version) -> None:
+    async def _create_replica(self, target: int, needs_version_0: bool) -> Replica:
+        model = await self._model if needs_version_0 else remove_warm_start(await self._model)
+        with self._timeline.record_span(target + 1, "create replica"):
+            return await self._runtime.run_serially(model.create_replica)
+
+    async def _load_version(self, creation: asyncio.Task[Replica], version: Version) -> None:
+        """Download the slices, also while `creation` is pending."""
+        requests = asyncio.Semaphore(SLICE_REQUEST_COUNT)
+
         async def load_slice(index: int) -> None:
-            parameters = await version.read_section(index, PARAMETER_SECTION)
+            async with requests:
+                parameters = await version.read_section(index, PARAMETER_SECTION)
+            replica = await asyncio.shield(creation)
             await self._runtime.run_serially(lambda: replica.load_slice(index, parameters))
 
         with self._timeline.record_span(version.manifest.round_index + 1, "load version"):
-            await map_concurrently(load_slice, self._run.topology.shards)
+            await gather(map(load_slice, self._run.topology.shards))
 
     async def _apply_deltas(self, replica: Replica, version: Version) -> None:
         round_index = version.manifest.round_index

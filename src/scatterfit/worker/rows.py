@@ -1,4 +1,4 @@
-"""The input rows of a run, read from the store by the data layer in threads."""
+"""The input rows of a run, read from the store by the data layer in threads. Imports no kernel."""
 
 import asyncio
 from collections.abc import Callable, Sequence
@@ -33,7 +33,11 @@ class _CheckChunk(NamedTuple):
 class StoreRowSource:
     """The `RowSource` of a real worker."""
 
-    def __init__(self, run: Run, inputs: Inputs, executor: Executor) -> None:
+    def __init__(
+        self, run: Run, inputs: Inputs, executor: Executor, has_kernels: asyncio.Event | None = None
+    ) -> None:
+        """Chunks are parsed only after `has_kernels`, if any, is set."""
+        self._has_kernels = has_kernels
         self._run, self._inputs, self._executor = run, inputs, executor
         self._layouts: list[Layout] = []
 
@@ -79,9 +83,14 @@ class StoreRowSource:
             batch = await self.read_chunk(self._run.spec.round_count, chunk.training_chunk)
             return batch.mark_divergence_check()
         layout = self._layouts[round_index > self._run.spec.round_count]
-        return await retry_corrupt_read(
-            lambda: self._run_in_thread(lambda storage: read_chunk(layout, chunk, storage))
-        )
+        with ThreadBridge() as bridge:
+
+            def read_rows(storage: StoreInputStorage) -> RowBatch:
+                if (event := self._has_kernels) is None or event.is_set():
+                    return read_chunk(layout, chunk, storage)
+                return read_chunk(layout, chunk, storage, lambda: bridge.run(event.wait()))
+
+            return await retry_corrupt_read(lambda: self._run_in_thread(read_rows))
 
     async def _run_in_thread(self, function: Callable[[StoreInputStorage], Result]) -> Result:
         with ThreadBridge() as bridge:

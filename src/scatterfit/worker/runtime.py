@@ -84,7 +84,11 @@ class Runtime(Agent, Protocol):
 
     def get_peak_memory_mb(self) -> float: ...
 
-    async def load_computation(self, run: Run) -> tuple[Model, RowSource]: ...
+    async def load_model(self, run: Run) -> Model:
+        """Load the kernels, and return the model of `run`."""
+
+    async def open_rows(self, run: Run) -> RowSource:
+        """Return the rows of `run`. Its reads may wait for `load_model`, which must be started."""
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         """Run CPU work without blocking the event loop."""

@@ -18,6 +18,7 @@ from scatterfit.errors import (
     VersionPrunedError,
 )
 from scatterfit.models.interface import Model
+from scatterfit.protocol.claims import get_worker_shards
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.keys import KeyLayout
@@ -29,7 +30,7 @@ from scatterfit.worker.children import Children
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.heartbeats import write_round_heartbeats, write_task_heartbeats
 from scatterfit.worker.launch import invoke_workers
-from scatterfit.worker.prefetch import Prefetcher
+from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaKeeper
 from scatterfit.worker.roster import Roster
 from scatterfit.worker.round import ROUND, Round
@@ -62,7 +63,8 @@ class _Worker:
         self._scope = TaskScope()
         self._children = Children(runtime, self._scope)
         self._run: Run | None = None
-        self._context: WorkerContext | None = None
+        self._prefetcher: Prefetcher | None = None
+        self._has_rows = False
 
     async def run_and_report(self) -> InvocationReport:
         start_time, error = self._runtime.get_wall_time(), None
@@ -72,9 +74,9 @@ class _Worker:
             exit_reason = str(signal)
         except Exception:
             exit_reason, error = "error", traceback.format_exc()
-        if self._context is not None:
-            self._context.prefetcher.set_plan([])
-        first_row_time = self._context.prefetcher.first_row_time if self._context else None
+        if (prefetcher := self._prefetcher) is not None:
+            prefetcher.set_plan([])
+        first_row_time = prefetcher.first_row_time if prefetcher else None
         gb_seconds = self._timeline.get_elapsed_seconds() * self._invocation.fleet.memory_mb / 1024
         report = InvocationReport(
             invocation_id=self._runtime.agent_id,
@@ -84,7 +86,7 @@ class _Worker:
             exit_reason=exit_reason,
             error=error,
             usage=replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds),
-            input_bytes=self._context.prefetcher.input_bytes if self._context else 0,
+            input_bytes=prefetcher.input_bytes if prefetcher else 0,
             first_row_seconds=first_row_time and first_row_time - self._timeline.start_time,
             peak_memory_mb=self._runtime.get_peak_memory_mb(),
             spans=self._timeline.spans,
@@ -118,11 +120,20 @@ class _Worker:
         run = self._run = await wait_until_visible(
             client, lambda: read_run(client, runtime.buckets, invocation.run_id), "the spec"
         )
-        computation = self._scope.start(self._load_computation(run))
+        model = self._scope.start(self._load_model(run))
         supervisor, roster = await self._join_run(run)
-        model, source = await computation
+        source = await runtime.open_rows(run)
         buffer_bytes = invocation.fleet.memory_mb * PREFETCH_BYTES_PER_MEMORY_MB
-        self._context = WorkerContext(
+        prefetcher = self._prefetcher = Prefetcher(source, buffer_bytes)
+        replica = ReplicaKeeper(runtime, run, model, self._scope, self._timeline)
+        # These downloads overlap with loading the kernels.
+        if run.latest is not None and not run.is_finished():
+            replica.start_advance(run.get_open_round_index() - 1)
+            await self._accept_staged_input(run, source)
+            worker_count = supervisor.control.launched_count
+            shards = get_worker_shards(invocation.worker_index, run.spec.shard_count, worker_count)
+            prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
+        context = WorkerContext(
             runtime=runtime,
             run=run,
             scope=self._scope,
@@ -131,16 +142,21 @@ class _Worker:
             durations=self._durations,
             supervisor=supervisor,
             roster=roster,
-            model=model,
+            model=await model,
             source=source,
-            prefetcher=Prefetcher(source, buffer_bytes),
-            replica=ReplicaKeeper(runtime, run, model, self._scope, self._timeline),
+            prefetcher=prefetcher,
+            replica=replica,
         )
-        await self._serve_rounds(self._context)
+        await self._serve_rounds(context)
 
-    async def _load_computation(self, run: Run) -> tuple[Model, RowSource]:
+    async def _accept_staged_input(self, run: Run, source: RowSource) -> None:
+        if not self._has_rows:
+            source.set_staged((await run.get_commit(0)).manifest.staged)
+            self._has_rows = True
+
+    async def _load_model(self, run: Run) -> Model:
         with self._progress.mark_busy(), self._timeline.record_span(0, "load kernels"):
-            return await self._runtime.load_computation(run)
+            return await self._runtime.load_model(run)
 
     async def _join_run(self, run: Run) -> tuple[Supervisor, Roster]:
         runtime, invocation = self._runtime, self._invocation
@@ -169,13 +185,12 @@ class _Worker:
         self._scope.start(self._hand_over_in_time(worker))
         max_attempt_count = supervisor.control.limits.max_attempt_count
         self._scope.start(worker.roster.take_over_failed_children(max_attempt_count))
-        has_rows, corrupt_rounds = False, []
+        corrupt_rounds = []
         while not run.is_finished():
             worker.roster.release_superseded()
-            if run.latest is not None and not has_rows:
+            if run.latest is not None:
                 await supervisor.expand_fleet()
-                worker.source.set_staged((await run.get_commit(0)).manifest.staged)
-                has_rows = True
+                await self._accept_staged_input(run, worker.source)
             self._progress.reset_idle_time()
             current = Round(worker)
             try:

@@ -1,0 +1,55 @@
+"""Anonymous memory for large arrays. Imports neither NumPy nor a kernel."""
+
+import ctypes
+import mmap
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from typing import NamedTuple
+
+from scatterfit.grid import split_evenly
+
+FAULT_THREAD_COUNT = 4
+"""Threads take page faults in parallel."""
+MIN_RESERVED_SIZE = 16 * 2**20
+
+
+class _Reservation(NamedTuple):
+    sizes: range
+    memory: mmap.mmap
+    writes: list[Future[None]]
+
+
+_reservations: list[_Reservation] = []
+
+
+def map_pages(size: int) -> mmap.mmap:
+    """Return at least `size` bytes of zeros, on huge pages where available."""
+    for reservation in _reservations:
+        if size in reservation.sizes:
+            release_reserved_pages()
+            wait(reservation.writes)
+            return reservation.memory
+    memory = mmap.mmap(-1, max(1, size), flags=mmap.MAP_PRIVATE)
+    with suppress(AttributeError, OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memory
+
+
+def reserve_pages(min_size: int, max_size: int) -> None:
+    """Fault in `min_size` bytes in the background, for the next `map_pages` within these sizes."""
+    release_reserved_pages()
+    if min_size < MIN_RESERVED_SIZE:
+        return
+    memory = map_pages(max_size)
+
+    def write_zeros(part: range) -> None:
+        ctypes.memset((ctypes.c_char * len(part)).from_buffer(memory, part.start), 0, len(part))
+
+    executor = ThreadPoolExecutor(FAULT_THREAD_COUNT)
+    writes = [executor.submit(write_zeros, p) for p in split_evenly(min_size, FAULT_THREAD_COUNT)]
+    executor.shutdown(wait=False)
+    _reservations[:] = [_Reservation(range(min_size, max_size + 1), memory, writes)]
+
+
+def release_reserved_pages() -> None:
+    _reservations.clear()
