@@ -45,3 +45,19 @@ Seconds for 1M generated rows in 2 equal rounds, alternately, three runs each:
 The first guess for the threshold was 100 rows per block, which this table refutes. It is 400. The
 parameters count as work too, at 30 per row, which is estimated from the merge time of a slice. Just
 above the threshold, many threads are probably still slower than a few; that is not measured.
+
+## Headers of many files
+
+`plan` on 10,000 files spent nearly all its time on their headers, in 64 threads. The guess was the
+header parser, but one thread does all of it in 0.8 s. The threads took 7 s for local files: each
+system call gives up the GIL, and getting it back costs more than the call. Now the event loop reads
+the first 4 KiB of every file, and the threads read only what is left, such as Parquet footers.
+
+Seconds for `plan`, alternately, three runs each:
+
+| Files | Threads | Event loop |
+| --- | --- | --- |
+| Local | 8.1, 7.9, 9.3 | 3.9, 2.7, 3.5 |
+| In the emulator, default latency | 22.5, 21.3, 25.6 | 12.8, 12.7, 12.4 |
+
+The rest is about 1.3 ms of CPU for each request. The full-size runs were measured before this change.

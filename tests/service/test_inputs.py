@@ -1,13 +1,19 @@
 """Input formats on workers."""
 
+import asyncio
 import subprocess
 import sys
+from random import Random
 
 import pytest
 from msgspec.structs import asdict
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.service.inputs import inspect_inputs
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
 from tests.data.formats import CONFIG, ENCODERS, generate_rows
 from tests.jobs import INSTANT_EMULATOR
 
@@ -49,6 +55,19 @@ def test_tolerance_applies_to_the_total_of_all_shards(job):
     assert "30 malformed rows" in result.reason
     with pytest.raises(InvalidInputError, match="30 malformed rows"):
         scatterfit.train_reference(job)
+
+
+@pytest.mark.parametrize("pattern", ["logs", "s3://logs"])
+def test_prefetched_headers_change_no_result(job, tmp_path, monkeypatch, pattern):
+    (tmp_path / "logs" / "empty").touch()
+    (tmp_path / "logs" / "tiny").write_bytes(ENCODERS["csv"](generate_rows(2)))
+    client = StoreClient(MemoryStore(), Random(0))
+    for path in (tmp_path / "logs").iterdir():
+        asyncio.run(client.put(Location("logs", path.name), path.read_bytes()))
+    job["data"] |= {"train": pattern, "holdout": (), "max_skipped_row_count": 30}
+    expected = asyncio.run(inspect_inputs(scatterfit.load_job(job), client))
+    monkeypatch.setattr("scatterfit.service.inputs.SMALL_INPUT_SIZE", 0)
+    assert asyncio.run(inspect_inputs(scatterfit.load_job(job), client)) == expected
 
 
 def test_holdout_that_is_trained_on_is_noted_or_refused(job, caplog):

@@ -20,6 +20,8 @@ from scatterfit.errors import InvalidInputError
 
 SMALL_INPUT_SIZE = 64 << 20
 """Up to this uncompressed size, an input is counted exactly and split by row index."""
+HEADER_READ_SIZE = 4 << 10
+"""Of a larger input, inspection first reads this much of every file."""
 MAX_DIRECT_ROW_GROUP_SIZE = 20 << 20
 """A Parquet file with a row group of more parsed bytes is staged, because every shard that needs
 some rows of a row group would download and decode all of it."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.data.compression import decompress_prefix, detect_compression, iterate_blocks
+from scatterfit.data.dataset import HEADER_READ_SIZE
 from scatterfit.data.reading import FileReader
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
@@ -22,7 +23,7 @@ from scatterfit.data.schema import (
 )
 from scatterfit.errors import InvalidInputError
 
-_PREFIX_SIZES = (4 << 10, 256 << 10, 4 << 20)
+_PREFIX_SIZES = (HEADER_READ_SIZE, 256 << 10, 4 << 20)
 _PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]")
 """A text file may also start with PAR1, but continues with a printable character."""
 _BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?[\r\n]*")

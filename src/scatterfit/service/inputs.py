@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from scatterfit.buffers import Buffer
 from scatterfit.concurrency import ThreadBridge, map_concurrently
 from scatterfit.config.job import Job, list_patterns
-from scatterfit.data.dataset import Dataset, inspect_files
+from scatterfit.data.dataset import HEADER_READ_SIZE, SMALL_INPUT_SIZE, Dataset, inspect_files
 from scatterfit.data.interface import InputFile
 from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.local import LocalStorage
@@ -45,8 +45,24 @@ class ClientStorage(LocalStorage):
     ) -> None:
         super().__init__(part_directory)
         self._client, self._bridge = client, bridge
+        self._headers: dict[str, bytes] = {}
+
+    async def prefetch_headers(self, files: list[InputFile]) -> None:
+        """Read the start of each file. From threads, each read would take several times the CPU."""
+
+        async def read_header(file: InputFile) -> None:
+            end = min(file.size, HEADER_READ_SIZE)
+            if self._client is None or not file.bucket:
+                header = self.read_file(file, 0, end)
+            else:
+                header = await read_input_range(self._client, file, 0, end)
+            self._headers[file.name] = bytes(header)
+
+        await map_concurrently(read_header, (f for f in files if f.size), LISTING_CONCURRENCY)
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        if end <= len(header := self._headers.get(file.name, b"")):
+            return header[start:end]
         if self._client is None or not file.bucket:
             return super().read_file(file, start, end)
         return self._bridge.run(read_input_range(self._client, file, start, end))
@@ -73,6 +89,8 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
         files = list(selection.values())
         with ThreadBridge() as bridge:
             storage, options = ClientStorage(client, bridge), get_row_options(job.model)
+            if sum(file.size for file in files) > SMALL_INPUT_SIZE:
+                await storage.prefetch_headers(files)
             return await asyncio.to_thread(inspect_files, files, job.data, storage, options, seed)
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
