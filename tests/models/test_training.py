@@ -11,13 +11,14 @@ from scatterfit.models.training import FINAL_DECAY, train_batch
 from scatterfit.models.undo_log import create_undo_log
 from tests.models.helpers import SUMMARY, build_model, generate_batch, resolve_configs, split_batch
 
-# Each field has its own 250 hash buckets, so the fields of a row never collide.
-HASH_BUCKETS = np.random.default_rng(0).integers(0, 5, (SUMMARY.row_count, 4)) + 250 * np.arange(4)
-LABELS = (HASH_BUCKETS[:, 0] % 2).astype(np.float32)
-BATCH = RowBatch(LABELS, ((HASH_BUCKETS + 0.5) / 1000 * 2**32).astype(np.uint32))
+
+def draw_hash_buckets(field_count):
+    """Each field has its own 5 hash buckets, so the fields of a row never collide."""
+    values = np.random.default_rng(0).integers(0, 5, (SUMMARY.row_count, field_count))
+    return values + 50 * np.arange(field_count)
 
 
-def train_in_float64(table, shape, settings):
+def train_in_float64(table, shape, settings, hash_buckets, labels):
     """Return the parameters and the loss sum, computed from the definitions."""
     width, l2 = shape.parameter_count, settings.l2_regularization
     parameters = table[:, :width].astype(np.float64)
@@ -25,13 +26,13 @@ def train_in_float64(table, shape, settings):
     accumulators = table[:, width : shape.value_count].astype(np.float64)
     scales, offsets = np.array([settings.linear, settings.factor])[: shape.group_count].T
     groups, loss_sum = np.minimum(np.arange(width), 1), 0
-    for index, (row, label) in enumerate(zip(HASH_BUCKETS, LABELS, strict=True)):
+    for index, (row, label) in enumerate(zip(hash_buckets, labels, strict=True)):
         factors = parents[row, 1:]
         logit = parents[row, 0].sum() + np.triu(factors @ factors.T, 1).sum()
         loss_sum += np.logaddexp(0, logit) - label * logit
         probability = 1 / (1 + np.exp(-logit))
         curvature = probability * (1 - probability)
-        gradients = np.column_stack([np.ones(4), factors.sum(axis=0) - factors])
+        gradients = np.column_stack([np.ones(len(row)), factors.sum(axis=0) - factors])
         norms = np.column_stack(
             [(gradients[:, groups == group] ** 2).mean(axis=1) for group in range(len(scales))]
         )
@@ -49,17 +50,21 @@ def train_in_float64(table, shape, settings):
 @pytest.mark.parametrize("l2_regularization", [0.0, 0.05])
 @pytest.mark.parametrize("shard_count", [1, 10])
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
-def test_kernel_matches_the_definition(model_type, shard_count, l2_regularization):
+@pytest.mark.parametrize("field_count", [4, 19])
+def test_kernel_matches_the_definition(field_count, model_type, shard_count, l2_regularization):
+    hash_buckets = draw_hash_buckets(field_count)
+    labels = (hash_buckets[:, 0] % 2).astype(np.float32)
+    batch = RowBatch(labels, ((hash_buckets + 0.5) / 1000 * 2**32).astype(np.uint32))
     _, training = resolve_configs(
         model_type, 8000, shard_count, l2_regularization=l2_regularization
     )
     shape, settings = ROW_SHAPES[model_type], derive_step_settings(training, SUMMARY)
     table = allocate_rows(1000, shape.column_count)
     initialize_values(table, 0, shape, 0)
-    expected, loss_sum = train_in_float64(table, shape, settings)
-    statistics = train_batch(table, shape, BATCH, settings, 0, create_undo_log(table, shape))
+    expected, loss_sum = train_in_float64(table, shape, settings, hash_buckets, labels)
+    statistics = train_batch(table, shape, batch, settings, 0, create_undo_log(table, shape))
     np.testing.assert_allclose(table[:, : shape.parameter_count], expected, atol=1e-4)
-    assert (statistics.row_count, statistics.positive_count) == (len(LABELS), LABELS.sum())
+    assert (statistics.row_count, statistics.positive_count) == (len(labels), labels.sum())
     assert statistics.scaled_loss_sum / LOSS_SCALE == pytest.approx(loss_sum, rel=1e-4)
 
 

@@ -70,10 +70,9 @@ def _define_prefetch(_context: Any, table_type: Any, index_type: Any) -> Any:
     def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         table = context.make_array(table_type)(context, builder, arguments[0])
         index = context.cast(builder, arguments[1], index_type, types.intp)
-        offset = builder.mul(index, builder.extract_value(table.strides, 0))
-        emit_prefetch(
-            builder, builder.gep(builder.bitcast(table.data, cgutils.voidptr_t), [offset])
-        )
+        indices = [index, *[index.type(0)] * (table_type.ndim - 1)]
+        pointer = cgutils.get_item_pointer(context, builder, table_type, table, indices)
+        emit_prefetch(builder, builder.bitcast(pointer, cgutils.voidptr_t))
         return context.get_dummy_value()
 
     return types.void(table_type, index_type), generate_code

@@ -1,16 +1,21 @@
 """The logit of a hashed model. `RowShape` has the columns."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from scatterfit.data.interface import RowBatch
 from scatterfit.errors import ModelError
-from scatterfit.kernels import inline_kernel, kernel
+from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
 from scatterfit.models.arithmetic import prefetch_row
 from scatterfit.models.arrays import Floats, Indices, view_read_only
-from scatterfit.models.shape import RowShape
+from scatterfit.models.shape import LINEAR_SHAPE, RowShape
 from scatterfit.models.vector import Vector, fill_vector, get_lane, load_vector, sum_rest
 
-PREFETCH_ROW_DISTANCE = 2
+BLOCK_ROW_COUNT = 32
+"""The rows whose hash buckets are prefetched together."""
+_UNALIGNED_COLUMN_COUNT = LINEAR_SHAPE.inline_column_count
+"""A row of this size can end in the next cache line."""
 ZERO = np.float32(0)
 
 
@@ -24,13 +29,27 @@ def compute_logits(table: Floats, shape: RowShape, bias: float, batch: RowBatch)
     return logits
 
 
-@inline_kernel
-def get_hash_bucket(table: Floats, feature_hash: np.uint32) -> np.uint64:
-    return (np.uint64(feature_hash) * np.uint64(len(table))) >> np.uint64(32)
+@borrowing_kernel
+def prefetch_block(table: Floats, hashes: Indices, rows: Iterable[int], block: Indices) -> None:
+    """Fill `block` with the hash buckets of `rows`, and start loading them from `table`.
+
+    A prefetch that misses the TLB stalls the instructions after it. In a loop of their own, many
+    such misses overlap (`journal/training-kernel.md`).
+    """
+    count = 0
+    for row in rows:
+        for field in range(hashes.shape[1]):
+            product = np.uint64(hashes[np.uint64(row), field]) * np.uint64(len(table))
+            block[np.uint64(count), field] = product >> np.uint64(32)
+        count += 1
+    for hash_bucket in block[:count].flat:
+        prefetch_row(table, hash_bucket)
+        if table.shape[1] == _UNALIGNED_COLUMN_COUNT:
+            prefetch_row(table, hash_bucket + 1)
 
 
 @inline_kernel
-def load_parameters(table: Floats, has_factors: bool, index: np.uint64) -> Vector:
+def load_parameters(table: Floats, has_factors: bool, index: np.uint32) -> Vector:
     """Return the linear weight and the factors, which are 0 in a linear model."""
     return load_vector(table, index, 0) if has_factors else fill_vector(table[index, 0], ZERO)
 
@@ -45,12 +64,13 @@ def combine_sums(sums: Vector, squares: Vector) -> np.float32:
 def _fill_logits(
     table: Floats, has_factors: bool, bias: np.float32, hashes: Indices, logits: Floats
 ) -> None:
-    for row in range(len(hashes)):
-        later_row = min(row + PREFETCH_ROW_DISTANCE, len(hashes) - 1)
-        sums = squares = fill_vector(ZERO, ZERO)
-        for field in range(hashes.shape[1]):
-            prefetch_row(table, get_hash_bucket(table, hashes[later_row, field]))
-            hash_bucket = get_hash_bucket(table, hashes[row, field])
-            parameters = load_parameters(table, has_factors, hash_bucket)
-            sums, squares = sums + parameters, squares + parameters * parameters
-        logits[row] = bias + combine_sums(sums, squares)
+    block = np.empty((BLOCK_ROW_COUNT, hashes.shape[1]), np.uint32)
+    for start in range(0, len(hashes), BLOCK_ROW_COUNT):
+        rows = range(start, min(start + BLOCK_ROW_COUNT, len(hashes)))
+        prefetch_block(table, hashes, rows, block)
+        for index, row in enumerate(rows):
+            sums = squares = fill_vector(ZERO, ZERO)
+            for field in range(hashes.shape[1]):
+                parameters = load_parameters(table, has_factors, block[index, field])
+                sums, squares = sums + parameters, squares + parameters * parameters
+            logits[row] = bias + combine_sums(sums, squares)

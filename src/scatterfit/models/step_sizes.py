@@ -1,7 +1,7 @@
 """The settings of local training. `journal/merge-rule.md` has the effect of each constant."""
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -45,8 +45,9 @@ class StepSettings(NamedTuple):
 
 
 @inline_kernel
-def compute_inverse_step(size: StepSize, accumulator: np.float32) -> np.float32:
-    return np.float32(np.sqrt(size.scale * accumulator + size.offset))
+def compute_inverse_step(size: StepSize, accumulator: Any) -> Any:
+    """`accumulator` and the result are float32 scalars or vectors."""
+    return np.sqrt(size.scale * accumulator + size.offset)
 
 
 def derive_step_settings(training: TrainingConfig, summary: InputSummary) -> StepSettings:

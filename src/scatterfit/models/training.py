@@ -14,48 +14,38 @@ import numpy as np
 
 from scatterfit.data.interface import RowBatch
 from scatterfit.errors import ModelError
-from scatterfit.kernels import inline_kernel, kernel
+from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
 from scatterfit.models.arithmetic import compute_loss, compute_probability, mix_bits, prefetch_row
 from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.interface import LOSS_SCALE, Statistics
-from scatterfit.models.logits import ZERO, combine_sums, get_hash_bucket, load_parameters
-from scatterfit.models.shape import FACTOR_COUNT, FM_SHAPE, LINEAR_SHAPE, RowShape
-from scatterfit.models.step_sizes import StepSettings, compute_inverse_step
-from scatterfit.models.undo_log import (
-    UndoLog,
-    load_linear_accumulator,
-    load_saved_parameters,
-    save_values,
+from scatterfit.models.logits import BLOCK_ROW_COUNT, prefetch_block
+from scatterfit.models.row_step import (
+    FM_WIDTH,
+    ONE,
+    Fields,
+    apply_steps,
+    compute_change,
+    create_fields,
+    load_parents,
+    prepare_steps,
 )
-from scatterfit.models.vector import (
-    Vector,
-    blend_vectors,
-    fill_vector,
-    get_lane,
-    load_vector,
-    store_vector,
-    sum_rest,
-)
+from scatterfit.models.shape import FM_SHAPE, RowShape
+from scatterfit.models.step_sizes import StepSettings
+from scatterfit.models.undo_log import UndoLog, prefetch_saved_parameters, save_values
+from scatterfit.models.vector import LANE_COUNT
 
-FM_WIDTH, FM_PROGRESS = FM_SHAPE.parameter_count, FM_SHAPE.value_count
-LINEAR_WIDTH, LINEAR_PROGRESS = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count
-ONE = np.float32(1)
-TABLE_PREFETCH_DISTANCE, LOG_PREFETCH_DISTANCE = 5, 2
+FM_COLUMN_COUNT = FM_SHAPE.column_count
+HASHES_PER_CACHE_LINE = 16
 FINAL_DECAY = 0.03
 """The weight of the sequential learner's last row."""
 
 
-class _Fields(NamedTuple):
-    """Scratch space for the fields of one row."""
-
-    hash_buckets: Indices
-    parents: Floats
-    """The parameters at which the loss is linearized."""
-    gradients: Floats
-    norms: Floats
-    """The mean squared gradient of the logit with respect to the factors."""
-    linear_steps: Floats
-    factor_steps: Floats
+class _Workspace(NamedTuple):
+    block: Indices
+    """The hash buckets of `BLOCK_ROW_COUNT` rows, and `LANE_COUNT` rows of zeros."""
+    unsaved: Indices
+    """Scratch space for `save_values`."""
+    fields: Fields
 
 
 def train_batch(
@@ -72,11 +62,14 @@ def train_batch(
     to the progress columns. `first_row_index` decides the sampling and the decay.
     """
     labels, hashes = view_read_only(batch.labels), view_read_only(batch.hashes)
-    count = hashes.shape[1]
-    sizes = ((count, FM_WIDTH), (count, FM_WIDTH), count, count, count)
-    fields = _Fields(np.zeros(count, np.uint32), *(np.zeros(size, np.float32) for size in sizes))
+    field_count = hashes.shape[1]
+    workspace = _Workspace(
+        np.zeros((BLOCK_ROW_COUNT + LANE_COUNT, field_count), np.uint32),
+        np.empty(BLOCK_ROW_COUNT * field_count, np.uint32),
+        create_fields(field_count),
+    )
     train_rows = _train_fm_rows if shape.group_count > 1 else _train_linear_rows
-    loss, prediction = train_rows(table, labels, hashes, settings, first_row_index, log, fields)
+    loss, prediction = train_rows(table, labels, hashes, settings, first_row_index, log, workspace)
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
     positive_count = int(np.count_nonzero(labels))
@@ -94,143 +87,69 @@ def _select_rows(labels: Floats, settings: StepSettings, first_row_index: int) -
     return rows[:count]
 
 
-@inline_kernel
-def _load_fields(
+@borrowing_kernel
+def _load_block(
     table: Floats,
     has_factors: bool,
-    is_sequential: bool,
     hashes: Indices,
-    rows: tuple[np.uint32, np.uint32, np.uint32],
-    log: UndoLog,
-    fields: _Fields,
-) -> tuple[np.float32, Vector]:
-    """Log the first of `rows`, prefetch the others, and return its logit and parameter sums."""
-    sums = squares = fill_vector(ZERO, ZERO)
-    for field in range(hashes.shape[1]):
-        prefetched = get_hash_bucket(table, hashes[rows[2], field])
-        prefetch_row(table, prefetched)
-        if not has_factors:  # A row of 3 columns can end in the next cache line.
-            prefetch_row(table, prefetched + np.uint64(log.is_inline))
-        hash_bucket = fields.hash_buckets[field] = get_hash_bucket(table, hashes[rows[0], field])
-        save_values(table, has_factors, log, hash_bucket)
-        if is_sequential:
-            parent = load_parameters(table, has_factors, hash_bucket)
-        else:
-            later_hash_bucket = get_hash_bucket(table, hashes[rows[1], field])
-            parent = load_saved_parameters(has_factors, log, hash_bucket, later_hash_bucket)
-        store_vector(fields.parents, field, 0, parent)
-        sums, squares = sums + parent, squares + parent * parent
-    return combine_sums(sums, squares), sums
-
-
-@inline_kernel
-def _prepare_steps(
-    table: Floats,
-    has_factors: bool,
+    remaining_rows: Indices,
     settings: StepSettings,
-    sums: Vector,
-    curvature: np.float32,
     log: UndoLog,
-    fields: _Fields,
-) -> tuple[np.float32, np.float32]:
-    """Fill the gradients and step sizes.
-
-    Returns the logit's change by the earlier steps, and by a step on an error of -1.
-    """
-    hash_buckets, parents, gradients, norms, linear_steps, factor_steps = fields
-    progress = FM_PROGRESS if has_factors else LINEAR_PROGRESS
-    changes, amplification = fill_vector(ZERO, ZERO), settings.amplification
-    for field in range(np.uint64(len(hash_buckets))):
-        hash_bucket, parent = hash_buckets[field], load_vector(parents, field, 0)
-        gradient = blend_vectors(fill_vector(ONE, ONE), sums - parent)
-        changes = changes + gradient * (load_parameters(table, has_factors, hash_bucket) - parent)
-        local_sum = table[hash_bucket, progress] + curvature
-        accumulator = load_linear_accumulator(table, has_factors, log, hash_bucket)
-        linear_steps[field] = accumulator + amplification * local_sum
-        if has_factors:
-            store_vector(gradients, field, 0, gradient)
-            norms[field] = sum_rest(gradient * gradient) * np.float32(1 / FACTOR_COUNT)
-            local_sum = table[hash_bucket, progress + 1] + curvature * norms[field]
-            factor_steps[field] = table[hash_bucket, FM_WIDTH + 1] + amplification * local_sum
-    # In loops of their own, the roots are vectorized.
-    for field in range(np.uint64(len(hash_buckets))):
-        linear_steps[field] = ONE / compute_inverse_step(settings.linear, linear_steps[field])
-    for field in range(len(hash_buckets) if has_factors else 0):
-        factor_steps[field] = ONE / compute_inverse_step(settings.factor, factor_steps[field])
-    response = ZERO
-    for field in range(np.uint64(len(hash_buckets))):
-        factor_response = np.float32(FACTOR_COUNT) * factor_steps[field] * norms[field]
-        response += linear_steps[field] + factor_response
-    return get_lane(changes, 0) + sum_rest(changes), response
-
-
-@inline_kernel
-def _apply_steps(
-    table: Floats,
-    has_factors: bool,
-    curvature_column: int,
-    error: np.float32,
-    curvature: np.float32,
-    penalty: np.float32,
-    fields: _Fields,
+    workspace: _Workspace,
 ) -> None:
-    hash_buckets, _, gradients, norms, linear_steps, factor_steps = fields
-    for field in range(np.uint64(len(hash_buckets))):
-        hash_bucket = hash_buckets[field]
-        table[hash_bucket, curvature_column] += curvature + penalty
-        if has_factors:
-            table[hash_bucket, curvature_column + 1] += curvature * norms[field] + penalty
-            parameters = load_vector(table, hash_bucket, 0)
-            gradient = fill_vector(error, error) * load_vector(gradients, field, 0)
-            gradient = gradient + fill_vector(penalty, penalty) * parameters
-            change = fill_vector(linear_steps[field], factor_steps[field]) * gradient
-            store_vector(table, hash_bucket, 0, parameters - change)
-        else:
-            table[hash_bucket, 0] -= linear_steps[field] * (error + penalty * table[hash_bucket, 0])
+    """Fill `workspace.block` from the first `remaining_rows`, and log its hash buckets."""
+    for row in remaining_rows[BLOCK_ROW_COUNT : 2 * BLOCK_ROW_COUNT]:
+        for field in range(0, hashes.shape[1], HASHES_PER_CACHE_LINE):
+            prefetch_row(hashes[row], field)
+    rows = remaining_rows[:BLOCK_ROW_COUNT]
+    block = workspace.block[: len(rows)]
+    prefetch_block(table, hashes, rows, block)
+    save_values(table, has_factors, log, block, workspace.unsaved)
+    if not settings.is_sequential:
+        prefetch_saved_parameters(log, block)
 
 
-@inline_kernel
+@borrowing_kernel
 def _train_rows(
     table: Floats,
     has_factors: bool,
     labels: Floats,
     hashes: Indices,
+    rows: Indices,
     settings: StepSettings,
     first_row_index: int,
     log: UndoLog,
-    fields: _Fields,
+    workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
-    rows, scaled_loss_sum, prediction_sum = _select_rows(labels, settings, first_row_index), 0, 0
-    is_sequential, l2 = settings.is_sequential, settings.l2_regularization
-    column = FM_WIDTH if has_factors else LINEAR_WIDTH
-    if not is_sequential:
-        column = FM_PROGRESS if has_factors else LINEAR_PROGRESS
+    scaled_loss_sum, prediction_sum, l2, fields = 0, 0, settings.l2_regularization, workspace.fields
     for index, row in enumerate(rows):
-        next_row = rows[min(index + LOG_PREFETCH_DISTANCE, len(rows) - 1)]
-        later_row = rows[min(index + TABLE_PREFETCH_DISTANCE, len(rows) - 1)]
-        logit, sums = _load_fields(
-            table, has_factors, is_sequential, hashes, (row, next_row, later_row), log, fields
-        )
+        if index % BLOCK_ROW_COUNT == 0:
+            _load_block(table, has_factors, hashes, rows[index:], settings, log, workspace)
+        hash_buckets = workspace.block[index % BLOCK_ROW_COUNT]
+        logit, sums = load_parents(table, has_factors, settings, log, hash_buckets, fields)
         if not np.isfinite(logit):
             return -1, -1
-        probability = compute_probability(np.float64(settings.bias + logit))
-        loss = compute_loss(probability, labels[row]) * LOSS_SCALE
-        scaled_loss_sum += int((loss if labels[row] else loss / settings.negative_rate) + 0.5)
-        prediction = probability if labels[row] else probability / settings.negative_rate
-        prediction_sum += int(prediction * LOSS_SCALE + 0.5)
+        prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
-        probability /= probability + (1 - probability) * settings.negative_rate
-        curvature = np.float32(probability * (1 - probability))
-        change, response = _prepare_steps(
-            table, has_factors, settings, sums, curvature, log, fields
+        probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
+        curvature, change = np.float32(probability * (1 - probability)), np.float32(0)
+        if not settings.is_sequential:
+            change = compute_change(table, has_factors, sums, hash_buckets, fields)
+        response = prepare_steps(
+            table, has_factors, settings, log, sums, curvature, hash_buckets, fields
         )
+        loss = compute_loss(prediction, labels[row]) * LOSS_SCALE
+        rate = 1.0 if labels[row] else settings.negative_rate
+        scaled_loss_sum += int(loss / rate + 0.5)
+        prediction_sum += int(prediction / rate * LOSS_SCALE + 0.5)
         decay = (settings.decay_end_index - first_row_index - row) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
         weight = np.float32(min(max(FINAL_DECAY + decay, FINAL_DECAY), 1.0))
         weight /= ONE + weight * (curvature + l2) * response
         error = weight * (np.float32(probability - labels[row]) + curvature * change)
-        _apply_steps(table, has_factors, column, error, weight * curvature, weight * l2, fields)
+        terms = error, weight * curvature, weight * l2
+        apply_steps(table, has_factors, settings, sums, terms, hash_buckets, fields)
     return scaled_loss_sum, prediction_sum
 
 
@@ -243,9 +162,15 @@ def _train_fm_rows(
     settings: StepSettings,
     first_row_index: int,
     log: UndoLog,
-    fields: _Fields,
+    workspace: _Workspace,
 ) -> tuple[int, int]:
-    return _train_rows(table, True, labels, hashes, settings, first_row_index, log, fields)
+    # After these checks, the compiler treats the strides as constants.
+    assert table.shape[1] == FM_COLUMN_COUNT
+    assert log.entry_numbers.shape[1] == FM_COLUMN_COUNT
+    assert log.halves.shape[1] == 2 * FM_COLUMN_COUNT
+    assert workspace.fields.parents.shape[1] == FM_WIDTH
+    rows = _select_rows(labels, settings, first_row_index)
+    return _train_rows(table, True, labels, hashes, rows, settings, first_row_index, log, workspace)
 
 
 @kernel
@@ -256,6 +181,9 @@ def _train_linear_rows(
     settings: StepSettings,
     first_row_index: int,
     log: UndoLog,
-    fields: _Fields,
+    workspace: _Workspace,
 ) -> tuple[int, int]:
-    return _train_rows(table, False, labels, hashes, settings, first_row_index, log, fields)
+    rows = _select_rows(labels, settings, first_row_index)
+    return _train_rows(
+        table, False, labels, hashes, rows, settings, first_row_index, log, workspace
+    )

@@ -22,6 +22,7 @@ from scatterfit.models.vector import (
     load_inverted_bfloat16,
     load_vector,
     store_inverted_bfloat16,
+    truncate_to_bfloat16,
 )
 
 PREFETCH_DISTANCE = 32
@@ -109,19 +110,50 @@ def undo_remaining_changes(table: Floats, shape: RowShape, log: UndoLog, rows: r
 
 
 @borrowing_kernel
-def save_values(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint64) -> None:
-    """Record `hash_bucket` in `log`, unless it is there."""
+def save_values(
+    table: Floats, has_factors: bool, log: UndoLog, hash_buckets: Indices, unsaved: Indices
+) -> None:
+    """Record the matrix `hash_buckets` in `log`. `unsaved` is scratch space of the same size."""
+    count = np.uint64(0)
+    # A branch on the first touch of a hash bucket would be mispredicted.
+    for hash_bucket in hash_buckets.flat:
+        unsaved[count] = hash_bucket
+        count += np.uint64(not _is_saved(has_factors, log, hash_bucket))
+    for hash_bucket in unsaved[:count]:
+        if not _is_saved(has_factors, log, hash_bucket):
+            _save_row(table, has_factors, log, hash_bucket)
+
+
+@borrowing_kernel
+def prefetch_saved_parameters(log: UndoLog, hash_buckets: Indices) -> None:
+    """Start loading what `load_saved_parameters` reads for the matrix `hash_buckets`."""
+    if not log.is_inline:
+        for hash_bucket in hash_buckets.flat:
+            _prefetch_entry(log, hash_bucket)
+
+
+@borrowing_kernel
+def clear_saved_bits(log: UndoLog, accumulators: Vector) -> Vector:
+    """Return the `accumulators` of a linear model without the bits that `log` keeps in them."""
+    return truncate_to_bfloat16(accumulators) if log.is_inline else accumulators
+
+
+@borrowing_kernel
+def _is_saved(has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> bool:
+    if log.is_inline and not has_factors:
+        return bool(log.halves[hash_bucket, LINEAR_SAVED_START])
+    return bool(log.entry_numbers[hash_bucket, -1])  # Or the last two inverted parameters.
+
+
+@borrowing_kernel
+def _save_row(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> None:
     if log.is_inline:
-        if log.halves[hash_bucket, FM_SAVED_START if has_factors else LINEAR_SAVED_START]:
-            return
         if has_factors:
             parameters = load_vector(table, hash_bucket, 0)
             store_inverted_bfloat16(log.halves, hash_bucket, FM_SAVED_START, parameters)
         else:
             log.halves[hash_bucket, LINEAR_SAVED_START] = ~log.halves[hash_bucket, 1]
     else:
-        if log.entry_numbers[hash_bucket, -1]:
-            return
         entry = np.uint64(log.counts[0])
         for column in range(FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT):
             log.values[entry, column] = table[hash_bucket, column]
@@ -131,27 +163,14 @@ def save_values(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.
 
 
 @borrowing_kernel
-def load_saved_parameters(
-    has_factors: bool, log: UndoLog, hash_bucket: np.uint64, later_hash_bucket: np.uint64
-) -> Vector:
-    """Return the parameters that `save_values` recorded, and prefetch `later_hash_bucket`'s."""
+def load_saved_parameters(has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> Vector:
+    """Return the parameters that `save_values` recorded."""
     if not log.is_inline:
-        _prefetch_entry(log, later_hash_bucket)
-        entry = np.uint64(log.entry_numbers[hash_bucket, -1] - 1)
+        entry = np.uint32(log.entry_numbers[hash_bucket, -1] - 1)
         return load_parameters(log.values, has_factors, entry)
     if has_factors:
         return load_inverted_bfloat16(log.halves, hash_bucket, FM_SAVED_START)
     return fill_vector(_decode_bfloat16(~log.halves[hash_bucket, LINEAR_SAVED_START]), ZERO)
-
-
-@borrowing_kernel
-def load_linear_accumulator(
-    table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint64
-) -> np.float32:
-    """Return the accumulator of the linear weight, without the bits that `log` keeps in it."""
-    if log.is_inline and not has_factors:
-        return _decode_bfloat16(log.halves[hash_bucket, LINEAR_SAVED_START + 1])
-    return np.float32(table[hash_bucket, FM_WIDTH if has_factors else LINEAR_WIDTH])
 
 
 @borrowing_kernel
@@ -160,8 +179,8 @@ def _decode_bfloat16(bits: np.uint16) -> np.float32:
 
 
 @borrowing_kernel
-def _prefetch_entry(log: UndoLog, hash_bucket: np.uint64) -> None:
-    entry = max(log.entry_numbers[hash_bucket, -1] - 1, 0)
+def _prefetch_entry(log: UndoLog, hash_bucket: np.uint32) -> None:
+    entry = log.entry_numbers[hash_bucket, -1] - 1
     prefetch_row(log.values, entry)
     prefetch_row(log.values, entry + 1)  # An entry can end in the next cache line.
 

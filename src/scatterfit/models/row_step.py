@@ -1,0 +1,185 @@
+"""The passes over the fields of one row that make up a step of `training.py`.
+
+Sums over the fields run in field order, and the order of every operation is part of a model's bits.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from scatterfit.kernels import borrowing_kernel
+from scatterfit.models.arrays import Floats, Indices, allocate_rows
+from scatterfit.models.logits import ZERO, combine_sums, load_parameters
+from scatterfit.models.shape import FACTOR_COUNT, FM_SHAPE, LINEAR_SHAPE
+from scatterfit.models.step_sizes import StepSettings, compute_inverse_step
+from scatterfit.models.transposition import gather_four_columns, gather_two_columns
+from scatterfit.models.undo_log import UndoLog, clear_saved_bits, load_saved_parameters
+from scatterfit.models.vector import (
+    LANE_COUNT,
+    Vector,
+    blend_vectors,
+    fill_vector,
+    get_lane,
+    load_vector,
+    store_vector,
+    sum_rest,
+)
+
+FM_WIDTH, FM_PROGRESS = FM_SHAPE.parameter_count, FM_SHAPE.value_count
+LINEAR_WIDTH, LINEAR_PROGRESS = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count
+ONE = np.float32(1)
+
+
+class Fields(NamedTuple):
+    """Scratch space for the fields of one row, padded to a multiple of `LANE_COUNT` fields."""
+
+    parents: Floats
+    """The parameters at which the loss is linearized, with one row per field."""
+    norms: Floats
+    """The mean squared gradient of the logit with respect to the factors."""
+    linear_steps: Floats
+    factor_steps: Floats
+    responses: Floats
+    """The logit's change by the field's step on an error of -1."""
+
+
+def create_fields(field_count: int) -> Fields:
+    size = field_count + -field_count % LANE_COUNT
+    memory = allocate_rows(FM_WIDTH + 4, size)
+    return Fields(memory[:FM_WIDTH].reshape(size, FM_WIDTH), *memory[FM_WIDTH:, np.newaxis])
+
+
+@borrowing_kernel
+def load_parents(
+    table: Floats,
+    has_factors: bool,
+    settings: StepSettings,
+    log: UndoLog,
+    hash_buckets: Indices,
+    fields: Fields,
+) -> tuple[np.float32, Vector]:
+    """Fill `fields.parents`. Return their logit without the bias, and their sum."""
+    sums = squares = fill_vector(ZERO, ZERO)
+    for field in range(len(hash_buckets)):
+        if settings.is_sequential:
+            parent = load_parameters(table, has_factors, hash_buckets[field])
+        else:
+            parent = load_saved_parameters(has_factors, log, hash_buckets[field])
+        store_vector(fields.parents, field, 0, parent)
+        sums, squares = sums + parent, squares + parent * parent
+    return combine_sums(sums, squares), sums
+
+
+@borrowing_kernel
+def _compute_gradient(sums: Vector, parent: Vector) -> Vector:
+    return blend_vectors(fill_vector(ONE, ONE), sums - parent)
+
+
+@borrowing_kernel
+def compute_change(
+    table: Floats, has_factors: bool, sums: Vector, hash_buckets: Indices, fields: Fields
+) -> np.float32:
+    """Return the change of the linearized logit by the shard's earlier steps."""
+    changes = fill_vector(ZERO, ZERO)
+    for field in range(len(hash_buckets)):
+        parent = load_vector(fields.parents, field, 0)
+        distance = load_parameters(table, has_factors, hash_buckets[field]) - parent
+        changes = changes + _compute_gradient(sums, parent) * distance
+    return np.float32(get_lane(changes, 0) + sum_rest(changes))
+
+
+@borrowing_kernel
+def _square_gradients(sums: Vector, lane: int, parents: Vector) -> Vector:
+    gradients = get_lane(sums, lane) - parents
+    return gradients * gradients
+
+
+@borrowing_kernel
+def _compute_norms(sums: Vector, parents: Floats, first_field: int) -> Vector:
+    """Return the norms of `LANE_COUNT` fields. The additions have the order of `sum_rest`."""
+    _, first, second, third = gather_four_columns(parents, first_field, 0)
+    fourth, fifth, sixth, seventh = gather_four_columns(parents, first_field, 4)
+    even = _square_gradients(sums, 2, second) + _square_gradients(sums, 6, sixth)
+    even = _square_gradients(sums, 4, fourth) + even
+    odd = _square_gradients(sums, 1, first) + _square_gradients(sums, 5, fifth)
+    odd = odd + (_square_gradients(sums, 3, third) + _square_gradients(sums, 7, seventh))
+    return (even + odd) * np.float32(1 / FACTOR_COUNT)
+
+
+@borrowing_kernel
+def prepare_steps(
+    table: Floats,
+    has_factors: bool,
+    settings: StepSettings,
+    log: UndoLog,
+    sums: Vector,
+    curvature: np.float32,
+    hash_buckets: Indices,
+    fields: Fields,
+) -> np.float32:
+    """Fill the rest of `fields` and return the sum of the responses.
+
+    `hash_buckets` must be followed by `LANE_COUNT` valid ones.
+    """
+    group_count = (len(hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
+    for group in range(group_count if has_factors else 0):
+        norms = _compute_norms(sums, fields.parents, group * LANE_COUNT)
+        store_vector(fields.norms, 0, group * LANE_COUNT, norms)
+    for group in range(group_count):
+        field = group * LANE_COUNT
+        if has_factors:
+            linear_sums, factor_sums, linear_progress, factor_progress = gather_four_columns(
+                table, (hash_buckets, field), FM_WIDTH
+            )
+        else:
+            linear_sums, linear_progress = gather_two_columns(
+                table, (hash_buckets, field), LINEAR_WIDTH
+            )
+            linear_sums = clear_saved_bits(log, linear_sums)
+        linear_sums = linear_sums + settings.amplification * (linear_progress + curvature)
+        responses = ONE / compute_inverse_step(settings.linear, linear_sums)
+        store_vector(fields.linear_steps, 0, field, responses)
+        if has_factors:
+            norms = load_vector(fields.norms, 0, field)
+            factor_sums = factor_sums + settings.amplification * (
+                factor_progress + curvature * norms
+            )
+            steps = ONE / compute_inverse_step(settings.factor, factor_sums)
+            store_vector(fields.factor_steps, 0, field, steps)
+            responses = responses + np.float32(FACTOR_COUNT) * steps * norms
+        store_vector(fields.responses, 0, field, responses)
+    response = ZERO
+    for field in range(len(hash_buckets)):
+        response += fields.responses[0, field]
+    return response
+
+
+@borrowing_kernel
+def apply_steps(
+    table: Floats,
+    has_factors: bool,
+    settings: StepSettings,
+    sums: Vector,
+    terms: tuple[np.float32, np.float32, np.float32],
+    hash_buckets: Indices,
+    fields: Fields,
+) -> None:
+    """`terms` are the row's weighted error, curvature and L2 penalty."""
+    (error, curvature, penalty), (parents, norms, linear_steps, factor_steps, _) = terms, fields
+    column = FM_WIDTH if has_factors else LINEAR_WIDTH
+    if not settings.is_sequential:
+        column = FM_PROGRESS if has_factors else LINEAR_PROGRESS
+    for field in range(len(hash_buckets)):
+        hash_bucket, linear_step = hash_buckets[field], linear_steps[0, field]
+        table[hash_bucket, column] += curvature + penalty
+        if has_factors:
+            increment = curvature * norms[0, field]
+            table[hash_bucket, column + 1] += increment + penalty if penalty else increment
+            parameters = load_vector(table, hash_bucket, 0)
+            gradient = error * _compute_gradient(sums, load_vector(parents, field, 0))
+            if penalty:
+                gradient = gradient + penalty * parameters
+            change = fill_vector(linear_step, factor_steps[0, field]) * gradient
+            store_vector(table, hash_bucket, 0, parameters - change)
+        else:
+            table[hash_bucket, 0] -= linear_step * (error + penalty * table[hash_bucket, 0])
