@@ -5,7 +5,6 @@ python -m benchmarks.plan_accuracy --steps c1 c2   # Named jobs, with the time o
 """
 
 import argparse
-import secrets
 import statistics
 import tempfile
 from collections import defaultdict
@@ -13,57 +12,21 @@ from pathlib import Path
 
 import scatterfit
 from benchmarks.main_job import place_logs
+from benchmarks.plan_jobs import CALIBRATION_JOBS, VALIDATION_JOBS, generate_job_logs
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.client import get_run_usage
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.protocol.reports import read_reports
 from scatterfit.service.operations import operate_on_run
 
-# Millions of rows, type, millions of parameters, shards, workers, MB, rounds, other settings.
-CALIBRATION_JOBS = {
-    "c1": (4, "fm", 5, 8, 8, 3008, 12, {}),
-    "c2": (48, "fm", 50, 12, 12, 1769, 6, {}),
-    "c3": (16, "linear", 4, 16, 4, 1024, 8, {}),
-    "c4": (4, "dcn", 16, 8, 8, 3008, 8, {}),
-    "c5": (12, "fm", 16, 64, 16, 2048, 6, {"compress": True}),
-    "c6": (12, "fm", 24, 2, 2, 3008, 4, {}),
-    "c7": (80, "fm", 50, None, None, None, None, {}),
-    "c8": (24, "linear", 10, 6, 6, 1536, 10, {"compress": True}),
-    "c9": (20, "fm", 10, 20, 5, 2560, 16, {"workload": {"skew": 1.3, "click_rate": 0.15}}),
-    "c10": (8, "dcn", 8, 12, 6, 2048, 12, {}),
-    "c11": (30, "fm", 30, 56, 14, 1280, 8, {"emulator": {"worker_bytes_per_second": 50e6}}),
-}
-VALIDATION_JOBS = {
-    "v1": (56, "fm", 40, None, None, None, None, {"workload": {"skew": 1.0}}),
-    "v2": (14, "fm", 8, 10, 10, 1769, 14, {"compress": True}),
-    "v3": (26, "linear", 6, 24, 8, 1024, 10, {"workload": {"skew": 1.2, "click_rate": 0.1}}),
-    "v4": (6, "dcn", 24, 15, 5, 3008, 7, {}),
-    "v5": (22, "fm", 20, 72, 18, 2560, 9, {"emulator": {"latency": "express"}}),
-}
 
-
-def create_job(urls, settings):
-    _, model_type, parameters, shard_count, worker_count, memory_mb, round_count, other = settings
-    return {
-        "data": urls,
-        "model": {"type": model_type, "parameter_count": parameters * 10**6},
-        "training": {"shard_count": shard_count, "round_count": round_count},
-        "workers": {"count": worker_count, "memory_mb": memory_mb},
-        "emulator": other.get("emulator", {}),
-    }
-
-
-def run_job(settings, directory):
+def run_job(job, logs):
     """Return the plan, the result, the metered usage and the workers' reports."""
-    logs, emulator, other = directory / "logs", directory / "emulator", settings[-1]
-    workload = scatterfit.Workload(seed=secrets.randbelow(2**32), **other.get("workload", {}))
-    scatterfit.generate_logs(
-        logs, settings[0] * 10**6, workload=workload, compress=other.get("compress", False)
-    )
-    with open_local_emulator(emulator, EmulatorConfig(**other.get("emulator", {}))) as platform:
-        job = create_job(place_logs(logs, emulator, platform.store.buckets), settings)
-        plan = scatterfit.plan(job, platform=platform)
-        result = scatterfit.train(job, platform=platform)
+    config = EmulatorConfig(**job.emulator or {})
+    with tempfile.TemporaryDirectory() as name, open_local_emulator(Path(name), config) as platform:
+        tables = job.create_tables(place_logs(logs, Path(name), platform.store.buckets))
+        plan = scatterfit.plan(tables, platform=platform)
+        result = scatterfit.train(tables, platform=platform)
         if result.state != "succeeded":
             raise RuntimeError(f"the run is {result.state}: {result.reason}")
         reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
@@ -117,6 +80,7 @@ def main():
     print("predicted/measured; dollars are computed at list prices")
     for name in arguments.names:
         with tempfile.TemporaryDirectory() as directory:
+            generate_job_logs(jobs[name], Path(directory))
             plan, result, usage, reports = run_job(jobs[name], Path(directory))
         print(name, format_comparison(plan, result, usage), flush=True)
         if arguments.steps:
