@@ -13,7 +13,8 @@ from codec_round import create_parser, create_workload_model, generate_batches
 
 from scatterfit.worker.allocator import retain_freed_memory
 
-PREFETCH_SIZE = 300_000_000
+PREFETCH_SIZE = 156_000_000
+"""The whole budget, which only staged rows take. Parsed text takes about two thirds."""
 
 
 def copy_payloads(payload: bytes, count: int) -> list[bytearray]:

@@ -30,7 +30,7 @@ FM_WIDTH, FM_VALUE_COUNT = FM_SHAPE.parameter_count, FM_SHAPE.value_count
 LINEAR_WIDTH, LINEAR_VALUE_COUNT = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count
 FM_SAVED_START, LINEAR_SAVED_START = 2 * (FM_VALUE_COUNT + FM_SHAPE.group_count), 2 * LINEAR_WIDTH
 """Indices into `UndoLog.halves`: the last 4 columns, or the lower half of the accumulator."""
-MAX_REUSED_SIZE = 96 * 2**20
+MAX_REUSED_SIZE = 48 * 2**20
 """A log that used more bytes is released after training, so that the merge has the memory."""
 
 

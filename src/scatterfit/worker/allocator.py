@@ -5,9 +5,11 @@ import gc
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
+MIN_MAPPED_SIZE = 32 * 2**20
+"""Larger buffers, such as the slices of a job with few shards, would fragment the heap."""
 
 
 def retain_freed_memory() -> None:
@@ -17,7 +19,7 @@ def retain_freed_memory() -> None:
     """
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(M_ARENA_MAX, 1)
-        set_option(M_MMAP_MAX, 0)
+        set_option(M_MMAP_THRESHOLD, MIN_MAPPED_SIZE)
         set_option(M_TRIM_THRESHOLD, MAX_RETAINED_SIZE)
 
 

@@ -7,6 +7,7 @@ from scatterfit.concurrency import TaskScope
 from scatterfit.models.interface import Model, SliceState
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.run import Run
+from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.prefetch import Prefetcher
 from scatterfit.worker.replica import ReplicaKeeper
 from scatterfit.worker.roster import Roster
@@ -26,6 +27,7 @@ class WorkerContext:
     progress: Progress
     supervisor: Supervisor
     roster: Roster
+    budget: MemoryBudget
     model: Model
     source: RowSource
     prefetcher: Prefetcher

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from scatterfit.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.worker.budget import STEP_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.signals import RoundInterrupted, WorkerExit
@@ -15,8 +16,6 @@ from scatterfit.worker.steps import Steps, translate_corruption
 from scatterfit.worker.takeover import MERGE_PHASE, ROW_PHASE, TakeoverMonitor
 from scatterfit.worker.waiting import Waiter
 
-STEP_CONCURRENCY = 8
-"""Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
 PREFETCHED_ROUND_COUNT = 3
 ROUND = "round"
 
@@ -46,6 +45,7 @@ class Round:
         self._semaphores: dict[Step, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(STEP_CONCURRENCY)
         )
+        self._semaphores[Step.SLICE] = asyncio.Semaphore(worker.budget.merge_count)
         self._start_time = self._row_phase_end_time = get_monotonic_time()
 
     async def run_until_commit(self) -> None:

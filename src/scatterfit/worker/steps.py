@@ -110,6 +110,10 @@ class Steps:
         await self._write_output(task, Payloads(sums), coverage, sizes)
 
     async def _merge_slice(self, task: Task) -> None:
+        await self._write_output(task, *await self._compute_slice(task))
+
+    async def _compute_slice(self, task: Task) -> tuple[Payloads, Coverage, PayloadSizes]:
+        """Returning releases the parent and the sections, before the upload makes its copy."""
         worker, index = self._worker, task.shard_index
         async with TaskScope() as scope:
             parent_read = scope.start(self._read_parent_state(index))
@@ -122,14 +126,15 @@ class Steps:
             task, lambda: worker.model.merge_slice(index, parent, sections, history)
         )
         payloads = Payloads([delta, state.parameters, state.optimizer_state])
-        if worker.get_worker_index(index) == worker.roster.own_index:
+        own_shards = worker.get_shards(worker.roster.own_index)
+        if index in own_shards[: worker.budget.cached_count]:
             worker.slice_states[index] = payloads.digest, state
         sizes = replace(
             get_max_payload_sizes(headers),
             delta=len(payloads.views[0]),
             parameters=len(payloads.views[1]),
         )
-        await self._write_output(task, payloads, coverage, sizes)
+        return payloads, coverage, sizes
 
     async def _bundle_deltas(self, task: Task) -> None:
         headers, deltas = await self._read_inputs(task)

@@ -26,6 +26,7 @@ from scatterfit.protocol.records import encode_record, wait_until_visible
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.storage.client import StoreClient
+from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.children import Children
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.heartbeats import write_round_heartbeats, write_task_heartbeats
@@ -43,7 +44,6 @@ from scatterfit.worker.timing import Durations, Progress, Timeline
 EXIT_MARGIN_SECONDS = 0.4
 REPORT_TIMEOUT_SECONDS = 2.0
 MAX_GENERATIONS_PER_ROUND = 8
-PREFETCH_BYTES_PER_MEMORY_MB = 100_000
 PERMANENT_ERRORS = (InvalidInputError, ModelError, CorruptObjectError, StoreError)
 
 
@@ -123,15 +123,17 @@ class _Worker:
         model = self._scope.start(self._load_model(run))
         supervisor, roster = await self._join_run(run)
         source = await runtime.open_rows(run)
-        buffer_bytes = invocation.fleet.memory_mb * PREFETCH_BYTES_PER_MEMORY_MB
-        prefetcher = self._prefetcher = Prefetcher(source, buffer_bytes)
+        spec, worker_count = run.spec, supervisor.control.launched_count
+        shards = get_worker_shards(invocation.worker_index, spec.shard_count, worker_count)
+        budget = plan_memory_budget(
+            spec.job.model, spec.shard_count, len(shards), invocation.fleet.memory_mb
+        )
+        prefetcher = self._prefetcher = Prefetcher(source, budget.prefetch_bytes)
         replica = ReplicaKeeper(runtime, run, model, self._scope, self._timeline)
         # These downloads overlap with loading the kernels.
         if run.latest is not None and not run.is_finished():
             replica.start_advance(run.get_open_round_index() - 1)
             await self._accept_staged_input(run, source)
-            worker_count = supervisor.control.launched_count
-            shards = get_worker_shards(invocation.worker_index, run.spec.shard_count, worker_count)
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
         context = WorkerContext(
             runtime=runtime,
@@ -142,6 +144,7 @@ class _Worker:
             durations=self._durations,
             supervisor=supervisor,
             roster=roster,
+            budget=budget,
             model=await model,
             source=source,
             prefetcher=prefetcher,

@@ -87,7 +87,10 @@ def profile_model(
     shape, is_fm = ROW_SHAPES[job.model.type], job.model.type == "fm"
     hash_bucket_count = job.model.parameter_count // shape.parameter_count
     is_merged, rate = job.training.shard_count != 1, summary.positive_rate
-    miss_fraction = max(0.0, 1 - CACHE_SIZE / (4 * shape.column_count * hash_bucket_count))
+    encoding = derive_encoding_settings(job.training, summary, hash_bucket_count)
+    is_log_inline = encoding.is_quantized and encoding.has_bfloat16_values
+    column_count = shape.inline_column_count if is_log_inline else shape.column_count
+    miss_fraction = max(0.0, 1 - CACHE_SIZE / (4 * column_count * hash_bucket_count))
     field_seconds = TRAINING_SECONDS_PER_FIELD[job.model.type] + miss_fraction * CACHE_MISS_SECONDS
     trained_fraction = rate + (1 - rate) * job.training.negative_sampling_rate
     return ModelProfile(
@@ -97,9 +100,9 @@ def profile_model(
         quantized_report_size=8 if is_fm else 2,
         quantized_delta_size=8 if is_fm else 2,
         state_count=shape.parameter_count * is_merged,
-        resident_size=4 * shape.column_count,
-        touched_size=4 * (shape.value_count + 1),
-        encoding=derive_encoding_settings(job.training, summary, hash_bucket_count),
+        resident_size=4 * column_count,
+        touched_size=0 if is_log_inline else 4 * shape.value_count,
+        encoding=encoding,
         train_seconds_per_row=summary.field_count * trained_fraction * field_seconds,
         evaluation_seconds_per_row=summary.field_count * EVALUATION_SECONDS_PER_FIELD,
     )

@@ -18,6 +18,7 @@ from scatterfit.service.planner.models import MB, profile_model
 from scatterfit.service.planner.rows import RowPipeline, estimate_staging
 from scatterfit.service.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.service.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.worker.budget import plan_memory_budget
 
 MAX_MODELED_ROUND_COUNT = 12
 PAGE_FAULT_SECONDS_PER_BYTE = 1.0e-9
@@ -70,12 +71,17 @@ class _RunModel:
         worker_count = min(workers.count, environment.config.concurrency_quota)
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._fleet = FleetModel(environment, self._limits, shard_count)
+        self._budget = plan_memory_budget(
+            job.model, shard_count, self._fleet.worker_shard_count, workers.memory_mb
+        )
         self._job, self._inputs, self._grid = job, inputs, create_grid(shard_count)
         self._model = model = profile_model(job, inputs.summary, environment.has_cuda_libraries)
         self._rounds = _group_rounds(job.training)
         self._max_fraction = max(fraction for _, fraction in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
-        self._pipeline = RowPipeline(self._fleet, model.task_overhead_seconds)
+        self._pipeline = RowPipeline(
+            self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
+        )
         self._launch = self._fleet.estimate_launch(model.import_seconds)
         fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
         self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 4)
@@ -100,7 +106,9 @@ class _RunModel:
         cpu_seconds = cpu_seconds * self._job.training.epoch_count + train.staging_seconds
         cpu_seconds += holdout.row_count * self._model.evaluation_seconds_per_row
         fractions = [fraction for count, fraction in self._rounds for _ in range(min(count, 4))]
-        peak_bytes = estimate_peak_bytes(self._model, train, self._max_payloads, fleet, fractions)
+        peak_bytes = estimate_peak_bytes(
+            self._model, train, self._max_payloads, fleet, self._budget, fractions
+        )
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
         return Prediction(
             wall_seconds=self._sum_seconds(),

@@ -8,7 +8,6 @@ from scatterfit.service.planner.inputs import DatasetProfile
 from scatterfit.service.planner.steps import STRAGGLER_FRACTION, FleetModel, Step, sum_seconds
 from scatterfit.worker.round import PREFETCHED_ROUND_COUNT
 from scatterfit.worker.waiting import POLL_INTERVAL_FACTOR
-from scatterfit.worker.worker import PREFETCH_BYTES_PER_MEMORY_MB
 
 MAX_THREAD_COUNT = 4
 
@@ -41,9 +40,9 @@ def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
 class RowPipeline:
     """A worker's prefetch buffer, which fills whenever a step leaves the link idle."""
 
-    def __init__(self, fleet: FleetModel, task_overhead_seconds: float) -> None:
+    def __init__(self, fleet: FleetModel, task_overhead_seconds: float, capacity: int) -> None:
         self._fleet, self._task_overhead_seconds = fleet, task_overhead_seconds
-        self._capacity = fleet.fleet.memory_mb * PREFETCH_BYTES_PER_MEMORY_MB
+        self._capacity = capacity
         self._buffered_bytes = self._idle_cpu_seconds = 0.0
 
     def prefetch_during(self, steps: list[Step]) -> None:

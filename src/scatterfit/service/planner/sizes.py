@@ -8,9 +8,9 @@ from scatterfit.grid import Grid
 from scatterfit.service.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.service.planner.models import ModelProfile
 from scatterfit.service.planner.steps import FleetModel
+from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
-from scatterfit.worker.round import PREFETCHED_ROUND_COUNT, STEP_CONCURRENCY
-from scatterfit.worker.worker import PREFETCH_BYTES_PER_MEMORY_MB
+from scatterfit.worker.round import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
@@ -83,22 +83,22 @@ def estimate_peak_bytes(
     train: DatasetProfile,
     payloads: Payloads,
     fleet: FleetModel,
+    budget: MemoryBudget,
     round_fractions: list[float],
 ) -> float:
     """Return the peak resident size of a worker, given the `payloads` of the largest round."""
-    count, concurrent_count = (
-        fleet.worker_shard_count,
-        min(fleet.worker_shard_count, STEP_CONCURRENCY),
-    )
+    count = fleet.worker_shard_count
+    concurrent_count = min(count, budget.merge_count)
     planned_fraction = sum(sorted(round_fractions)[-1 - PREFETCHED_ROUND_COUNT :])
     planned_bytes = planned_fraction * train.read_bytes * count / fleet.shard_count
-    buffered_bytes = min(planned_bytes, fleet.fleet.memory_mb * PREFETCH_BYTES_PER_MEMORY_MB)
+    buffered_bytes = min(planned_bytes, budget.prefetch_bytes)
     row_bytes = buffered_bytes * train.row_count * train.record_size / train.read_bytes
     row_bytes += min(planned_bytes, 2 * MAX_PENDING_BYTES)
     replica_bytes = payloads.touched_count * model.touched_size + payloads.delta_bytes
     replica_bytes += model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
     # An owner keeps its slices, and also holds the parent or the encoded object of a merged one.
-    slice_bytes = payloads.version_bytes / fleet.shard_count * (count + concurrent_count)
+    copy_count = min(count, budget.cached_count + concurrent_count) + concurrent_count
+    slice_bytes = payloads.version_bytes / fleet.shard_count * copy_count
     section_bytes = (1 + concurrent_count) * payloads.contribution_bytes
     part_size = min(PART_SIZE, fleet.fleet.lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
     staging_bytes = min(
