@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -72,6 +73,11 @@ def test_outputs_of_a_run_are_json_on_request_and_may_be_closed_early(tmp_path):
         with subprocess.Popen([*COMMAND, *arguments], cwd=tmp_path, **streams) as process:
             process.stdout.close()
             assert (process.stderr.read(), process.wait()) == (b"", 0)
+    with Path("/dev/full").open("w") as full_disk:
+        command = [*COMMAND, "predict", "model", "train.tsv"]
+        process = subprocess.run(command, cwd=tmp_path, stdout=full_disk, stderr=subprocess.PIPE)
+    assert process.returncode == 1
+    assert process.stderr == b"error: [Errno 28] No space left on device\n"
 
 
 def test_platform_file_of_a_stopped_emulator_names_the_variable(tmp_path, monkeypatch):

@@ -15,3 +15,5 @@ def main() -> None:
     except ScatterfitError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(error.exit_status)
+    except OSError as error:  # Such as a full disk behind standard output.
+        sys.exit(f"error: {error}")

@@ -46,8 +46,8 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
     if result.state == "succeeded":
         return result
     reason = (
-        f"{cause}. Version {result.version} is the last that this client read, and later ones may "
-        "be committed: once the store answers, `status` shows them and `resume` keeps them"
+        f"{result.reason}. Version {result.version} is the last that this client read. Later ones "
+        "may be committed: once the store answers, `status` shows them and `resume` keeps them"
     )
     return replace(result, reason=reason, is_version_lower_bound=True)
 
