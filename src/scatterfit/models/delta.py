@@ -13,6 +13,7 @@ import numpy as np
 from scatterfit.kernels import kernel
 from scatterfit.models.arrays import Floats, check_finite
 from scatterfit.models.columns import EncodingSettings, Kind, Layout
+from scatterfit.models.float32_rows import list_changed_rows, scatter_rows
 from scatterfit.models.quantization import Fields
 from scatterfit.models.sparse_rows import PayloadReader, RowCodec
 
@@ -34,21 +35,19 @@ class DeltaCodec:
         if self._settings.is_quantized:
             scores = np.empty(len(values), np.float32)
             _fill_scores(values, targets, self._scored_groups, scores)
-            indices = np.flatnonzero(scores > self._find_threshold(scores))
+            indices = np.flatnonzero(scores > self._find_threshold(scores)).astype(np.uint32)
             rows = targets.take(indices, axis=0) - values.take(indices, axis=0)
         else:
-            is_changed = values.view(np.uint32) != targets.view(np.uint32)
-            indices = np.flatnonzero(is_changed.any(axis=1))
+            indices = list_changed_rows(values.view(np.uint32), targets.view(np.uint32))
             rows = targets.take(indices, axis=0)
-        return self._codec.encode_block(indices.astype(np.uint32), rows, 0, description)
+        return self._codec.encode_block(indices, rows, 0, description)
 
     def apply_block(self, table: Floats, reader: PayloadReader) -> None:
         """Advance the first columns of `table` by the next block."""
         if self._settings.is_quantized:
             self._codec.add_block(table, reader, self._settings.has_bfloat16_values)
         else:
-            indices, rows = self._codec.read_float32_block(len(table), reader)
-            table[indices, : self._codec.column_count] = rows
+            scatter_rows(table, *self._codec.read_float32_block(len(table), reader), False)
 
     def _find_threshold(self, scores: Floats) -> np.float32:
         """Return the largest score of a row that the delta omits."""

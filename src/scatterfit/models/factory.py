@@ -11,6 +11,7 @@ from scatterfit.grid import Grid, create_grid
 from scatterfit.models.columns import EncodingSettings
 from scatterfit.models.composite import CompositeModel
 from scatterfit.models.defaults import resolve_model
+from scatterfit.models.float32_rows import compile_float32_kernels
 from scatterfit.models.gauss_newton import GaussNewtonRule
 from scatterfit.models.initialization import initialize_values
 from scatterfit.models.interface import Model
@@ -111,3 +112,4 @@ def compile_kernels(model: ModelConfig) -> None:
     replica.apply_delta(0, delta)
     instance.compute_metrics([replica.evaluate_shard([batch])])
     compute_probabilities(batch.labels)
+    compile_float32_kernels()

@@ -5,7 +5,8 @@ from typing import Protocol
 
 import numpy as np
 
-from scatterfit.models.arrays import Floats
+from scatterfit.models.arrays import Floats, view_read_only
+from scatterfit.models.float32_rows import scatter_rows
 from scatterfit.models.interface import Statistics
 from scatterfit.models.shape import RowShape
 from scatterfit.models.table_exchange import TableRule
@@ -37,4 +38,5 @@ class SequentialRule:
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
     ) -> None:
         # The last value is an accumulator, which is positive in every report.
-        np.copyto(values, totals, where=totals[:, -1:] != 0)
+        indices = np.flatnonzero(totals[:, -1] != 0).astype(np.uint32)
+        scatter_rows(values, indices, view_read_only(totals.take(indices, axis=0)), False)

@@ -23,6 +23,7 @@ from scatterfit.models.arrays import (
     view_rows,
 )
 from scatterfit.models.columns import EncodingSettings, Kind, Layout, count_columns
+from scatterfit.models.float32_rows import scatter_rows
 
 HEADER = struct.Struct("<II")
 EMPTY_BLOCK = HEADER.pack(0, 0)
@@ -97,8 +98,7 @@ class RowCodec:
         With `is_bfloat16`, the sums with a quantized block are rounded to that precision.
         """
         if not self._is_quantized:
-            indices, rows = self.read_float32_block(len(table), reader)
-            table[indices, : self.column_count] += rows
+            scatter_rows(table, *self.read_float32_block(len(table), reader), True)
         elif len(indices := _read_indices(len(table), reader)):
             maxima = reader.read_bytes(2 * len(self._fields))
             planes = reader.read_bytes(self._plane_count * len(indices)).reshape(-1, len(indices))
