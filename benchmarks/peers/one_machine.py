@@ -6,6 +6,7 @@ One shard is the sequential learner, and more are the computation of `scatterfit
 `cpu_seconds` runs from raw text to the trained model, without generation and evaluation.
 """
 
+import argparse
 import threading
 import time
 from collections import Counter, deque
@@ -70,7 +71,7 @@ def select_rows(rows: range, interval: Interval) -> range:
     return rows[int(interval[0] * len(rows)) : int(interval[1] * len(rows))]
 
 
-def main() -> None:
+def create_parser() -> argparse.ArgumentParser:
     parser = sample.create_parser(__doc__)
     parser.add_argument("--type", default="fm")
     parser.add_argument("--parameter-count", type=int, default=50_000_000)
@@ -78,8 +79,12 @@ def main() -> None:
     parser.add_argument("--thread-count", type=int, default=2)
     parser.add_argument("--linear-learning-rate", type=float)
     parser.add_argument("--factor-learning-rate", type=float)
-    arguments = parser.parse_args()
-    summary = InputSummary(*sample.COLUMNS[:2], arguments.row_count, sample.WORKLOAD.click_rate)
+    return parser
+
+
+def prepare_model(arguments: argparse.Namespace, total_row_count: int) -> tuple:
+    """Load the kernels. Return the model, its training settings and its grid."""
+    summary = InputSummary(*sample.COLUMNS[:2], total_row_count, sample.WORKLOAD.click_rate)
     config, training = resolve_model(
         ModelConfig(type=arguments.type, parameter_count=arguments.parameter_count),
         TrainingConfig(
@@ -91,16 +96,26 @@ def main() -> None:
     )
     compile_kernels(config)
     next(sample.iterate_batches(range(1)))
-    grid, start_time = create_grid(arguments.shard_count), time.process_time()
-    model = create_model(config, training, summary, grid)
+    grid = create_grid(arguments.shard_count)
+    return create_model(config, training, summary, grid), training, grid
+
+
+def measure_run(arguments: argparse.Namespace) -> dict:
+    """Return the log loss and the CPU seconds of all rounds."""
+    model, training, grid = prepare_model(arguments, arguments.row_count)
+    start_time = time.process_time()
     with ThreadPoolExecutor(arguments.thread_count) as executor:
         reader = SampleReader(arguments, executor)
         readers = reader.read_train, reader.read_holdout
         data = DataConfig(train=())
         result = run_rounds(model, training, grid, *readers, arguments.thread_count, data)
     cpu_seconds = reader.evaluation_start_time - start_time - reader.totals.pop("generate_seconds")
-    log_loss = result.metrics.log_loss
-    sample.print_result("scatterfit", arguments, log_loss, cpu_seconds=cpu_seconds, **reader.totals)
+    return {"log_loss": result.metrics.log_loss, "cpu_seconds": cpu_seconds, **reader.totals}
+
+
+def main() -> None:
+    arguments = create_parser().parse_args()
+    sample.print_result("scatterfit", arguments, **measure_run(arguments))
 
 
 if __name__ == "__main__":
