@@ -1,12 +1,18 @@
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.errors import ModelError
+from scatterfit.grid import create_grid
+from scatterfit.models.columns import EncodingSettings
+from scatterfit.models.factory import create_model
 from tests.models.helpers import (
+    SUMMARY,
     build_model,
     generate_batch,
     get_parameters,
+    resolve_configs,
     split_batch,
 )
 
@@ -42,3 +48,15 @@ def test_overflow_raises_model_error():
         replica.train_shard([BATCH], 0, [])
     with pytest.raises(ModelError, match="non-finite"):
         replica.evaluate_shard([BATCH])
+
+
+@pytest.mark.parametrize("has_bfloat16_values", [False, True])
+@pytest.mark.parametrize("model_type", ["fm", "linear"])
+def test_replica_and_slice_owners_agree_on_version_0(model_type, has_bfloat16_values):
+    encoding = EncodingSettings(has_bfloat16_values=has_bfloat16_values)
+    model = create_model(*resolve_configs(model_type, seed=3), SUMMARY, create_grid(3), encoding)
+    table = model.create_replica().learner.arrays[0]
+    expected = np.zeros_like(table)
+    model.exchanges[0].initialize_rows(expected, 0)
+    assert table.any()
+    assert table.tobytes() == expected.tobytes()

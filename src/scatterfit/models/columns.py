@@ -41,7 +41,7 @@ class EncodingSettings:
     has_bfloat16_values: bool = False
     """Whether the values of a version are rounded to bfloat16, which halves a stored version's
     parameters. The owner's residual keeps the lower bits. A table that enables this must create
-    its version 0 with `TableExchange.initialize_rows`."""
+    its version 0 as `TableExchange.initialize_rows` does."""
     sampling_threshold: float = 0.0
     """A shard reports a row whose root of the summed squared errors is below this threshold with
     a proportional probability, and scales it by the inverse. 0 reports every row."""

@@ -5,7 +5,8 @@ import numpy as np
 from scatterfit.kernels import kernel
 from scatterfit.models.arithmetic import compute_log, mix_bits
 from scatterfit.models.arrays import Floats
-from scatterfit.models.shape import RowShape
+from scatterfit.models.shape import FACTOR_COUNT, RowShape
+from scatterfit.models.stored_matrix import round_to_bfloat16
 
 MAX_INITIAL_FACTOR = 0.014
 INITIAL_LINEAR_ACCUMULATOR = 1.0
@@ -19,23 +20,29 @@ def compute_bias(positive_rate: float) -> float:
     return float(np.float32(compute_log(rate / (1 - rate))))
 
 
-def initialize_values(rows: Floats, first_hash_bucket: int, shape: RowShape, seed: int) -> None:
+def initialize_values(
+    rows: Floats, first_hash_bucket: int, shape: RowShape, seed: int, is_bfloat16: bool = False
+) -> None:
     """Write the values of version 0 into `rows`, which must be 0."""
-    _initialize_rows(rows, first_hash_bucket, shape.parameter_count, np.uint64(seed))
+    factors = (np.arange(256, dtype=np.float32) - 127.5) * np.float32(MAX_INITIAL_FACTOR / 127.5)
+    accumulators = np.array([INITIAL_LINEAR_ACCUMULATOR, INITIAL_FACTOR_ACCUMULATOR], np.float32)
+    if is_bfloat16:
+        round_to_bfloat16(factors)
+        round_to_bfloat16(accumulators)
+    if shape.group_count == 1:
+        rows[:, shape.parameter_count] = accumulators[0]
+    else:
+        _initialize_fm_rows(rows, first_hash_bucket, np.uint64(seed), factors, accumulators)
 
 
 @kernel
-def _initialize_rows(
-    rows: Floats, first_hash_bucket: int, parameter_count: int, seed: np.uint64
+def _initialize_fm_rows(
+    rows: Floats, first_hash_bucket: int, seed: np.uint64, factors: Floats, accumulators: Floats
 ) -> None:
-    """Draw each factor uniformly, from one byte of a 64-bit hash of its hash bucket."""
+    """Draw each factor from `factors`, by one byte of a 64-bit hash of its hash bucket."""
     key = mix_bits(seed + np.uint64(1))
-    step = np.float32(MAX_INITIAL_FACTOR / 127.5)
     for row in range(len(rows)):
         bits = mix_bits(key + np.uint64(first_hash_bucket + row) * np.uint64(0x9E3779B97F4A7C15))
-        for column in range(1, parameter_count):
-            level = np.float32(np.uint8(bits >> np.uint64(8 * column)))
-            rows[row, column] = (level - np.float32(127.5)) * step
-        rows[row, parameter_count] = INITIAL_LINEAR_ACCUMULATOR
-        if parameter_count > 1:
-            rows[row, parameter_count + 1] = INITIAL_FACTOR_ACCUMULATOR
+        for column in range(1, 1 + FACTOR_COUNT):
+            rows[row, column] = factors[np.uint8(bits >> np.uint64(8 * column))]
+        rows[row, 1 + FACTOR_COUNT], rows[row, 2 + FACTOR_COUNT] = accumulators[0], accumulators[1]

@@ -9,8 +9,10 @@ import numpy as np
 from scatterfit.buffers import Buffer
 from scatterfit.config.model import TrainingConfig
 from scatterfit.data.interface import RowBatch
+from scatterfit.grid import split_evenly
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
 from scatterfit.models.divergence import check_final_loss, check_progressive_loss
+from scatterfit.models.initialization import initialize_values
 from scatterfit.models.interface import Statistics, sum_statistics
 from scatterfit.models.logits import compute_logits
 from scatterfit.models.merge_rule import MergeRule
@@ -31,7 +33,7 @@ from scatterfit.models.undo_log import (
     undo_remaining_changes,
 )
 
-BLOCK_ROW_COUNT = 2**15
+RESTORED_BLOCK_ROW_COUNT = 2**15
 
 
 @dataclass(frozen=True)
@@ -57,13 +59,12 @@ class HashedLearner:
         self.arrays = [self._table]
         self._log = create_undo_log(self._table, spec.shape, is_inline)
 
-        def initialize_block(start: int) -> None:
-            rows = self._table[start : start + BLOCK_ROW_COUNT]
-            spec.exchange.initialize_rows(rows, start)
+        def initialize_part(part: range) -> None:
+            rows, is_bfloat16 = self._table[part.start : part.stop], spec.exchange.is_bfloat16
+            initialize_values(rows, part.start, spec.shape, spec.training.seed, is_bfloat16)
 
-        starts = range(0, len(self._table), BLOCK_ROW_COUNT)
         with ThreadPoolExecutor(FAULT_THREAD_COUNT) as executor:
-            list(executor.map(initialize_block, starts))
+            list(executor.map(initialize_part, split_evenly(len(self._table), FAULT_THREAD_COUNT)))
 
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
@@ -81,7 +82,7 @@ class HashedLearner:
             return [self._extract_sections(log, shard_index)], statistics
         except BaseException:
             flush_undo_log(log)
-            for block in split_into_blocks(range(len(table)), BLOCK_ROW_COUNT):
+            for block in split_into_blocks(range(len(table)), RESTORED_BLOCK_ROW_COUNT):
                 undo_remaining_changes(table, shape, log, block)
             raise
         finally:
