@@ -17,6 +17,8 @@ FEATURES_PER_HASH_BUCKET = 4
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
 SEQUENTIAL_ROUND_COUNT = 12
+COMMITTED_PARAMETERS_PER_ROW, MIN_COMMITTED_PARAMETER_COUNT = 10, 60_000_000
+"""One shard's rounds are only checkpoints. These limit the parameters that an epoch commits."""
 MIN_ROWS_PER_CONTRIBUTION = 600
 MIN_DEFAULT_ROUND_COUNT = 6
 MAX_ROUND_COUNT = 1000
@@ -34,8 +36,12 @@ def resolve_model(
         _reject_hashed_settings(model, training)
         model, training = resolve_torch_model(model, training, summary)
     else:
-        model = replace(model, parameter_count=_resolve_parameter_count(model, summary))
-        training = _resolve_training(training, summary)
+        parameter_count = _resolve_parameter_count(model, summary)
+        model = replace(model, parameter_count=parameter_count)
+        round_count = training.round_count or _choose_round_count(
+            training, summary, parameter_count
+        )
+        training = _resolve_training(replace(training, round_count=round_count), summary)
     if training.epoch_count > (training.round_count or 0):
         raise InvalidJobError(
             f"training.epoch_count is {training.epoch_count}, but each epoch needs one of the "
@@ -54,7 +60,6 @@ def _resolve_training(training: TrainingConfig, summary: InputSummary) -> Traini
     factor_learning_rate = round(0.375 / (root * math.sqrt(root)), 4)
     return replace(
         training,
-        round_count=training.round_count or _choose_round_count(training, summary),
         linear_learning_rate=training.linear_learning_rate or round(0.33 / root, 4),
         factor_learning_rate=training.factor_learning_rate or factor_learning_rate,
         schedule=training.schedule or ("equal" if training.shard_count == 1 else "strided"),
@@ -62,9 +67,14 @@ def _resolve_training(training: TrainingConfig, summary: InputSummary) -> Traini
     )
 
 
-def _choose_round_count(training: TrainingConfig, summary: InputSummary) -> int:
-    count, row_count = SEQUENTIAL_ROUND_COUNT, summary.row_count // (training.shard_count or 1)
-    if training.shard_count != 1:
+def _choose_round_count(
+    training: TrainingConfig, summary: InputSummary, parameter_count: int
+) -> int:
+    row_count = summary.row_count // (training.shard_count or 1)
+    if training.shard_count == 1:
+        limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, MIN_COMMITTED_PARAMETER_COUNT)
+        count = min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
+    else:
         count = next(count for minimum, count in ROUND_COUNTS if row_count >= minimum)
         count = min(count, max(row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
     return min(count * training.epoch_count, MAX_ROUND_COUNT)
