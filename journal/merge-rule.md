@@ -99,7 +99,3 @@ On the report seeds (*product*), `rare-clicks` went from 90.3, 92.1, 92.0 and 94
 ## The guard
 
 The progressive loss cannot see the last merge, and the holdout is optional and may legitimately differ from the training rows. So one shard evaluates the last version on training rows, during the evaluation round. Limits on the parameters' norms would need no rows, but separable data also has large norms.
-
-## Kernel speed
-
-Constants for the model type and deeper prefetching took the sequential factorization machine from 0.81–1.03 to 1.20–1.86M rows per CPU second, and a shard of 300 from 0.67–0.89 to 0.85–0.99M (*product*, three runs each, both versions at the same time on an oversubscribed machine). The remaining loops take roughly 160 instructions per field; row strides are not constants, and the first touch of a hash bucket is an unpredictable branch.

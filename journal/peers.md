@@ -70,27 +70,3 @@ setting exists that is stable on all rows; I found none. For
 scatterfit's kernels, CPU time is $0.04 of the bill: a c7a core has 49 MB/s of baseline bandwidth,
 so reading 400 GB costs $0.12 on any size, against $0.15 on functions of 1,769 MB. The planner's
 choice can therefore approach one machine, but not halve it.
-
-## Parser throughput after CSV support
-
-Kernel only, 7 MB of generated rows, variants alternating in one process, 150 calls each. MB/s as
-median and best; the load differs between series.
-
-| Series | Variant | Median | Best |
-| --- | --- | --- | --- |
-| 1 | Before CSV support | 1,466 | 1,856 |
-| 1 | With CSV support | 1,150 | 1,420 |
-| 1 | A: a second hash loop without the integer parser, for vectors of categories | 1,184 | 1,531 |
-| 1 | B: no column map when the columns are consecutive | 1,097 | 1,366 |
-| 1 | C: no reference counting (a private Numba option) | 1,130 | 1,476 |
-| 1 | A, B and C | 1,472 | 1,934 |
-| 2 | Before CSV support | 1,259 | 1,540 |
-| 2 | A and B | 1,088 | 1,260 |
-| 2 | A and D: index the hashes instead of creating a view per row | 970 | 1,141 |
-| 2 | A, B and D | 1,141 | 1,376 |
-| 3 | Before CSV support | 1,354 | 1,870 |
-| 3 | With CSV support | 1,035 | 1,469 |
-| 3 | A, B and D as committed | 1,248 | 1,786 |
-
-None of A, B and C gains more than 3% of the median by itself, and I did not find out why. A, B and D
-together gain 21%, and leave the kernel 8% below the Criteo-only one.

@@ -36,6 +36,75 @@ Tokenizing is now over half of the time. Not tried: indexing the delimiters of m
 and CPUs without AVX-512, which lack a vector 64-bit multiplication. Compilation takes 4.8 s and
 loading from the cache 0.4 s (measured).
 
+## After CSV support
+
+Kernel only, 7 MB of generated rows, variants alternating in one process, 150 calls each. MB/s as
+median and best; the load differs between series.
+
+| Series | Variant | Median | Best |
+| --- | --- | --- | --- |
+| 1 | Before CSV support | 1,466 | 1,856 |
+| 1 | With CSV support | 1,150 | 1,420 |
+| 1 | A: a second hash loop without the integer parser, for vectors of categories | 1,184 | 1,531 |
+| 1 | B: no column map when the columns are consecutive | 1,097 | 1,366 |
+| 1 | C: no reference counting (a private Numba option) | 1,130 | 1,476 |
+| 1 | A, B and C | 1,472 | 1,934 |
+| 2 | Before CSV support | 1,259 | 1,540 |
+| 2 | A and B | 1,088 | 1,260 |
+| 2 | A and D: index the hashes instead of creating a view per row | 970 | 1,141 |
+| 2 | A, B and D | 1,141 | 1,376 |
+| 3 | Before CSV support | 1,354 | 1,870 |
+| 3 | With CSV support | 1,035 | 1,469 |
+| 3 | A, B and D as committed | 1,248 | 1,786 |
+
+None of A, B and C gains more than 3% of the median by itself, and I did not find out why. A, B and D
+together gain 21%, and leave the kernel 8% below the Criteo-only one.
+
+## Blocks of rows
+
+A profile of that kernel showed no reference counting. Half of the samples were in the vector loops
+of one row, which ran two or three iterations after alias checks and 25 broadcasts of constants, and
+loaded words that had just been stored one by one. The `x86-64-v3` target of the image, which had not
+been measured, was a third slower. `count_line_feeds`, which sized the output, ran at 7 GB/s with
+AVX-512 and at 20 without.
+
+The parser now splits 64 rows, and then hashes them one field at a time. The column map is read once
+per block, so consecutive columns need no special case. The figures are for `parse_lines` on 76 MB of
+generated rows in chunks of 7 MB, with allocation: the median MB/s of 15 to 31 passes, with the
+variants alternating on one core. Each row adds one change to the last bold row.
+
+| Series | Variant | Host CPU | `x86-64-v3` |
+| --- | --- | --- | --- |
+| 1 | Before | 1,122 | 694 |
+| 1 | Before, without reference counting | 1,088 | |
+| 1 | **Blocks of 32 rows; load, hash and store one field at a time; a faster line count** | 700 | |
+| 1 | **Without reference counting** | 775 | |
+| 1 | **Prefetch the text** | 832 | 748 |
+| 2 | Before | 1,098 | 711 |
+| 2 | **Load all words of the block, then hash all, then store all** | 1,150 | 896 |
+| 3 | Before | 1,732 | |
+| 3 | The last row of series 2 | 1,833 | |
+| 3 | Load the words inside the vector loop | 639 | |
+| 3 | 5 delimiters per iteration instead of 8 | 1,828 | |
+| 3 | **10 delimiters** | 1,878 | |
+| 3 | **64 rows**, with 8 delimiters | 1,923 | |
+| 4 | Before | 1,658 | 1,054 |
+| 4 | 10 delimiters and 64 rows | 1,807 | 1,328 |
+| 4 | Store the hashes with a vector transposition | 1,821 | 1,380 |
+| 5 | Before | 1,673 | 1,119 |
+| 5 | **Estimate the row count from 128 KiB, and grow the output if necessary** | 2,186 | |
+| 5 | **Prefetch the next block's output** | 2,325 | 1,584 |
+| 5 | Padding against cache set conflicts | 2,183 | 1,610 |
+
+The guess that longer vector loops alone would win was wrong: the first version was 38% slower. Each
+inlined call counted references to seven arrays, and each vector load waited for the scalar stores just
+before it. The transposition gained nothing, because those stores wait for cache misses. The largest
+gain on the host CPU is from not reading the text twice. Real Criteo rows gain the same as generated
+ones: 1,154 to 1,548 MB/s, against 1,165 to 1,526 in that series.
+
+Splitting is now 45% of the time, at four instructions per delimiter. AVX-512's byte compression would
+replace them, but the image cannot use it, so it would be a second tokenizer.
+
 ## Numeric buckets
 
 The usual `floor(ln(x)²)` needs libm, whose last bit varies between platforms. The top bits of a float64

@@ -1,0 +1,81 @@
+# The training kernel
+
+## Problem
+
+From raw text, a factorization machine must train at five times the rate of Vowpal Wabbit's fastest
+mode with interactions, which takes 6 to 7 µs per row. Long runs reached 5.8 times and short ones 4.1.
+No change was allowed to alter a model's bits.
+
+Figures are measured on a shared Zen 5 virtual machine at 3.1 GHz, with 39 fields, 50M parameters and
+480,000 generated rows per round. The same code takes up to twice as long when other tenants are
+busy. Variants therefore ran as separate processes on one core, alternating after every 32,000 rows.
+Compare within a series. The machine has no performance counters, so profiles are timer samples.
+
+## The roofline
+
+| Term | ns per row | Basis |
+| --- | --- | --- |
+| Memory | 50 to 90 | Measured: a loop that only prefetches and increments the row's 39 hash buckets |
+| Dependency chain | About 190 | Computed: 580 cycles |
+| Sum | 240 to 280 | They do not overlap, see below |
+
+A random access to the table of 400 MB takes 220 to 280 ns, on huge pages, and 4.3 to 5.2 ns if many
+are in flight. The 16,384 most frequent hash buckets, which would fill the L2 cache, serve 89% of the
+accesses, and 2.1 accesses per row are first touches.
+
+Each row's step needs the previous one. The chain is 39 additions for the sums (80 cycles), the
+sigmoid (150), the step sizes (60), 39 additions for the response (100), the weight (25) and the
+updates (170). Adding in a tree would shorten it by a quarter, and change the bits.
+
+## What each change gains
+
+An earlier step, constants for the model type and deeper prefetching, took the sequential learner from
+0.81–1.03 to 1.20–1.86M rows per CPU second, and a shard from 0.67–0.89 to 0.85–0.99M, on an
+oversubscribed machine. It left about 160 instructions per field. Each row below adds one change to
+the last chosen row. The cells are the median and range of seven rounds, in ns per row.
+
+| Variant | Sequential | One of 300 shards |
+| --- | --- | --- |
+| Before | 573 (485 to 686) | 676 (621 to 962) |
+| **Vector norms and step sizes, constant strides, first touches collected without a branch; the undo log inside the row** | 509 (434 to 597) | 458 (386 to 628) |
+| **Prefetch 32 rows in a loop of their own, instead of one row per step** | 437 (376 to 503) | 403 (369 to 551) |
+| **A constant stride in the prefetch, one marker column for both undo logs** | 443 (378 to 498) | 402 (364 to 529) |
+| 16 rows | 434 (380 to 489) | 387 (363 to 564) |
+| 64 rows | 422 (383 to 495) | 406 (370 to 559) |
+| 128 rows, prefetched from the loop that finds first touches | 497 (403 to 570) | 426 (387 to 600) |
+| **Skip the L2 penalty if it is 0** | 420 (375 to 490) | 385 (351 to 530) |
+| **Prefetch the next block's hashes** | 403 (360 to 467) | 385 (340 to 519) |
+
+The changes of the second row were written together. With a table that fits in the cache they take
+the sequential learner from 327 to 246 ns. The undo log inside the row is described in
+[worker-memory.md](worker-memory.md). In another series, a linear model went from 441 to 388 ns, and
+one of its shards from 704 to 483; without a second prefetch for its rows of 12 bytes, to 571.
+Compiled for `x86-64-v3`, the factorization machine takes 5% to 8% longer.
+
+## Wrong guesses
+
+- **That the instruction count was the limit.** After the vector rewrite, the sequential learner took
+  246 ns in the cache and still 577 on the full table. 40% of the samples were on the prefetches. They
+  behave as if one that misses the TLB cannot retire before its page walk, so a few per row stall the
+  core once per row. In a loop of 1,248 they overlap with each other, though not with arithmetic.
+- **That reference counting was left in the old loops.** Turning it off changed nothing: 843 to 882 ns,
+  and 1,122 to 1,021 for a shard.
+- **That the kernel made short runs slow.** On 20M rows it took 10.6 of 30 s, and parsing 3.1. Most of
+  the rest was the 12 rounds of the sequential learner, each of which merges and copies 250 MB.
+
+## The rounds of the sequential learner
+
+| Change | CPU seconds, one profile each |
+| --- | --- |
+| Kernels instead of `any(axis=1)`, `copyto(where=)` and indexed assignment, 20M rows | 5.4 to 1.5 in those steps |
+| Reusing freed memory as a worker does; not applied to `reference`, which would keep more | 3.2 less |
+
+Twelve rounds still took 6 s on 200,000 rows. They do not change the model, so by default a large
+table now gets one round per `parameter_count / 10` rows: at 50M parameters, 5M rows, whose text takes
+15 s to download. A crash loses at most about twice that.
+
+## What is left
+
+The kernel is at 1.3 to 1.5 times the roofline. A shard's sigmoid depends only on the parent version,
+so it could leave the chain, for a projected 50 ns. That needs a second loop structure, and a worker's
+link delivers only one row per 3,100 ns.
