@@ -4,6 +4,8 @@ import functools
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.data.columns import Columns
@@ -15,10 +17,12 @@ from scatterfit.errors import ModelError
 from scatterfit.grid import create_grid
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.logits import compute_logits
+from scatterfit.models.shape import ROW_SHAPES
 from scatterfit.reference import run_rounds
 
 BATCH_ROW_COUNT = 16_000
-HOLDOUT_ROW_COUNT = 2_000_000
+HOLDOUT_ROW_COUNT, EXPECTATION_ROW_COUNT = 2_000_000, 400_000
 
 
 def define_workload(seed, numeric_count, categorical_count, click_rate, **settings):
@@ -54,9 +58,31 @@ REPORT_WORKLOADS = {
 WORKLOADS = TUNING_WORKLOADS | REPORT_WORKLOADS
 
 
+def draw_log_uniform(generator, low, high):
+    return math.exp(generator.uniform(math.log(low), math.log(high)))
+
+
+def draw_workload(generator, seed):
+    """Return a workload from the whole range of each setting. Half of them drift."""
+    field_count = generator.randint(5, 40)
+    numeric_count = generator.randint(0, field_count // 2)
+    return define_workload(
+        seed,
+        numeric_count,
+        field_count - numeric_count,
+        click_rate=round(draw_log_uniform(generator, 0.001, 0.25), 4),
+        skew=round(generator.uniform(0, 2), 2),
+        correlation=round(generator.random(), 2),
+        drift=round(generator.choice([0, generator.random()]), 2),
+        row_order=generator.choice(["time", "time", "campaign"]),
+    )
+
+
 class Result(NamedTuple):
     improvement: float
     """The base rate's log loss minus the model's. Minus infinity if the guard failed the run."""
+    expected_improvement: float
+    """The same, averaged over the labels that the true probabilities could draw."""
     calibration: float
     """The mean prediction over the mean true probability, which has no label noise."""
     log_loss: float
@@ -89,6 +115,22 @@ def describe_holdout(workload, row_count):
     return loss, rate / compute_true_probabilities(workload, 0, row_count, row_count, True).mean()
 
 
+def measure_expected_improvement(workload, replica, model, count):
+    tensors = replica.learner.export_tensors()
+    table, bias = tensors["parameters"].copy(), float(tensors["bias"][0])
+    batches = generate_batches(workload, range(count), count, True)
+    logits = np.concatenate(
+        [compute_logits(table, ROW_SHAPES[model.type], bias, batch) for batch in batches]
+    )
+    probabilities, logits = (
+        compute_true_probabilities(workload, 0, count, count, True),
+        logits.astype(float),
+    )
+    return np.mean(
+        np.logaddexp(0, bias) - np.logaddexp(0, logits) + probabilities * (logits - bias)
+    )
+
+
 def train_model(
     workload, row_count, thread_count=1, model=None, holdout_count=HOLDOUT_ROW_COUNT, **training
 ):
@@ -109,7 +151,12 @@ def train_model(
     try:
         result = run_rounds(instance, training, grid, *readers, thread_count, DataConfig(train=()))
     except ModelError:
-        return Result(-math.inf, math.nan, math.inf, training)
+        return Result(-math.inf, -math.inf, math.nan, math.inf, training)
     base_loss, rate_ratio = describe_holdout(workload, holdout_count)
     loss, calibration = result.metrics.log_loss, result.metrics.calibration or math.nan
-    return Result(base_loss - loss, float(calibration * rate_ratio), loss, training)
+    expected = measure_expected_improvement(
+        workload, result.replica, model, min(holdout_count, EXPECTATION_ROW_COUNT)
+    )
+    return Result(
+        base_loss - loss, float(expected), float(calibration * rate_ratio), loss, training
+    )

@@ -17,13 +17,10 @@ from scatterfit.data.interface import InputSummary
 from scatterfit.kernels import inline_kernel, kernel
 from scatterfit.models.arithmetic import compute_exp
 from scatterfit.models.arrays import Floats
+from scatterfit.models.click_scale import ClickScale, derive_click_scale
 from scatterfit.models.interface import Statistics
-from scatterfit.models.round_settings import (
-    FACTOR_MOMENTUM_CLICK_COUNT,
-    RoundSettings,
-    compute_noise_weight,
-    derive_round_settings,
-)
+from scatterfit.models.round_settings import RoundSettings, derive_round_settings
+from scatterfit.models.schedule import list_round_positions
 from scatterfit.models.shape import FACTOR_COUNT, RowShape
 from scatterfit.models.step_sizes import (
     LINEAR_PRIOR,
@@ -42,6 +39,8 @@ class GroupSettings(NamedTuple):
     """The number of fields that are assumed to move a logit together."""
     learning_rate: float
     prior: float
+    precision: float
+    """Added to the inverse step size, like the precision of a Gaussian prior on the parameters."""
     momentum: float
     saturated_momentum: float
     """Added in proportion to the coverage, since frequent features lag the most."""
@@ -56,32 +55,17 @@ class GaussNewtonRule:
         self, shape: RowShape, training: TrainingConfig, summary: InputSummary, steps: StepSettings
     ) -> None:
         assert training.round_count
-        assert training.linear_learning_rate and training.factor_learning_rate
         self.report_layout = shape.value_layout
         self.squared_error_column: int | None = shape.value_count
         self.state_column_count = shape.parameter_count
-        self._round_count, self._steps, self._summary = training.round_count, steps, summary
-        field_count, root = float(summary.field_count), math.sqrt(summary.field_count)
-        self._local_collinearities = (0.31 * field_count, 0.52 * field_count)
-        # With few clicks, the factors' gradients are mostly noise, which momentum would amplify.
-        factor_momentum_scale = 1 - compute_noise_weight(summary, FACTOR_MOMENTUM_CLICK_COUNT)
-        self._groups = (
-            GroupSettings(
-                collinearity=0.35 * field_count,
-                learning_rate=0.8 * training.linear_learning_rate,
-                prior=LINEAR_PRIOR,
-                momentum=0.2,
-                saturated_momentum=0.2,
-                max_step=1.3 / root,
-            ),
-            GroupSettings(
-                collinearity=0.6 * field_count,
-                learning_rate=0.8 * training.factor_learning_rate,
-                prior=compute_factor_prior(summary),
-                momentum=0.25 * factor_momentum_scale,
-                saturated_momentum=0.3 * factor_momentum_scale,
-                max_step=0.4 / root,
-            ),
+        self._steps, self._field_count = steps, summary.field_count
+        self._positions = list_round_positions(training)
+        self._scale = derive_click_scale(summary, training.round_count)
+        self._groups = _derive_group_settings(training, summary, self._scale)
+        # Their ratio to the owner's is the gain of the stiffest direction, and must stay below 1.
+        self._local_collinearities = (
+            self._scale.interpolate(0.186, 0.2, 0.31) * summary.field_count,
+            self._scale.interpolate(0.57, 0.52, 0.52) * summary.field_count,
         )
 
     def build_report(self, changes: LocalChanges) -> Floats:
@@ -96,8 +80,42 @@ class GaussNewtonRule:
     ) -> None:
         if len(history) == 1:  # A warm start must not inherit a velocity.
             state[:] = 0
-        settings = derive_round_settings(history, self._round_count, self._summary)
+        settings = derive_round_settings(history, self._positions, self._scale, self._field_count)
         _merge_rows(values, state, totals, self._groups, settings)
+
+
+def _derive_group_settings(
+    training: TrainingConfig, summary: InputSummary, scale: ClickScale
+) -> tuple[GroupSettings, GroupSettings]:
+    """Return the settings of the linear weights and of the factors."""
+    assert training.linear_learning_rate and training.factor_learning_rate
+    interpolate, field_count, root = (
+        scale.interpolate,
+        summary.field_count,
+        math.sqrt(summary.field_count),
+    )
+    # Under label noise, the best learning rates fall faster with the field count than the defaults.
+    ratio = math.sqrt(math.sqrt(4 / root))
+    cube = ratio * ratio * ratio
+    linear = GroupSettings(
+        collinearity=interpolate(0.21, 0.226, 0.35) * field_count,
+        learning_rate=interpolate(1.16 * ratio, 1.16 * ratio, 0.8) * training.linear_learning_rate,
+        prior=LINEAR_PRIOR,
+        precision=interpolate(0.36, 0.41, 0.0) * field_count,
+        momentum=interpolate(0.16, 0.12, 0.2),
+        saturated_momentum=interpolate(0.2, 0.24, 0.2),
+        max_step=interpolate(0.6, 0.8, 1.3) / root,
+    )
+    factor = GroupSettings(
+        collinearity=interpolate(0.66, 0.6, 0.6) * field_count,
+        learning_rate=interpolate(1.3 * cube, 0.85 * cube, 0.8) * training.factor_learning_rate,
+        prior=compute_factor_prior(summary),
+        precision=0.0,
+        momentum=interpolate(0.07, 0.21, 0.25),
+        saturated_momentum=interpolate(0.26, 0.38, 0.3),
+        max_step=interpolate(0.25, 0.33, 0.4) / root,
+    )
+    return linear, factor
 
 
 @inline_kernel
@@ -157,7 +175,7 @@ def _compute_step_size(settings: GroupSettings, is_factor: bool, accumulator: fl
     step_size = settings.learning_rate / math.sqrt(settings.prior + accumulator)
     if is_factor:
         step_size *= math.sqrt(math.sqrt(math.sqrt(1 + accumulator / settings.prior)))
-    return step_size
+    return step_size / (1 + settings.precision * step_size)
 
 
 @kernel
@@ -169,7 +187,7 @@ def _merge_rows(
     round_settings: RoundSettings,
 ) -> None:
     parameter_count = velocity.shape[1]
-    step_scale, momentum_scale, lookahead, damping, row_ratio, linear_shift = round_settings
+    step_scale, momentum_scale, lookahead, factor_scale, damping, row_ratio, shift = round_settings
     for row in range(len(values)):
         for group in range(values.shape[1] - parameter_count):
             settings, accumulator = groups[group], parameter_count + group
@@ -178,6 +196,7 @@ def _merge_rows(
                 continue
             midpoint = values[row, accumulator] + 0.5 * curvature
             scale = step_scale * _compute_step_size(settings, group > 0, midpoint)
+            scale *= factor_scale if group else 1.0
             # The accumulator can include the curvature of a warm start's base, which is older.
             run_curvature = min(midpoint, row_ratio * curvature)
             scale /= 1 + damping * settings.collinearity * scale * run_curvature
@@ -195,6 +214,6 @@ def _merge_rows(
                 step = momentum * velocity[row, column] + scale * totals[row, column]
                 values[row, column] += step + lookahead * (step - velocity[row, column])
                 velocity[row, column] = step
-            if linear_shift and group == 0:
-                values[row, 0] += linear_shift
+            if shift and group == 0:
+                values[row, 0] += shift
             values[row, accumulator] += curvature

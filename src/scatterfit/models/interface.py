@@ -13,7 +13,7 @@ import msgspec
 from scatterfit.buffers import Buffer
 from scatterfit.data.interface import RowBatch
 
-KERNEL_VERSION = 2
+KERNEL_VERSION = 3
 """Changes with every release that computes other bits, since a run cannot mix two."""
 LOSS_SCALE = 2**24
 

@@ -1,26 +1,19 @@
 """What the owner does differently in each round. `journal/merge-rule.md` has the measurements.
 
 With few clicks, the label noise of the last rounds would stay in the weights of frequent features,
-and so in the mean prediction. Their steps are damped, and the last round shifts the logits toward
-the click rate of all rounds. Both need a stationary click rate, and both fade as clicks grow.
+and so in the mean prediction. Their steps are damped unless the click rate drifts, and the last
+round shifts the logits toward the estimated click rate.
 """
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from scatterfit.data.interface import InputSummary
+from scatterfit.models.click_rate import estimate_click_rate
+from scatterfit.models.click_scale import ClickScale
 from scatterfit.models.interface import LOSS_SCALE, Statistics, sum_statistics
 
-MAX_CORRECTED_CLICK_COUNT = 20_000_000
-"""From this many clicks in the input, every correction for label noise is exactly 0."""
-DAMPING_CLICK_COUNT, FACTOR_MOMENTUM_CLICK_COUNT = 30_000, 3_000
-"""The click counts at which the damping and the factors' momentum have half their strength."""
-MAX_DAMPING, DAMPED_ROUND_FRACTION = 0.4, 1 / 6
-TESTED_ROUND_COUNT = 6
-STATIONARY_DISPERSION, DRIFTING_DISPERSION = 2.0, 3.5
-"""With a constant click rate, the dispersion exceeds these in 6% and 0.2% of the tests."""
-SHIFT_GAIN, MAX_SHIFT = 1.1, 0.3
-"""The gain makes up for the hash buckets that the last round does not report."""
+MAX_DAMPING, DAMPED_ROUND_FRACTION = 0.47, 0.2
+MAX_SHIFT = 0.3
 
 
 class RoundSettings(NamedTuple):
@@ -28,6 +21,8 @@ class RoundSettings(NamedTuple):
     momentum_scale: float = 1.0
     lookahead: float = 0.25
     """The fraction of the velocity's change that is applied early, which damps oscillations."""
+    factor_scale: float = 1.0
+    """Multiplies the factors' step size. They grow from near 0 first, and later only fit noise."""
     damping: float = 0.0
     """A round moves a feature at most its share of the curvature over this toward its optimum."""
     row_ratio: float = 1.0
@@ -37,62 +32,44 @@ class RoundSettings(NamedTuple):
 
 
 def derive_round_settings(
-    history: Sequence[Statistics], round_count: int, summary: InputSummary
+    history: Sequence[Statistics], positions: Sequence[float], scale: ClickScale, field_count: int
 ) -> RoundSettings:
-    """Return the settings of the round with which `history` ends."""
-    remaining_count, last = round_count - len(history), sum_statistics(history[-1:])
-    is_corrected = round_count >= TESTED_ROUND_COUNT and last.row_count > 0
-    noise_weight = is_corrected * compute_noise_weight(summary, DAMPING_CLICK_COUNT)
+    """Return the settings of the round with which `history` ends.
+
+    `positions` has the mean position in the input of every round of the run.
+    """
+    remaining_count, last = len(positions) - len(history), sum_statistics(history[-1:])
+    remaining_fraction = remaining_count / len(positions)
+    factor_scale = 1 + scale.interpolate(0.53, 0.27, 0.0) * (2 * remaining_fraction - 1)
     # No later round could correct an overshoot. But with few clicks, a full step gains more.
-    settings, extra_scale = RoundSettings(), 0.5 * noise_weight
+    settings, last_momentum = RoundSettings(), scale.interpolate(0.45, 0.13, 0.0)
     if remaining_count == 0:
-        settings = RoundSettings(0.5 + extra_scale, extra_scale, lookahead=0.0)
+        settings = RoundSettings(scale.interpolate(1.0, 0.55, 0.5), last_momentum, lookahead=0.0)
     elif remaining_count == 1:
-        settings = RoundSettings(momentum_scale=0.5 + extra_scale)
-    ramp = 1 - remaining_count / (DAMPED_ROUND_FRACTION * round_count)
-    if noise_weight == 0 or ramp <= 0:
+        settings = RoundSettings(momentum_scale=0.5 + last_momentum)
+    settings = settings._replace(factor_scale=factor_scale)
+    ramp = 1 - remaining_fraction / DAMPED_ROUND_FRACTION
+    if (
+        ramp <= 0
+        or last.row_count == 0
+        or not (estimate := estimate_click_rate(history, positions))
+    ):
         return settings
-    totals, stationarity = sum_statistics(history), estimate_stationarity(history)
     settings = settings._replace(
-        damping=MAX_DAMPING * noise_weight * stationarity * ramp * ramp,
-        row_ratio=totals.row_count / last.row_count,
+        damping=scale.interpolate(MAX_DAMPING, 0.1, 0.0) * estimate.stationarity * ramp * ramp,
+        row_ratio=sum_statistics(history).row_count / last.row_count,
     )
-    if remaining_count or not stationarity:
+    if remaining_count:
         return settings
-    shift = stationarity * _compute_fade(summary) * _compute_logit_shift(last, totals, settings)
-    return settings._replace(linear_shift=shift / summary.field_count)
+    shift = scale.interpolate(1.0, 0.7, 0.0) * _compute_logit_shift(last, estimate.rate, settings)
+    return settings._replace(linear_shift=shift / field_count)
 
 
-def compute_noise_weight(summary: InputSummary, half_click_count: int) -> float:
-    """Return 1 for an input without clicks, about 0.5 at `half_click_count`, and finally 0."""
-    click_count = summary.row_count * summary.positive_rate
-    return _compute_fade(summary) / (1 + click_count / half_click_count)
-
-
-def estimate_stationarity(history: Sequence[Statistics]) -> float:
-    """Return 1 if sampling noise explains the click rates of the last rounds, and down to 0."""
-    totals = sum_statistics(history)
-    if not 0 < totals.positive_count < totals.row_count:
-        return 0.0
-    rate, dispersion = totals.positive_count / totals.row_count, 0.0
-    parts = [part for part in history if part.row_count][-TESTED_ROUND_COUNT:]
-    for part in parts:
-        excess = part.positive_count - rate * part.row_count
-        dispersion += excess * excess / (part.row_count * rate * (1 - rate) * len(parts))
-    fraction = (DRIFTING_DISPERSION - dispersion) / (DRIFTING_DISPERSION - STATIONARY_DISPERSION)
-    return min(max(fraction, 0.0), 1.0)
-
-
-def _compute_fade(summary: InputSummary) -> float:
-    return max(0.0, 1 - summary.row_count * summary.positive_rate / MAX_CORRECTED_CLICK_COUNT)
-
-
-def _compute_logit_shift(last: Statistics, totals: Statistics, settings: RoundSettings) -> float:
-    """Return what takes the mean prediction after the `last` step to the rate of `totals`."""
-    rate = totals.positive_count / totals.row_count
+def _compute_logit_shift(last: Statistics, rate: float, settings: RoundSettings) -> float:
+    """Return what takes the mean prediction after the `last` step to `rate`."""
     prediction = last.scaled_prediction_sum / LOSS_SCALE / last.row_count
     # An empirical fit of the fraction of the round's mean error that its step removes.
-    gain = 0.75 * settings.step_scale / (1 + 6 * settings.damping)
+    gain = 0.6 * settings.step_scale / (1 + 7.5 * settings.damping)
     prediction += gain * (last.positive_count / last.row_count - prediction)
-    shift = SHIFT_GAIN * (rate - prediction) / (rate * (1 - rate))
+    shift = (rate - prediction) / max(rate * (1 - rate), 1e-9)
     return min(max(shift, -MAX_SHIFT), MAX_SHIFT)

@@ -1,7 +1,9 @@
 """Which part of the input a shard reads. Positions run from 0 to 1. Imports no kernel."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
 from fractions import Fraction
+from functools import cache
 
 from scatterfit.config.model import TrainingConfig
 from scatterfit.models.interface import Statistics, sum_statistics
@@ -21,18 +23,16 @@ def list_shard_intervals(
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
     their share of every shard's block. So sorted input still gives them similar rows.
     """
-    assert training.shard_count and training.round_count
-    epoch_index = (round_index - 1) * training.epoch_count // training.round_count
-    first, end = (_count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
-    index, shard = round_index - 1 - first, _get_part(training.shard_count, shard_index)
-    if training.schedule != "strided":
-        return [_select_part(_get_part(end - first, index), shard)]
-    bounds = _list_round_bounds(end - first)
-    strided_end = max(bound for bound in bounds if bound <= MAX_STRIDED_FRACTION)
-    if bounds[index] >= strided_end:
-        return [_select_part((bounds[index], bounds[index + 1]), shard)]
-    block = _select_part((Fraction(0), strided_end), shard)
-    return [_select_part(block, (bounds[index] / strided_end, bounds[index + 1] / strided_end))]
+    assert training.shard_count
+    segment, part = _locate_round(training, round_index)
+    return [_select_part(_select_part(segment, _get_part(training.shard_count, shard_index)), part)]
+
+
+def list_round_positions(training: TrainingConfig) -> list[float]:
+    """Return the middle of the segment over which each round's rows are spread."""
+    assert training.round_count
+    segments = (_locate_round(training, index + 1)[0] for index in range(training.round_count))
+    return [float(start + end) / 2 for start, end in segments]
 
 
 def list_check_intervals(training: TrainingConfig, shard_index: int) -> list[Interval]:
@@ -52,12 +52,28 @@ def sum_first_epoch(history: Sequence[Statistics], training: TrainingConfig) -> 
     return sum_statistics(history[: _count_rounds(training, 1)])
 
 
+def _locate_round(training: TrainingConfig, round_index: int) -> tuple[Interval, Interval]:
+    """Return the segment that the shards divide, and the part of its block that each one reads."""
+    assert training.round_count
+    epoch_index = (round_index - 1) * training.epoch_count // training.round_count
+    first, end = (_count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
+    index, whole = round_index - 1 - first, _get_part(1, 0)
+    if training.schedule != "strided":
+        return _get_part(end - first, index), whole
+    bounds = _list_round_bounds(end - first)
+    strided_end = bounds[bisect_right(bounds, MAX_STRIDED_FRACTION) - 1]
+    if bounds[index] >= strided_end:
+        return (bounds[index], bounds[index + 1]), whole
+    return (bounds[0], strided_end), (bounds[index] / strided_end, bounds[index + 1] / strided_end)
+
+
 def _count_rounds(training: TrainingConfig, epoch_count: int) -> int:
     """Return the number of rounds in the first `epoch_count` epochs."""
     assert training.round_count
     return -(-epoch_count * training.round_count // training.epoch_count)
 
 
+@cache
 def _list_round_bounds(round_count: int) -> list[Fraction]:
     """Sizes grow linearly by a factor of about 7. The last round is halved, to a small step."""
     sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
