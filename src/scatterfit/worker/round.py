@@ -14,7 +14,7 @@ from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.signals import RoundInterrupted, WorkerExit
 from scatterfit.worker.steps import Steps, translate_corruption
 from scatterfit.worker.takeover import MERGE_PHASE, ROW_PHASE, TakeoverMonitor
-from scatterfit.worker.waiting import Waiter
+from scatterfit.worker.waiting import Waiter, is_polling_eager
 
 PREFETCHED_ROUND_COUNT = 3
 ROUND = "round"
@@ -30,12 +30,11 @@ class Round:
         self._worker, self._topology = worker, worker.run.topology
         self._index = self.outputs.round_index
         self._first_step = self._topology.get_first_step(self._index)
-        self._waiter = Waiter(
-            worker.durations, worker.progress, worker.runtime.random, self._topology.grid
-        )
+        control = worker.supervisor.control
+        is_eager = is_polling_eager(self._topology.grid, control.launched_count)
+        self._waiter = Waiter(worker.durations, worker.progress, worker.runtime.random, is_eager)
         self._steps = Steps(worker, worker.run.latest, self.outputs, self._waiter)
         self._scope = TaskScope()
-        control = worker.supervisor.control
         is_relaunched = control.launch_epoch > 0 and control.launch_round_index == self._index
         self._is_repeat = is_relaunched or not worker.roster.has_joined
         """Whether another invocation may be doing the same tasks, or have done them."""

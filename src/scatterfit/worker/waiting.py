@@ -26,9 +26,12 @@ MAX_EAGER_SHARD_COUNT = 16
 """With so few inputs, the polls that a late first attempt saves cost less than its delay."""
 
 
-def is_polling_eager(grid: Grid) -> bool:
-    """Return whether a reader polls all its inputs from the start of a wait."""
-    return grid.shard_count <= MAX_EAGER_SHARD_COUNT and not grid.is_two_level
+def is_polling_eager(grid: Grid, worker_count: int) -> bool:
+    """Return whether a reader polls all its inputs from the start of a wait.
+
+    With several shards per worker, the first waits last while the later shards train.
+    """
+    return grid.shard_count <= min(worker_count, MAX_EAGER_SHARD_COUNT) and not grid.is_two_level
 
 
 @dataclass(eq=False)
@@ -43,12 +46,12 @@ class Waiter:
     """Reads task outputs as they appear, and shows the takeover monitor what is overdue."""
 
     def __init__(
-        self, durations: Durations, progress: Progress, random: Random, grid: Grid
+        self, durations: Durations, progress: Progress, random: Random, is_eager: bool
     ) -> None:
         self.waits: list[Wait] = []
         self.present: set[Task] = set()
         self._durations, self._progress, self._random = durations, progress, random
-        self._is_eager = is_polling_eager(grid)
+        self._is_eager = is_eager
 
     async def read_all(
         self, activity: str, tasks: Sequence[Task], read: Callable[[Task], Awaitable[Result | None]]
