@@ -19,6 +19,7 @@ RUN pip install --no-cache-dir "$NUMBA" /build && rm -r /build
 
 # The kernels target x86-64-v3, so their cache is valid on whichever CPU Lambda provides.
 # MALLOC_ARENA_MAX keeps a warm process from growing: see journal/aws-review.md.
+# Arrow's own allocator would retain memory for each reading thread: see journal/worker-cpu.md.
 ENV NUMBA_CPU_NAME=x86-64-v3 \
     NUMBA_CPU_FEATURES=+avx2 \
     NUMBA_CACHE_DIR=/var/task/numba \
@@ -27,6 +28,7 @@ ENV NUMBA_CPU_NAME=x86-64-v3 \
     MKL_NUM_THREADS=1 \
     TOKIO_WORKER_THREADS=1 \
     MALLOC_ARENA_MAX=2 \
+    ARROW_DEFAULT_MEMORY_POOL=system \
     PYTHONPATH=/var/task
 
 # The modules that `model.builder` names.

@@ -80,6 +80,7 @@ class FunctionHost:
             **self._inherited_variables,
             **dict.fromkeys(_THREAD_COUNT_VARIABLES, "1"),
             **({"AWS_SESSION_TOKEN": token} if token else {}),
+            "ARROW_DEFAULT_MEMORY_POOL": "system",
             "AWS_ACCESS_KEY_ID": credentials.access_key_id,
             "AWS_SECRET_ACCESS_KEY": credentials.secret_access_key,
             "AWS_REGION": "us-east-1",
