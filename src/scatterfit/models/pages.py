@@ -27,7 +27,6 @@ def map_pages(size: int) -> mmap.mmap:
     for reservation in _reservations:
         if size in reservation.sizes:
             release_reserved_pages()
-            wait(reservation.writes)
             return reservation.memory
     memory = mmap.mmap(-1, max(1, size), flags=mmap.MAP_PRIVATE)
     with suppress(AttributeError, OSError):
@@ -52,4 +51,6 @@ def reserve_pages(min_size: int, max_size: int) -> None:
 
 
 def release_reserved_pages() -> None:
-    _reservations.clear()
+    """Wait for the background writes, which would otherwise keep their memory in use."""
+    while _reservations:
+        wait(_reservations.pop().writes)
