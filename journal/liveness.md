@@ -59,3 +59,15 @@ With that grace, seed 46 of the simulation never ended. One worker was dead, and
 10 s lifetime. Each of its successors started the takeover deadline anew, and handed over before
 reaching it. A successor now counts from the commit of the parent version, and the deadline of an
 index that never started counts from the launch.
+
+## Handovers that never end
+
+With a lifetime of 2 s, a small job handed over for more than 200 s in round 2 and never stalled;
+only `max_cost_usd` would have ended it. A handover counted as a failed attempt only if the worker
+was computing or uploading at that instant. Downloading the inputs of its own task looked like
+waiting for others, and reset the count. In simulation, the same happens at any lifetime that ends
+during such a download: 59 invocations in 900 s, without an end.
+
+Now a worker that has started a task and finished none is excused only if it has found an input of
+another worker missing. One that hands over before either takes its predecessor's verdict. The job
+stalls after 21 s (measured) and names the lifetime, and the simulated one after 10 invocations.

@@ -43,6 +43,22 @@ def test_a_task_that_is_longer_than_the_lifetime_stalls_the_run(shard_count):
     assert max(runtime.end_time for runtime in list_workers(world)) < 5 * 20
 
 
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_a_merge_that_is_longer_than_the_lifetime_stalls_the_run(shard_count):
+    """At each handover, the worker is still downloading the inputs of its slice."""
+    scenario = replace(
+        WITHOUT_RESUME,
+        model="sized",
+        shard_count=shard_count,
+        lifetime_seconds=20,
+        workload=Workload(byte_scale=16384, contribution_bytes=1.25e9, slice_bytes=5e8),
+        timeout_seconds=900,
+    )
+    world = simulate(scenario)
+    assert world.history.final_state == "stalled"
+    assert max(runtime.end_time for runtime in list_workers(world)) < 15 * 20
+
+
 def test_a_round_that_spans_many_lifetimes_does_not_stall():
     scenario = replace(
         WITHOUT_RESUME,

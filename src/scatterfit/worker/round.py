@@ -32,7 +32,13 @@ class Round:
         self._first_step = self._topology.get_first_step(self._index)
         control = worker.supervisor.control
         is_eager = is_polling_eager(self._topology.grid, control.launched_count)
-        self._waiter = Waiter(worker.durations, worker.progress, worker.runtime.random, is_eager)
+        self._waiter = Waiter(
+            worker.durations,
+            worker.progress,
+            worker.runtime.random,
+            is_eager,
+            lambda task: worker.get_worker_index(task.shard_index) in worker.roster.held,
+        )
         self._steps = Steps(worker, worker.run.latest, self.outputs, self._waiter)
         self._scope = TaskScope()
         is_relaunched = control.launch_epoch > 0 and control.launch_round_index == self._index

@@ -78,6 +78,7 @@ class Steps:
             Step.EVALUATION: self._evaluate_holdout,
             Step.MANIFEST: self._commit_round,
         }
+        self._worker.progress.has_started_task = True
         await steps[task.step](task)
         self._worker.progress.finished_task_count += 1
 

@@ -69,6 +69,17 @@ class Progress:
         self.busy_count = 0
         self.busy_start_time = 0.0
         self.finished_task_count = 0
+        self.has_started_task = False
+        self.has_waited_for_others = False
+
+    def is_advancing(self, default: bool) -> bool:
+        """Return whether a task has finished, or only other workers keep it from finishing.
+
+        `default` applies to an invocation that has neither started a task nor waited yet.
+        """
+        if self.finished_task_count or self.busy_count:
+            return self.finished_task_count > 0
+        return self.has_waited_for_others or (default and not self.has_started_task)
 
     def get_busy_seconds(self) -> float:
         return get_monotonic_time() - self.busy_start_time if self.busy_count else 0.0

@@ -46,12 +46,17 @@ class Waiter:
     """Reads task outputs as they appear, and shows the takeover monitor what is overdue."""
 
     def __init__(
-        self, durations: Durations, progress: Progress, random: Random, is_eager: bool
+        self,
+        durations: Durations,
+        progress: Progress,
+        random: Random,
+        is_eager: bool,
+        is_own_task: Callable[[Task], bool],
     ) -> None:
         self.waits: list[Wait] = []
         self.present: set[Task] = set()
         self._durations, self._progress, self._random = durations, progress, random
-        self._is_eager = is_eager
+        self._is_eager, self._is_own_task = is_eager, is_own_task
 
     async def read_all(
         self, activity: str, tasks: Sequence[Task], read: Callable[[Task], Awaitable[Result | None]]
@@ -70,6 +75,7 @@ class Waiter:
         async def poll_input(task: Task, is_probe: bool = False) -> None:
             nonlocal ready_time
             while (result := await read(task)) is None:
+                self._progress.has_waited_for_others |= not self._is_own_task(task)
                 ready_time = get_monotonic_time()
                 poll_count = 1 if is_probe else len(wait.pending)
                 await asyncio.sleep(self._get_poll_interval(start_time, poll_count))

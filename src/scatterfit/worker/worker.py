@@ -235,8 +235,7 @@ class _Worker:
             if spare_seconds <= 0 and worker.roster.has_joined:
                 break
             await asyncio.sleep(max(0.1, spare_seconds / 2))
-        # A worker that only waits for others is not failing.
-        has_progressed = self._progress.finished_task_count > 0 or not self._progress.busy_count
+        has_progressed = self._progress.is_advancing(self._invocation.has_predecessor_progressed)
         attempt_count = worker.roster.get_attempt_count(
             worker.roster.held.get(worker.roster.own_index)
         )
