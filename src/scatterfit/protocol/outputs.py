@@ -74,10 +74,13 @@ class RoundOutputs:
             return None if sections is None else sections[0]
         return await retry_corrupt_read(read_once)
 
-    async def read_object(self, task: Task) -> list[Section] | None:
-        """Return all sections of the output of `task`, or None if the output does not exist."""
+    async def read_object(self, task: Task, expected_size: int = 0) -> list[Section] | None:
+        """Return all sections of the output of `task`, or None if the output does not exist.
+
+        `expected_size` only delays the hedge. Its default suits a bundle.
+        """
         slot_sizes = self.get_slot_sizes(task)
-        expected_size = self._sizes.delta * (12 if task.step is Step.SLICE else len(slot_sizes) - 1)
+        expected_size = expected_size or self._sizes.delta * (len(slot_sizes) - 1)
 
         async def read_once() -> list[Section] | None:
             data = await self.run.client.get(self.get_location(task), expected_size=expected_size)

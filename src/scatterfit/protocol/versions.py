@@ -11,6 +11,9 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import Step, Task
 
+SLICE_BYTES_PER_PARAMETER_BYTE = 3
+"""The optimizer state is up to about twice as large as the parameters."""
+
 
 class Version:
     """A committed version from 1 on. A read returns the committed bytes or raises."""
@@ -28,7 +31,11 @@ class Version:
         return (await self._read_committed(slice_index, read_sections))[0].payload
 
     async def read_slice(self, slice_index: int) -> list[Section]:
-        return await self._read_committed(slice_index, self.outputs.read_object)
+        sizes = self.manifest.payload_sizes
+        size = sizes.delta + SLICE_BYTES_PER_PARAMETER_BYTE * sizes.parameters
+        return await self._read_committed(
+            slice_index, lambda task: self.outputs.read_object(task, size)
+        )
 
     async def _read_committed(
         self, slice_index: int, read: Callable[[Task], Awaitable[list[Section] | None]]
