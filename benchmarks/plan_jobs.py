@@ -60,6 +60,11 @@ CALIBRATION_JOBS = {
     "c18": PlanJob(12, "linear", 8, 6, 6, 2048, 8, "parquet"),
     "c19": PlanJob(20, "fm", 20, 10, 10, 1024, 8, "csv"),
     "c20": PlanJob(18, "fm", 10, 12, 6, 1536, 6, "csv.zst"),
+    "c21": PlanJob(6, "fm", 40, 6, 2, 1280, 4),
+    "c22": PlanJob(16, "fm", 12, 36, 12, 1024, 7),
+    "c23": PlanJob(3, "fm", 6, 1, 1, 1536, 6),
+    "c24": PlanJob(24, "linear", 20, 24, 24, 1280, 8),
+    "c25": PlanJob(3, "dcn", 6, 6, 6, 1280, 6, "csv"),
 }
 VALIDATION_JOBS = {}
 
