@@ -4,9 +4,11 @@ import sys
 
 import msgspec
 import pytest
+import zstandard
 
 from scatterfit.data.dataset import Dataset, inspect_files
 from scatterfit.data.interface import InputSummary
+from scatterfit.data.synthetic import Workload, generate_text
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import CONFIG, MemoryStorage, generate_lines, join_lines
 
@@ -34,6 +36,14 @@ def test_large_input_is_estimated_from_samples(is_compressed):
     assert dataset.summary.row_count == pytest.approx(2000 * 800, rel=0.05)
     assert dataset.summary.positive_rate == pytest.approx(POSITIVE_RATE, abs=0.02)
     assert sum(storage.read_sizes) < 5 << 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_incomplete_zstd_block_does_not_lower_the_estimate(monkeypatch, seed):
+    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
+    text = generate_text(Workload(seed=seed, skew=0.5 + 0.2 * seed), 0, 20_000, 20_000)
+    dataset = inspect_storage(MemoryStorage(zstandard.compress(text)))
+    assert dataset.summary.row_count == pytest.approx(20_000, rel=0.04)
 
 
 def test_size_limit_applies_to_uncompressed_bytes(monkeypatch):

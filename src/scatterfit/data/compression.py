@@ -42,15 +42,19 @@ def iterate_blocks(stream: "io.BufferedReader[Any]", name: str) -> Iterator[byte
         raise InvalidInputError(f"{name}: truncated {compression} data: {error}") from error
 
 
-def decompress_prefix(prefix: Buffer, name: str, max_size: int) -> bytes:
-    """Return nearly all content that the first bytes of a file determine, to about `max_size`."""
-    text = bytearray()
+def decompress_prefix(prefix: Buffer, name: str, max_size: int) -> tuple[bytes, int]:
+    """Return nearly all content that the first bytes of a file determine, to about `max_size`.
+
+    Also returns the bytes of `prefix` that were read for it: an incomplete zstd block has no text.
+    """
+    text, read_size, stream = bytearray(), len(prefix), io.BufferedReader(io.BytesIO(prefix))
     with suppress(EOFError):
-        for block in _decompress(io.BufferedReader(io.BytesIO(prefix)), name, _PREFIX_BLOCK_SIZE):
+        for block in _decompress(stream, name, _PREFIX_BLOCK_SIZE):
             text += block
+            read_size = stream.tell()
             if len(text) > max_size:
                 break
-    return bytes(text)
+    return bytes(text), read_size
 
 
 def _decompress(stream: "io.BufferedReader[Any]", name: str, block_size: int) -> Iterator[bytes]:

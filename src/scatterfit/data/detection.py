@@ -43,7 +43,7 @@ def read_schema(reader: FileReader, config: DataConfig) -> Schema:
         if size >= file.size:
             text = next(iterate_blocks(reader.open_stream(), file.name), b"")
             break
-        text = decompress_prefix(prefix, file.name, 2 * MAX_ROW_SIZE)
+        text, _ = decompress_prefix(prefix, file.name, 2 * MAX_ROW_SIZE)
         if _has_first_row(text):
             break
     schema = detect_schema(text, file.name, config, is_prediction=False)

@@ -138,13 +138,14 @@ class Inspection:
             return counts, file.size * (read_count / total_count if total_count else 1)
         end = min(start + SAMPLE_SIZE, file.size)
         if schema.is_compressed:
-            text = decompress_prefix(reader.read_range(0, end), file.name, _MAX_SAMPLE_TEXT_SIZE)
+            prefix = reader.read_range(0, end)
+            text, read_size = decompress_prefix(prefix, file.name, _MAX_SAMPLE_TEXT_SIZE)
             if end == file.size and len(text) <= _MAX_SAMPLE_TEXT_SIZE:
                 blocks = iterate_blocks(reader.open_stream(), file.name)
                 counts = _count_rows(self._create_parser(index).parse_blocks(blocks))
             else:
                 counts = _count_rows([self._create_parser(index).parse_block(text)])
-            return counts._replace(text_size=len(text)), end
+            return counts._replace(text_size=len(text)), read_size
         batch = read_text_range(file, schema, start, end, self._config, self._columns, reader)
         return _count_rows([batch])._replace(text_size=end - start), end - start
 
