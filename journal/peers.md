@@ -67,6 +67,6 @@ at full size (projected). It has no log loss.
 
 The first estimate for Vowpal Wabbit with interactions was $0.60. `--rank` makes it $0.19, if a
 setting exists that is stable on all rows; I found none. For
-scatterfit's kernels, CPU time is $0.04 of the bill: a c7a core has 49 MB/s of baseline bandwidth,
+scatterfit's kernels, CPU time is $0.03 of the bill: a c7a core has 49 MB/s of baseline bandwidth,
 so reading 400 GB costs $0.12 on any size, against $0.15 on functions of 1,769 MB. The planner's
 choice can therefore approach one machine, but not halve it.

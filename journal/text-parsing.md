@@ -95,6 +95,8 @@ variants alternating on one core. Each row adds one change to the last bold row.
 | 5 | **Estimate the row count from 128 KiB, and grow the output if necessary** | 2,186 | |
 | 5 | **Prefetch the next block's output** | 2,325 | 1,584 |
 | 5 | Padding against cache set conflicts | 2,183 | 1,610 |
+| 6 | As chosen | 2,153 | 1,463 |
+| 6 | One loop to check the words and one to hash them, to keep constants in AVX2 registers | 730 | 878 |
 
 The guess that longer vector loops alone would win was wrong: the first version was 38% slower. Each
 inlined call counted references to seven arrays, and each vector load waited for the scalar stores just

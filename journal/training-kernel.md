@@ -3,7 +3,7 @@
 ## Problem
 
 From raw text, a factorization machine must train at five times the rate of Vowpal Wabbit's fastest
-mode with interactions, which takes 6 to 7 µs per row. Long runs reached 5.8 times and short ones 4.1.
+mode with interactions, which takes 6 to 7 µs per row here. Long runs reached 5.8 times and short ones 4.1.
 No change was allowed to alter a model's bits.
 
 Figures are measured on a shared Zen 5 virtual machine at 3.1 GHz, with 39 fields, 50M parameters and
@@ -74,7 +74,25 @@ Twelve rounds still took 6 s on 200,000 rows. They do not change the model, so b
 table now gets one round per `parameter_count / 10` rows: at 50M parameters, 5M rows, whose text takes
 15 s to download. A crash loses at most about twice that.
 
+## The whole path
+
+`benchmarks/peers/speed.py` on 5M rows on an idle Zen 3, in CPU µs per row, old and new alternately:
+
+| | Before | After |
+| --- | --- | --- |
+| Sequential, whole run | 2.50, 2.36, 2.52 | 1.00, 0.90, 0.90 |
+| Shard, with encoding | 1.38, 1.37, 1.52 | 1.05, 1.01, 1.12 |
+| Shard of a linear model | 1.20, 1.15, 1.26 | 0.93, 0.91, 0.90 |
+| Parsing, within those | 0.25 to 0.27 | 0.18 to 0.20 |
+
+Vowpal Wabbit is a quarter faster there than on the busy Zen 5, and scatterfit is not. That machine
+has the lower ratios in [the comparison](../docs/comparison.md#speed-per-core).
+
 ## What is left
+
+Half of a shard's time is training, a fifth parsing, and a quarter restoring and encoding. Two more
+attempts gained nothing with AVX2: summing the losses in a loop of their own (412 ns both ways), and
+computing the report's scales in one (271 to 289 ns for the encoding, against 285 to 300).
 
 The kernel is at 1.3 to 1.5 times the roofline. A shard's sigmoid depends only on the parent version,
 so it could leave the chain, for a projected 50 ns. That needs a second loop structure, and a worker's

@@ -15,7 +15,7 @@ REQUEST_BYTES = 8 * 2**20
 DOWNLOAD_BYTES_PER_CPU_SECOND = 750e6
 BOOT_SECONDS = 60
 SPOT_FRACTION = 1 / 3
-CONVERSION_MICROSECONDS = 0.25 + 0.35
+CONVERSION_MICROSECONDS = 0.16 + 0.35
 """Per row: scatterfit's parser, then `vowpal_wabbit.format_rows`."""
 
 
@@ -46,9 +46,9 @@ R7A = [Machine("r7a.32xlarge", 128, 0.076, 50)]
 
 # docs/comparison.md has the measurements.
 LEARNERS = [
-    Learner("scatterfit, sequential", 1.2, 0.95, C7A),
-    Learner("scatterfit, reference with 8 shards", 1.55, 1.3 / 8, C7A),
-    Learner("scatterfit, reference with ideal scaling", 1.55, 0, [LARGEST_C7A]),
+    Learner("scatterfit, sequential", 0.76, 0.6, C7A),
+    Learner("scatterfit, reference with 8 shards", 0.94, 0.77 / 8, C7A),
+    Learner("scatterfit, reference with ideal scaling", 0.94, 0, [LARGEST_C7A]),
     Learner("Vowpal Wabbit, linear", 6.5 + CONVERSION_MICROSECONDS, 3.4, C7A),
     Learner("Vowpal Wabbit, --rank", 6.4 + CONVERSION_MICROSECONDS, 3.3, C7A),
     Learner("Vowpal Wabbit, -q", 46.1 + CONVERSION_MICROSECONDS, 36.5, C7A),
