@@ -9,7 +9,8 @@ A worker must train a private copy of a 50M-parameter model, report its change a
 | Option | Memory at 50M parameters (computed) | Outcome |
 | --- | --- | --- |
 | A second table to train on | 800 MB | Not built: no room for logs and exchange buffers |
-| One table and an undo log | 400 MB, plus 44 bytes per touched hash bucket | Chosen |
+| One table and an undo log | 400 MB, plus 44 bytes per touched hash bucket | Chosen first; remains for float32 versions |
+| One table whose rows hold their own bfloat16 parents | 400 MB | Chosen for quantized versions: see `worker-memory.md` |
 
 A hash bucket is one cache line: 8 parameters, 2 accumulators, 2 progress columns and the number of its undo log entry. The test for a first touch therefore causes no further cache miss.
 

@@ -1,4 +1,4 @@
-# Page faults and the start of a worker
+# The memory and the start of a worker
 
 All figures are measured on a shared 32-core virtual machine, where they vary by a factor of 2.
 
@@ -21,3 +21,75 @@ Faults proceed in parallel: 400 MB took 1.2 and 1.5 s on one thread, 0.9 and 0.8
 Before it loads a cached kernel, Numba imports and installs all its compiler registries. Loading needs only its runtime. Skipping the rest took the kernels from 0.58–0.75 s (four runs) to 0.21–0.25 s (three runs). Pausing the garbage collector during imports took the sum with all imports from 0.96, 1.03 and 1.05 s to 0.78, 0.98 and 0.63 s, run alternately.
 
 The same subclass of Numba's cache names each file after a digest of all imported modules, and accepts a read-only directory. It uses private attributes of Numba, which `tests/test_kernel_cache.py` covers. Checking only the kernel's own file, as Numba does, had left stale code after edits to inlined functions.
+
+## Overlapping the start
+
+A cold worker read the spec, loaded the kernels, created version 0 and waited for its first logs, partly in sequence. The first benchmark timed only imports and version 0, and so missed the download. `benchmarks/cold_start.py` measures real jobs from the start of the process. Its first runs gave 2.6 s for another reason: the small holdout was staged first.
+
+Median seconds to the first row of 4 workers with 3,008 MB, in four alternating jobs each, on a loaded machine:
+
+| Variant | Seconds | Gain by itself |
+| --- | --- | --- |
+| Everything | 0.95, 0.84, 1.36, 0.97 | |
+| Logs are read only after the kernels are loaded | 1.43, 1.22, 1.49, 1.25 | 0.3 s |
+| Numba is imported only after the spec is read | 0.90, 1.24, 1.11, 1.33 | Within the noise; at most one request, 0.05 s |
+| No `gc.freeze` after the imports | 1.04, 0.89, 1.18, 1.23 | Within the noise; the skipped collection takes 0.03 to 0.06 s |
+| No page faults during the imports | 0.87, 0.88, 1.87, 0.94 | None on backed memory. Otherwise creating version 0 fell from 0.9 to 0.08 s, and loading the kernels rose by up to 0.6 s |
+| None of the four | 1.90, 1.46, 1.44, 1.37 | |
+
+Writing version 0 in one pass, with the rounding to bfloat16 in a table of 256 factors, took its CPU time from 0.13 to 0.05 s for `fm`, and from 0.4 to 0.07 s for `linear`. Smaller blocks, meant to fit the cache, were 2 to 3 times slower: the cost was per call.
+
+Before and after all changes, alternately on an otherwise idle machine, with 8 workers. The later commit also has faster kernels.
+
+| Memory | Before | After |
+| --- | --- | --- |
+| 3,008 MB | 2.77, 1.85, 1.99 | 0.86, 1.15, 1.63 |
+| 1,769 MB | 1.35, 1.80, 1.75 | 1.08, 1.74, 1.70 |
+| 1,024 MB | 2.44, 3.74, 3.61 | 2.53, 2.67, 2.63 |
+| 1,769 MB, loaded machine, 4 workers | 1.40, 1.82, 3.61 | 2.04, 2.19, 1.45 |
+| The same without huge pages | 1.63, 1.37, 1.51 | 1.34, 1.25, 1.47 |
+
+The goal of 1.5 s is usually met at 3,008 MB, and not reliably below. Overlap cannot help a worker that is limited by its CPU share. Faulting in 400 MB takes 0.04 CPU seconds on backed memory and 1.4 to 1.7 on other memory, with 1, 2 or 4 threads. With 0.7 s of imports, the floor on such memory is 1.3 s at 1.7 vCPUs and 2.2 s at one.
+
+A replacement was ready to apply deltas 0.7 and 1.3 s after its handler started, against 1.8 to 2.2 s before (one job each). If it loads a whole version instead, the download starts before the kernels are loaded.
+
+Not built:
+
+- Initializing a row at its first touch. The first batch touches every page, so only the metric would gain.
+- Loading the merge kernels later. That moves about 0.1 s onto the critical path of round 1.
+- `MADV_POPULATE_WRITE`. It needs Linux 5.14, and holds the address space's lock, which the imports need.
+
+## What grew with the input
+
+| Change | Before | After |
+| --- | --- | --- |
+| The undo log inside the rows (`fm`, 8 workers, 4M and 40M rows) | 776 and 1,048 MB | 768 and 973 MB |
+| A prefetch buffer of 156 instead of 300 MB (the same jobs) | 768 and 973 MB | 761 and 868 MB, together with the slice budget |
+| All changes, with 3 columns for `linear` | 1,203 and 1,470 MB | 970 and 1,100 MB |
+
+A quantized version is bfloat16, and a shard leaves the accumulators unchanged. So the 8 old parameters of an `fm` row fit in its 4 spare columns, and the old weight of a `linear` row in the lower half of its accumulator. They are inverted, so that 0 means untouched. A bitmap replaces the sorted list of touched rows. The digests of both types are unchanged. Training a shard of 460,000 rows went from 0.32 to 0.23 s, since the parent is in the same cache line.
+
+The first version was slower than the log: Numba kept atomic reference counts in inlined functions with several returns, hence `borrowing_kernel`. Setting the bitmap inside the training loop was also suspected, and now follows each batch; its gain was within the noise.
+
+The prefetch buffer, simulated with 100 workers and rounds of 190 MB per worker, two seeds each:
+
+| Buffer | 301 MB | **156 MB** | 117 MB | 78 MB |
+| --- | --- | --- | --- | --- |
+| Job | 24.3, 24.5 s | 24.6, 24.4 s | 24.9, 24.9 s | 27.2, 26.9 s |
+
+The simulated 400 GB job took 30.1 s with 301 MB and 29.7 s with 150 MB. The remaining growth of 14% is this buffer filling, and larger payloads. Allocating both in advance would equalize the peaks only by raising the small one, and was rejected.
+
+## Large slices
+
+With 4M rows in 3 rounds, peak MB and seconds, one run each:
+
+| Shards / workers | Before | Slices counted in bytes, parent released before the upload | Also `mmap` from 32 MB |
+| --- | --- | --- | --- |
+| `linear` 8 / 1 | 2,442, 33 s | 1,601, 45 s | 1,500, 43 s |
+| `linear` 2 / 2 | 1,797, 24 s | 1,654, 24 s | 1,480, 21 s |
+| `fm` 2 / 1 | 1,877, 30 s | 1,190, 49 s | 1,173, 51 s |
+| `fm` 1 / 1 | 1,882, 43 s | 1,887, 44 s | 1,562, 42 s |
+
+A heap without `mmap` kept freed slices as holes, so the threshold returned. The 400 GB job has no buffer of that size. Downloading slices again is slow, so the final budget subtracts the replica's size, which lets `fm` keep all its slices at 3,008 MB, and shrinks the prefetch buffer when one merge alone exceeds it.
+
+A single shard still exceeds 1,400 MB: `linear` always, and `fm` with large rounds. Its merge holds two float32 copies of the model beside the replica. Avoiding that needs both a merge in place and an upload from several buffers, and neither is built.
