@@ -20,8 +20,23 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.data.interface import InputSummary
 from scatterfit.models.defaults import resolve_model
 
-RATE_SCALES = ((1, 1), (0.7, 0.7), (1.4, 1.4), (1, 1.4), (1, 0.7), (0.7, 1), (1.4, 1), (2, 2))
-"""Multiples of the default linear and factor learning rates."""
+RATE_SCALES = ((1, 1), (0.7, 1), (2, 1), (1.4, 1.4), (1, 0.5), (1, 1.4), (0.7, 0.7), (0.5, 1))
+"""Multiples of the default linear and factor learning rates. Each is the best on some workload."""
+
+
+def list_sequential_settings(workload, row_count):
+    """Return the `[training]` keys of a sequential pass for each of `RATE_SCALES`."""
+    summary = InputSummary(workload.field_count, 0, row_count, workload.click_rate)
+    _, defaults = resolve_model(ModelConfig(), TrainingConfig(shard_count=1), summary)
+    return [
+        {
+            "shard_count": 1,
+            "round_count": 1,
+            "linear_learning_rate": linear_scale * defaults.linear_learning_rate,
+            "factor_learning_rate": factor_scale * defaults.factor_learning_rate,
+        }
+        for linear_scale, factor_scale in RATE_SCALES
+    ]
 
 
 def select_workload(name, click_rate):
@@ -34,21 +49,12 @@ def submit_case(executor, name, shard_count, arguments):
     workload = select_workload(name, arguments.click_rate)
     row_count = shard_count * arguments.rows_per_shard
     model = ModelConfig(type=arguments.type)
-    summary = InputSummary(workload.field_count, 0, row_count, workload.click_rate)
-    _, defaults = resolve_model(model, TrainingConfig(shard_count=1), summary)
     submit_run = partial(executor.submit, train_model, workload, row_count, 1, model)
     sharded = [
         submit_run(shard_count=shard_count, round_count=count) for count in arguments.round_counts
     ]
-    sequential = [
-        submit_run(
-            shard_count=1,
-            round_count=1,
-            linear_learning_rate=linear_scale * defaults.linear_learning_rate,
-            factor_learning_rate=factor_scale * defaults.factor_learning_rate,
-        )
-        for linear_scale, factor_scale in RATE_SCALES[: arguments.tuning_count]
-    ]
+    grid = list_sequential_settings(workload, row_count)[: arguments.tuning_count]
+    sequential = [submit_run(**settings) for settings in grid]
     case = {"workload": name, "rows": row_count, "shards": shard_count}
     return case | asdict(workload), sharded, sequential
 
