@@ -1,5 +1,7 @@
 """Descriptions of inputs of any size, without their files."""
 
+from msgspec.structs import replace
+
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import load_job
 from scatterfit.data.dataset import Dataset
@@ -30,6 +32,17 @@ def describe_logs(row_count, file_count=100, is_compressed=False):
         staged_file_indices=tuple(range(file_count)) if is_compressed else (),
         row_size=ROW_SIZE,
         is_exact=False,
+    )
+
+
+def describe_parquet(row_count, row_group_size, is_staged=False):
+    """Return files of a million rows and 80 MB."""
+    file_count = row_count // 10**6
+    sizes = (row_group_size,) * (10**6 // row_group_size)
+    return replace(
+        describe_logs(row_count, file_count, is_compressed=True),
+        schemas=(Schema("parquet", False, row_group_sizes=sizes),),
+        staged_file_indices=tuple(range(file_count)) if is_staged else (),
     )
 
 

@@ -25,6 +25,22 @@ def test_refusal_names_a_value_that_works(tables):
     assert not plan_logs(CALDER, model=CALDER_MODEL, **repaired).refusals
 
 
+@pytest.mark.parametrize(
+    ("lifetime_seconds", "parameter_count"), [(1, 400_000), (2, 400_000), (3, 50_000_000)]
+)
+def test_lifetime_without_room_for_a_cold_start_is_refused(lifetime_seconds, parameter_count):
+    def list_refusals(lifetime_seconds):
+        return plan_logs(
+            describe_logs(200_000),
+            model={"parameter_count": parameter_count},
+            training={"shard_count": 16},
+            workers={"lifetime_seconds": lifetime_seconds},
+        ).refusals
+
+    (refusal,) = list_refusals(lifetime_seconds)
+    assert not list_refusals(int(re.search(r"set workers.lifetime_seconds = (\d+)", refusal)[1]))
+
+
 def test_model_larger_than_any_function_is_refused():
     (refusal,) = plan_logs(
         CALDER, model={"parameter_count": 4 * 10**9}, limits={"max_cost_usd": 1e4}

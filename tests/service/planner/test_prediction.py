@@ -20,7 +20,7 @@ from scatterfit.service.planner.inputs import profile_inputs
 from scatterfit.service.planner.models import profile_model
 from scatterfit.service.planner.sizes import estimate_payloads
 from scatterfit.worker.inputs import Inputs
-from tests.service.planner.datasets import describe_logs, plan_logs
+from tests.service.planner.datasets import describe_logs, describe_parquet, plan_logs
 
 LOGS = describe_logs(40_000_000)
 TABLES = {
@@ -62,6 +62,37 @@ def test_short_lifetime_adds_invocations_and_cost():
 def test_one_compressed_file_is_staged_by_one_worker():
     one, many = (plan_logs(describe_logs(40_000_000, count, True), **TABLES) for count in (1, 64))
     assert one.step_seconds["stage"] > 5 * many.step_seconds["stage"]
+
+
+def test_row_groups_that_exceed_a_task_are_downloaded_repeatedly():
+    tables = TABLES | {"training": {"shard_count": 8, "round_count": 60}}
+    environment = Environment(EmulatorConfig(worker_bytes_per_second=1e6))
+    small, large = (
+        plan_logs(describe_parquet(4_000_000, size), environment, **tables)
+        for size in (1000, 125_000)
+    )
+    download_seconds = 60 * 10e6 / 1e6
+    assert small.wall_seconds < download_seconds < large.wall_seconds
+
+
+def test_a_large_row_group_is_staged_with_many_sequential_requests():
+    small, large = (
+        plan_logs(describe_parquet(40_000_000, size, is_staged=True), **TABLES)
+        for size in (200_000, 1_000_000)
+    )
+    assert large.step_seconds["stage"] > 1.3 * small.step_seconds["stage"]
+    assert large.requests.get > small.requests.get + 40 * 39
+
+
+def test_slices_that_exceed_the_memory_budget_are_downloaded_in_every_round():
+    tables = TABLES | {"model": {"parameter_count": 40_000_000}}
+    lean, ample = (
+        plan_logs(LOGS, **tables | {"workers": {"count": 2, "memory_mb": memory_mb}})
+        for memory_mb in (1024, 4096)
+    )
+    download_seconds = 6 * 7 * 40_000_000 / 2 / 78e6
+    assert lean.step_seconds["wait for memory"] > 0.8 * download_seconds
+    assert "wait for memory" not in ample.step_seconds
 
 
 def test_only_a_local_emulator_shares_the_cores():

@@ -130,7 +130,7 @@ def _get_memory_utilization(candidate: Candidate) -> float:
 
 
 def _get_lifetime_utilization(candidate: Candidate) -> float:
-    return 2 * candidate.prediction.task_seconds / candidate.job.workers.lifetime_seconds
+    return candidate.prediction.compute_min_lifetime() / candidate.job.workers.lifetime_seconds
 
 
 def _select_job(candidates: list[Candidate], deadline_seconds: float) -> Job:

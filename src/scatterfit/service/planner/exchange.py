@@ -1,22 +1,25 @@
 """The steps of a round from the end of local training until the next version is applied."""
 
+import math
+
 from scatterfit.grid import Grid
 from scatterfit.service.planner.models import ModelProfile
 from scatterfit.service.planner.sizes import Payloads
-from scatterfit.service.planner.steps import FleetModel, Step
+from scatterfit.service.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.worker.budget import MemoryBudget
 
 # CPU times on the calibration machine, per value of a hash bucket.
-ENCODING_SECONDS = 10e-9
-DECODING_SECONDS = 2e-9
-MERGE_SECONDS = 26e-9
-RESTORE_SECONDS = 35e-9
+ENCODING_SECONDS = 9.5e-9
+DECODING_SECONDS = 1.8e-9
+MERGE_SECONDS = 19e-9
+RESTORE_SECONDS = 33e-9
 """Per touched hash bucket: to sort it and to undo its change."""
-SECTION_SECONDS = 100e-6
+SECTION_SECONDS = 120e-6
 """To encode, verify or decode one section, whatever its size."""
 
 
 def list_exchange_steps(
-    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid
+    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid, budget: MemoryBudget
 ) -> list[Step]:
     """Return the critical path, in order."""
     section_seconds = grid.shard_count * SECTION_SECONDS
@@ -31,7 +34,7 @@ def list_exchange_steps(
             "write contribution", grid.shard_count, payloads.contribution_bytes, task_seconds
         ),
         *(_list_partial_sum_steps(fleet, model, payloads, grid) if grid.is_two_level else ()),
-        *_list_slice_steps(fleet, model, payloads, grid),
+        *_list_slice_steps(fleet, model, payloads, grid, budget),
         *_list_update_steps(fleet, payloads, grid),
         fleet.estimate_computation("apply deltas", apply_seconds),
     ]
@@ -57,7 +60,7 @@ def _list_partial_sum_steps(
 
 
 def _list_slice_steps(
-    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid
+    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid, budget: MemoryBudget
 ) -> list[Step]:
     shard_count, count = grid.shard_count, fleet.worker_shard_count
     fan_in, size, entry_count = shard_count, payloads.contribution_bytes, payloads.reported_count
@@ -69,11 +72,27 @@ def _list_slice_steps(
     seconds += model.hash_bucket_count / shard_count * model.value_count * MERGE_SECONDS
     merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
     slice_bytes = payloads.version_bytes / shard_count
-    return [
+    steps = [
         fleet.estimate_read("read for slice", shard_count, fan_in, size, not grid.is_two_level),
         merge,
         fleet.estimate_write("write slice", shard_count, slice_bytes, merge.seconds / count),
     ]
+    if count <= min(budget.merge_count, budget.cached_count):
+        return steps
+    # Each of `merge_count` tasks at a time reads, merges and writes in turn.
+    environment, parent_count = fleet.environment, max(0, count - budget.cached_count)
+    task_seconds = environment.estimate_read_seconds(fan_in) + environment.estimate_write_seconds()
+    task_seconds += fleet.estimate_cpu_time(seconds)
+    task_seconds += fleet.estimate_transfer_time(size + slice_bytes * (1 + parent_count / count))
+    wait_seconds = math.ceil(count / budget.merge_count) * task_seconds - sum_seconds(steps)
+    wait = Step(
+        "wait for memory",
+        max(0.0, wait_seconds),
+        downloaded_bytes=parent_count * slice_bytes,
+        get_count=2 * parent_count * fleet.fleet.worker_count,
+        connection_count=budget.merge_count,
+    )
+    return [wait, *steps]
 
 
 def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> list[Step]:

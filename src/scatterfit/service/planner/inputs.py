@@ -1,19 +1,23 @@
 """The bytes and CPU time that it takes to read an input."""
 
+import math
 from dataclasses import dataclass
 
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.interface import InputSummary
+from scatterfit.data.layout import CHUNK_SIZE
 from scatterfit.data.schema import Schema
 from scatterfit.service.planner.skew import Skew, assume_skew
 from scatterfit.worker.inputs import Inputs
 
-CRITEO_SECONDS_PER_BYTE = 0.8e-9
-CSV_SECONDS_PER_BYTE = 1.2e-9
+CRITEO_SECONDS_PER_BYTE = 0.7e-9
+CSV_SECONDS_PER_BYTE = 1.0e-9
 """Without quotes. Rows in which every field is quoted take three times as long."""
-PARQUET_SECONDS_PER_FIELD = 30e-9
+PARQUET_SECONDS_PER_FIELD = 38e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
 """Per byte of text."""
+PARQUET_IMPORT_SECONDS = 0.6
+"""To import pyarrow, read the first footers and fault in the decoder's memory."""
 PART_SECONDS_PER_BYTE = 0.4e-9
 """To checksum and copy a staged part, when it is written and again when it is read."""
 
@@ -25,13 +29,19 @@ class DatasetProfile:
     row_count: int = 0
     record_size: int = 0
     segment_count: int = 0
-    """The files that are read directly. No read spans two of them."""
+    """The text files and row groups that are read directly. No read spans two of them."""
+    row_group_fraction: float = 0.0
+    """The share of `read_bytes` in a row group. A task downloads all of it or nothing."""
+    has_parquet_files: bool = False
     read_bytes: float = 0.0
     """What the rounds download: plain files, and the parts of staged ones."""
     parse_seconds: float = 0.0
     staged_file_bytes: float = 0.0
     part_bytes: float = 0.0
     staging_seconds: float = 0.0
+    blocking_bytes: float = 0.0
+    """The staged Parquet bytes. Their decoder does not read ahead, and waits for each request."""
+    blocking_get_count: float = 0.0
     staging_unit_count: int = 0
     max_unit_fraction: float = 0.0
     """The fraction of the staging pass that its largest indivisible unit takes."""
@@ -61,21 +71,44 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         seconds = row_count * file.size / total_size * row_seconds
         staging_seconds += seconds * (index in staged_indices)
         parse_seconds += seconds * (index not in staged_indices)
-    unit_sizes = [unit.size for unit in dataset.list_staging_units()]
+    units = dataset.list_staging_units()
+    unit_sizes = [unit.size for unit in units]
+    schemas = [dataset.get_schema(index) for index in range(len(dataset.files))]
+    blocking_sizes = [unit.size for unit in units if schemas[unit.file_index].format == "parquet"]
+    direct_schemas = [schema for index, schema in enumerate(schemas) if index not in staged_indices]
+    group_sizes = [size for schema in direct_schemas for size in schema.row_group_sizes]
     staged_size = sum(dataset.files[index].size for index in staged_indices)
     part_bytes = row_count * record_size * staged_size / total_size
     return DatasetProfile(
         row_count=row_count,
         record_size=record_size,
-        segment_count=len(dataset.files) - len(staged_indices),
+        segment_count=sum(_count_segments(schema, record_size) for schema in direct_schemas),
+        row_group_fraction=sum(size**2 for size in group_sizes) / row_count**2,
+        has_parquet_files=any(schema.format == "parquet" for schema in dataset.schemas),
         read_bytes=total_size - staged_size + part_bytes,
         parse_seconds=parse_seconds + part_bytes * PART_SECONDS_PER_BYTE,
         staged_file_bytes=staged_size,
         part_bytes=part_bytes,
         staging_seconds=staging_seconds + part_bytes * PART_SECONDS_PER_BYTE,
+        blocking_bytes=sum(blocking_sizes),
+        blocking_get_count=sum(_count_blocking_gets(dataset, size) for size in blocking_sizes),
         staging_unit_count=len(unit_sizes),
         max_unit_fraction=max(unit_sizes) / sum(unit_sizes) if unit_sizes else 0.0,
     )
+
+
+def _count_segments(schema: Schema, record_size: int) -> int:
+    """Small row groups are read together."""
+    chunk_count = math.ceil(sum(schema.row_group_sizes) * record_size / CHUNK_SIZE)
+    return max(1, min(len(schema.row_group_sizes), chunk_count))
+
+
+def _count_blocking_gets(dataset: Dataset, row_group_bytes: int) -> float:
+    """A large row group is streamed through one small buffer per column."""
+    from scatterfit.data.parquet import MAX_SPAN_SIZE
+
+    span_count = row_group_bytes / MAX_SPAN_SIZE
+    return dataset.summary.field_count * (1 + span_count) if span_count > 1 else span_count
 
 
 def _estimate_row_seconds(dataset: Dataset, schema: Schema) -> float:

@@ -51,10 +51,11 @@ def list_excesses(
             f"{prediction.fleet_memory_mb:.0f} MB, and this machine has "
             f"{environment.machine_memory_mb:.0f} MB: {_advise_count(job, inputs, environment)}"
         )
-    if factor * prediction.task_seconds > workers.lifetime_seconds / 2:
+    if prediction.compute_min_lifetime(factor) > workers.lifetime_seconds:
         messages.append(
             f"workers.lifetime_seconds is {workers.lifetime_seconds}, but a task takes about "
-            f"{prediction.task_seconds:.1f} s, which is more than half of it: "
+            f"{prediction.task_seconds:.1f} s and a cold start {prediction.start_seconds:.1f} s, "
+            f"which needs a lifetime of {prediction.compute_min_lifetime():.1f} s: "
             f"{_advise_lifetime(job, prediction)}"
         )
     cost = prediction.cost
@@ -99,7 +100,7 @@ def _advise_count(job: Job, inputs: InputProfile, environment: Environment) -> s
 
 def _advise_lifetime(job: Job, prediction: Prediction) -> str:
     assert job.training.shard_count
-    lifetime_seconds = math.ceil(2 * TIME_MARGIN * prediction.task_seconds)
+    lifetime_seconds = math.ceil(prediction.compute_min_lifetime(TIME_MARGIN))
     if lifetime_seconds <= MAX_LIFETIME_SECONDS:
         return f"set workers.lifetime_seconds = {lifetime_seconds}"
     shard_count = math.ceil(

@@ -15,13 +15,13 @@ from scatterfit.models.shape import ROW_SHAPES
 MB = 2**20
 ASSUMED_TORCH_PARAMETER_COUNT = 1_000_000
 """The planner never runs a builder. It treats type `torch` as a default `dcn` of this size."""
-TRAINING_SECONDS_PER_FIELD = {"fm": 19e-9, "linear": 13e-9}
-CACHE_MISS_SECONDS = 16e-9
+TRAINING_SECONDS_PER_FIELD = {"fm": 10e-9, "linear": 7e-9}
+CACHE_MISS_SECONDS = 7e-9
 """What remains of a miss after prefetching. Only a table larger than `CACHE_SIZE` has misses."""
 CACHE_SIZE = 32 * MB
 EVALUATION_SECONDS_PER_FIELD = 5e-9
 TORCH_SECONDS_PER_STEP = 1.3e-3
-TORCH_SECONDS_PER_MULTIPLY_ADD = 0.15e-9
+TORCH_SECONDS_PER_MULTIPLY_ADD = 0.11e-9
 """Forward and backward."""
 TORCH_SECONDS_PER_FIELD = 80e-9
 TORCH_RELOAD_SECONDS_PER_PARAMETER = 1e-9
@@ -47,7 +47,7 @@ class ModelProfile:
     encoding: EncodingSettings
     train_seconds_per_row: float
     evaluation_seconds_per_row: float
-    import_seconds: float = 0.55
+    import_seconds: float = 0.45
     runtime_bytes: int = 175 * MB
     dense_bytes: int = 0
     task_overhead_seconds: float = 0.0

@@ -13,17 +13,20 @@ from scatterfit.models.schedule import list_shard_intervals
 from scatterfit.protocol.control import Fleet
 from scatterfit.service.planner.environment import Environment
 from scatterfit.service.planner.exchange import list_exchange_steps
-from scatterfit.service.planner.inputs import InputProfile
+from scatterfit.service.planner.inputs import PARQUET_IMPORT_SECONDS, InputProfile
 from scatterfit.service.planner.models import MB, profile_model
 from scatterfit.service.planner.rows import RowPipeline, estimate_staging
 from scatterfit.service.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.service.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.worker.budget import plan_memory_budget
+from scatterfit.worker.worker import EXIT_MARGIN_SECONDS
 
 MAX_MODELED_ROUND_COUNT = 12
-PAGE_FAULT_SECONDS_PER_BYTE = 1.0e-9
+PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
 EVALUATION_BYTES = 50_000
+JOIN_SECONDS = 1.2
+"""The sequential requests of a successor: spec, control log, claim, manifests, rows and output."""
 
 
 @dataclass(frozen=True)
@@ -37,6 +40,8 @@ class Prediction:
     """That of all workers on one machine, which share the pages of their libraries."""
     task_seconds: float
     """The time of the longest task, which a successor would have to repeat."""
+    start_seconds: float
+    """The time in which a successor loads its kernels and a version."""
     step_seconds: dict[str, float]
     """The critical path, summed over the rounds."""
     cpu_seconds: float
@@ -45,6 +50,13 @@ class Prediction:
     @property
     def cost(self) -> Cost:
         return compute_cost(self.usage)
+
+    def compute_min_lifetime(self, factor: float = 1.0) -> float:
+        """Return the lifetime for a start and a task, and for two tasks. `factor` scales each."""
+        work_seconds = factor * (self.start_seconds + self.task_seconds)
+        return max(
+            JOIN_SECONDS + work_seconds + EXIT_MARGIN_SECONDS, 2 * factor * self.task_seconds
+        )
 
 
 def predict_run(job: Job, inputs: InputProfile, environment: Environment) -> Prediction:
@@ -70,11 +82,11 @@ class _RunModel:
         assert shard_count and workers.count and workers.memory_mb
         worker_count = min(workers.count, environment.config.concurrency_quota)
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
-        self._fleet = FleetModel(environment, self._limits, shard_count)
+        self._job, self._inputs, self._grid = job, inputs, create_grid(shard_count)
+        self._fleet = FleetModel(environment, self._limits, self._grid)
         self._budget = plan_memory_budget(
             job.model, shard_count, self._fleet.worker_shard_count, workers.memory_mb
         )
-        self._job, self._inputs, self._grid = job, inputs, create_grid(shard_count)
         self._model = model = profile_model(job, inputs.summary, environment.has_cuda_libraries)
         self._rounds = _group_rounds(job.training)
         self._max_fraction = max(fraction for _, fraction in self._rounds)
@@ -82,7 +94,9 @@ class _RunModel:
         self._pipeline = RowPipeline(
             self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
         )
-        self._launch = self._fleet.estimate_launch(model.import_seconds)
+        self._import_seconds = model.import_seconds
+        self._import_seconds += inputs.train.has_parquet_files * PARQUET_IMPORT_SECONDS
+        self._launch = self._fleet.estimate_launch(self._import_seconds)
         fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
         self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 4)
         version_size = model.hash_bucket_count * model.stored_value_size
@@ -116,6 +130,8 @@ class _RunModel:
             peak_memory_mb=peak_bytes / MB,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
             task_seconds=self._estimate_task_seconds(),
+            start_seconds=fleet.estimate_cpu_time(self._import_seconds)
+            + sum_seconds([self._creation, self._load]),
             step_seconds=dict(step_seconds),
             cpu_seconds=cpu_seconds + holdout.parse_seconds + holdout.staging_seconds,
         )
@@ -133,20 +149,18 @@ class _RunModel:
             staging.append(fleet.estimate_write("stage", fleet.shard_count, 0))
             staging.append(fleet.estimate_commit(fleet.shard_count))
         creation = [self._creation] + [self._load] * (self._job.warm_start_run is not None)
-        self._add_steps([self._launch, *staging, *creation])
-        self._pipeline.prefetch_during(creation)
+        self._add_steps([self._launch, *staging, *self._pipeline.prefetch_during(creation)])
 
     def _add_rounds(self) -> None:
         model, inputs = self._model, self._inputs
         for count, fraction in self._rounds:
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
-            exchange = list_exchange_steps(self._fleet, model, payloads, self._grid)
+            exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
                     "train", inputs.train, fraction, model.train_seconds_per_row
                 )
-                self._pipeline.prefetch_during(exchange)
-                self._add_steps([rows, *exchange], repeat_count)
+                self._add_steps([rows, *self._pipeline.prefetch_during(exchange)], repeat_count)
 
     def _add_evaluation(self) -> None:
         """The run ends with the write of its result, which no worker has to read."""

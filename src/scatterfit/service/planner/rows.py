@@ -5,11 +5,23 @@ import math
 from scatterfit.data.layout import CHUNK_SIZE
 from scatterfit.data.staging import PART_SIZE
 from scatterfit.service.planner.inputs import DatasetProfile
-from scatterfit.service.planner.steps import STRAGGLER_FRACTION, FleetModel, Step, sum_seconds
+from scatterfit.service.planner.steps import (
+    REQUEST_SECONDS,
+    STRAGGLER_FRACTION,
+    FleetModel,
+    Step,
+    sum_seconds,
+)
+from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 from scatterfit.worker.round import PREFETCHED_ROUND_COUNT
 from scatterfit.worker.waiting import POLL_INTERVAL_FACTOR
 
 MAX_THREAD_COUNT = 4
+PREFETCH_CONNECTION_COUNT = math.ceil(MAX_PENDING_BYTES / CHUNK_SIZE)
+POLLED_INPUT_FRACTION = 0.15
+"""The share of a task's inputs that it polls at a time, on average over a long wait."""
+SKIPPED_ROW_GROUP_FRACTION = 0.3
+"""The share of a row group's CPU time that a task spends on the rows before its first one."""
 
 
 def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
@@ -21,8 +33,10 @@ def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
     fraction = min(1.0, max(unit_count / dataset.staging_unit_count, dataset.max_unit_fraction))
     read_bytes, written_bytes = fraction * dataset.staged_file_bytes, fraction * dataset.part_bytes
     cpu_seconds = fraction * dataset.staging_seconds
+    blocked_seconds = fleet.estimate_transfer_time(fraction * dataset.blocking_bytes)
+    blocked_seconds += fraction * dataset.blocking_get_count * environment.estimate_read_seconds()
     seconds = max(
-        fleet.estimate_cpu_time(cpu_seconds),
+        fleet.estimate_cpu_time(cpu_seconds) + blocked_seconds,
         fleet.estimate_cpu_time(cpu_seconds + (read_bytes + written_bytes) * fleet.byte_seconds, 2),
         fleet.estimate_transfer_time(max(read_bytes, written_bytes)),
     )
@@ -33,7 +47,7 @@ def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
     seconds += fleet.estimate_transfer_time(edge_bytes) + worker_task_count * latency
     get_count = dataset.staged_file_bytes / CHUNK_SIZE + dataset.staging_unit_count + task_count
     put_count = task_count + 2 * math.floor(dataset.part_bytes / PART_SIZE)  # With checkpoints.
-    get_count += _count_polls(fleet, seconds)
+    get_count += dataset.blocking_get_count + _count_polls(fleet, seconds)
     return Step("stage", seconds, 0, 0, get_count, put_count, dataset.part_bytes)
 
 
@@ -43,14 +57,18 @@ class RowPipeline:
     def __init__(self, fleet: FleetModel, task_overhead_seconds: float, capacity: int) -> None:
         self._fleet, self._task_overhead_seconds = fleet, task_overhead_seconds
         self._capacity = capacity
+        self._target_bytes = float(capacity)
+        """The prefetch stops here: at the capacity, or at the rows of the planned rounds."""
         self._buffered_bytes = self._idle_cpu_seconds = 0.0
 
-    def prefetch_during(self, steps: list[Step]) -> None:
-        fleet, seconds = self._fleet, sum_seconds(steps)
-        self._buffered_bytes += seconds * fleet.environment.bytes_per_second
-        self._buffered_bytes -= sum(step.downloaded_bytes for step in steps)
-        self._idle_cpu_seconds = seconds / fleet.estimate_cpu_time(1.0, MAX_THREAD_COUNT)
+    def prefetch_during(self, steps: list[Step]) -> list[Step]:
+        """Fill the buffer, and return `steps` with the delays that this causes their downloads."""
+        steps = [self._share_link(step) for step in steps]
+        self._idle_cpu_seconds = sum_seconds(steps) / self._fleet.estimate_cpu_time(
+            1.0, MAX_THREAD_COUNT
+        )
         self._idle_cpu_seconds -= sum(step.cpu_seconds for step in steps)
+        return steps
 
     def consume_rows(
         self, name: str, dataset: DatasetProfile, fraction: float, row_seconds: float
@@ -58,11 +76,17 @@ class RowPipeline:
         """Return the step in which all shards together process `fraction` of `dataset`."""
         fleet, count = self._fleet, self._fleet.worker_shard_count
         share = fraction * count / fleet.shard_count
-        size = share * dataset.read_bytes
+        overlap_share = count * dataset.row_group_fraction
+        size = (share + overlap_share) * dataset.read_bytes
         serial_seconds = share * dataset.row_count * row_seconds
         serial_seconds += count * self._task_overhead_seconds
-        read_seconds = share * dataset.parse_seconds + size * fleet.byte_seconds
-        available_bytes = min(self._buffered_bytes, self._capacity, PREFETCHED_ROUND_COUNT * size)
+        get_count = fraction * dataset.segment_count
+        get_count += math.ceil(size / count / CHUNK_SIZE) * fleet.shard_count
+        read_seconds = (share + SKIPPED_ROW_GROUP_FRACTION * overlap_share) * dataset.parse_seconds
+        read_seconds += size * fleet.byte_seconds
+        read_seconds += get_count * count / fleet.shard_count * REQUEST_SECONDS
+        self._target_bytes = min(self._capacity, PREFETCHED_ROUND_COUNT * size)
+        available_bytes = min(self._buffered_bytes, self._target_bytes)
         missing_bytes = max(0.0, size - available_bytes)
         missing_seconds = max(
             read_seconds * missing_bytes / (size or 1),
@@ -73,20 +97,33 @@ class RowPipeline:
             fleet.estimate_cpu_time(serial_seconds + missing_seconds, MAX_THREAD_COUNT),
             fleet.estimate_transfer_time(missing_bytes),
         )
+        poll_count = _count_polls(fleet, seconds, fleet.fan_in)
+        # The first shards of a worker poll while its later ones still train.
+        poll_seconds = poll_count * (count - 1) / fleet.shard_count * REQUEST_SECONDS
+        cpu_seconds = serial_seconds + missing_seconds + poll_seconds
+        seconds = max(seconds, fleet.estimate_cpu_time(cpu_seconds, MAX_THREAD_COUNT))
         if seconds:
             available_bytes += seconds * fleet.environment.bytes_per_second
         self._buffered_bytes = max(0.0, available_bytes - size)
-        get_count = math.ceil(size / count / CHUNK_SIZE) * fleet.shard_count
-        return Step(
-            name,
-            seconds,
-            serial_seconds + read_seconds,
-            size,
-            get_count + fraction * dataset.segment_count + _count_polls(fleet, seconds),
-        )
+        cpu_seconds = serial_seconds + read_seconds + poll_seconds
+        return Step(name, seconds, cpu_seconds, size, get_count + poll_count)
+
+    def _share_link(self, step: Step) -> Step:
+        fleet = self._fleet
+        missing_bytes = max(0.0, self._target_bytes - self._buffered_bytes)
+        competing_bytes = step.downloaded_bytes * PREFETCH_CONNECTION_COUNT / step.connection_count
+        seconds = step.seconds + fleet.estimate_transfer_time(min(missing_bytes, competing_bytes))
+        idle_seconds = seconds - fleet.estimate_transfer_time(step.downloaded_bytes)
+        if idle_seconds > 0:
+            self._buffered_bytes += idle_seconds * fleet.environment.bytes_per_second
+        return step._replace(seconds=seconds)
 
 
-def _count_polls(fleet: FleetModel, seconds: float) -> float:
-    """Return the polls of the shards that finish a step of `seconds` before the slowest one."""
+def _count_polls(fleet: FleetModel, seconds: float, fan_in: int = 1) -> float:
+    """Return the polls of the shards that finish a step of `seconds` before the slowest one.
+
+    The interval grows with the root of the number of inputs that are polled at a time.
+    """
     wait_seconds = seconds * (STRAGGLER_FRACTION + (1 - 1 / fleet.worker_shard_count) / 3)
-    return fleet.shard_count * 2 * math.sqrt(wait_seconds) / POLL_INTERVAL_FACTOR
+    rate_factor = math.sqrt(1 + POLLED_INPUT_FRACTION * (fan_in - 1))
+    return fleet.shard_count * rate_factor * 2 * math.sqrt(wait_seconds) / POLL_INTERVAL_FACTOR

@@ -16,7 +16,9 @@ RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
 UNREUSED_FRACTION = 0.25
 """The part of the memory that staging frees and the rounds cannot reuse."""
-STAGING_PART_COUNT = 13
+PARQUET_RUNTIME_BYTES = 120 * 2**20
+"""pyarrow's libraries and the pages that it is decoding."""
+STAGING_PART_COUNT = 9
 """The memory of a staging task, in parts: its batches, their copies and the uploads."""
 
 
@@ -106,4 +108,5 @@ def estimate_peak_bytes(
     )
     round_bytes = replica_bytes + row_bytes + slice_bytes + section_bytes
     smaller, larger = sorted((round_bytes, staging_bytes))
-    return model.runtime_bytes + larger + UNREUSED_FRACTION * smaller
+    runtime_bytes = model.runtime_bytes + train.has_parquet_files * PARQUET_RUNTIME_BYTES
+    return runtime_bytes + larger + UNREUSED_FRACTION * smaller
