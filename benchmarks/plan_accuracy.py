@@ -76,15 +76,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(VALIDATION_JOBS), help=" ".join(jobs))
     parser.add_argument("--steps", action="store_true", help="also print the time of each step")
+    parser.add_argument("--run-count", type=int, default=3, help="for each job, on the same logs")
     arguments = parser.parse_args()
     print("predicted/measured; dollars are computed at list prices")
     for name in arguments.names:
         with tempfile.TemporaryDirectory() as directory:
             generate_job_logs(jobs[name], Path(directory))
-            plan, result, usage, reports = run_job(jobs[name], Path(directory))
-        print(name, format_comparison(plan, result, usage), flush=True)
-        if arguments.steps:
-            print(format_steps(plan, usage, reports), flush=True)
+            for _ in range(arguments.run_count):
+                plan, result, usage, reports = run_job(jobs[name], Path(directory))
+                print(name, format_comparison(plan, result, usage), flush=True)
+                if arguments.steps:
+                    print(format_steps(plan, usage, reports), flush=True)
 
 
 if __name__ == "__main__":

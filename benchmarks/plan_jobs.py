@@ -66,7 +66,14 @@ CALIBRATION_JOBS = {
     "c24": PlanJob(24, "linear", 20, 24, 24, 1280, 8),
     "c25": PlanJob(3, "dcn", 6, 6, 6, 1280, 6, "csv"),
 }
-VALIDATION_JOBS = {}
+VALIDATION_JOBS = {
+    "v1": PlanJob(60, "fm", 30, workload={"skew": 1.15}),
+    "v2": PlanJob(21, "linear", 16, 28, 7, 1024, 7, "csv", workload={"click_rate": 0.06}),
+    "v3": PlanJob(5, "dcn", 12, 9, 9, 2304, 10, "tsv.gz"),
+    "v4": PlanJob(14, "fm", 25, 14, 14, 1536, 7, "parquet", row_group_size=50_000),
+    "v5": PlanJob(26, "fm", 15, 60, 15, 3008, 5, "csv.zst", workload={"skew": 0.95}),
+}
+"""Defined after the model was fixed. A job that leads to a change becomes a calibration job."""
 
 
 def generate_job_logs(job, directory):
