@@ -10,11 +10,13 @@ from collections import Counter
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import tomli_w
 from msgspec.structs import replace
 
 import scatterfit
 from benchmarks.calder_logs import LogLayout, estimate_row_count, generate_bucket
+from benchmarks.cold_start import list_first_row_seconds
 from benchmarks.main_job import print_figures, read_round_seconds
 from scatterfit.concurrency import gather, run_coroutine
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
@@ -176,6 +178,8 @@ def run_job(arguments):
     result = scatterfit.train(create_job(arguments), platform=platform)
     spec, reports, round_seconds = operate_on_run(result.run_id, platform, read_measurements)
     files = msgspec.json.decode(spec.inputs, type=Inputs).train.files
+    usage = get_run_usage(platform, result.run_id)
+    first_rows = list_first_row_seconds(reports, usage.invocations, spec.job.workers.count)
     fields = json.loads(result.encode_json()) | {
         "input_bytes": sum(file.size for file in files),
         "worker_count": spec.job.workers.count,
@@ -184,12 +188,14 @@ def run_job(arguments):
         "lifetime_seconds": spec.job.workers.lifetime_seconds,
         "inspection_seconds": round(spec.submit_time - start_time, 3),
         "round_seconds": [round(seconds, 3) for seconds in round_seconds],
+        # From the invocation, so with the platform's delay: the minimum, quartiles and maximum.
+        "first_row_seconds": np.quantile(first_rows or [0], np.linspace(0, 1, 5)).round(2).tolist(),
+        "peak_memory_mb": max(record.peak_rss_bytes for record in usage.invocations) >> 20,
     }
     results = json.loads(arguments.results.read_text()) if arguments.results.exists() else []
     arguments.results.write_text(json.dumps([*results, fields], indent=2) + "\n")
     print(format_step_table(compute_step_table(reports), fields["worker_count"]))
     print({key: value for key, value in fields.items() if key not in result.get_fields()})
-    usage = get_run_usage(platform, result.run_id)
     print_invocations(usage.invocations, spec.submit_time, wait_for_hosts(platform, 0))
     print_figures(result, usage, round_seconds)
     sys.exit(result.exit_status)

@@ -57,11 +57,18 @@ def measure_job(arguments, logs, memory_mb):
         result = scatterfit.train(job, platform=platform)
         reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
         records = get_run_usage(platform, result.run_id).invocations
-    # Reports and records share no id, so they are paired in the order of their starts.
-    start_times = sorted(record.start_time for record in records)[: arguments.shard_count]
+    return list_first_row_seconds(reports, records, arguments.shard_count), result.wall_seconds
+
+
+def list_first_row_seconds(reports, records, worker_count):
+    """Reports and records share no id, so they are paired in the order of their starts."""
+    start_times = sorted(record.start_time for record in records)[:worker_count]
     pairs = zip(sorted(reports, key=lambda report: report.start_time), start_times, strict=False)
-    seconds = [report.start_time + report.first_row_seconds - start for report, start in pairs]
-    return seconds, result.wall_seconds
+    return [
+        report.start_time + report.first_row_seconds - start
+        for report, start in pairs
+        if report.first_row_seconds
+    ]
 
 
 def main():
