@@ -36,7 +36,7 @@ rows, from a sample of 50,000, with a constant exponent:
 Fields are finite, so the exponent now decays by 1.2% per e-fold of the rows, fitted to the middle
 line. The predicted storage cost, which sums all payloads, was then within 8% in every run.
 
-## Calibration
+## The first calibration
 
 CPU times are from single kernels (process time on a busy AMD EPYC virtual machine) and from the
 workers' timelines (`python -m benchmarks.plan_accuracy --steps c1 c2 ...`).
@@ -62,13 +62,13 @@ Errors of the predicted time and bill, one run each:
 | Set | Time | Bill |
 | --- | --- | --- |
 | First (now `c7` to `c11`) | −18%, +1%, **+37%**, **+36%**, +10% | −13%, −3%, +10%, +16%, 0% |
-| Second (`v1` to `v5`) | −9%, +18%, **−46%**, +1%, −14% | −7%, +6%, −22%, −7%, −6% |
+| Second (now `c12` to `c16`) | −9%, +18%, **−46%**, +1%, −14% | −7%, +6%, −22%, −7%, −6% |
 
 Both misses of the first set had several shards per worker. The model added up their uploads and
 reads, which in fact overlap the training of later shards. The dcn constant also came from a noisy
 run. After these changes the first set was no longer a validation, so five new jobs replaced it.
 
-The miss of the second set is unexplained. Its workers had 0.58 vCPU, one was replaced after about
+The miss of the second set was unexplained at first. Its workers had 0.58 vCPU, one was replaced after about
 13 s without an injected fault, and the rounds took 1.9 to 2.4 s before that and 2.9 to 4.2 s around
 and after it. Rounds grow by design, but the model expects 1.5 s on average.
 
@@ -77,7 +77,62 @@ had not backed yet (3.2 s to create a replica) and 19 s after the memory had bee
 Job `c3` took 77 s instead of 17 s while the host withheld its CPUs. The validation runs used touched
 memory; the planner predicts neither effect.
 
+## The second calibration
+
+The miss was a defect of the product, not of the model: 67 threads of the HTTP client
+(`worker-cpu.md`). With that fixed and faster kernels, the old model predicted the job at +2%, −14%
+and −10%, and others up to 35% too long. The second set joined the calibration jobs, with new ones
+for CSV, zstd, Parquet, one shard and little memory (`benchmarks/plan_jobs.py`).
+
+| Change of the model | Evidence |
+| --- | --- |
+| A wait ends one read after the last write. The old model added the slowest of all reads, most of which are long over | `c1`: 0.57 s a round measured, 0.78 s predicted |
+| Requests cost 1.3 ms of CPU time instead of 0.4, and polls during training count too | 0.8 ms in a burst and 1.6 ms alone, measured apart from any job |
+| Below one vCPU, each concurrent read of a worker adds 0.4% to its CPU time | `c22`, with 108 of them, went from −21% to −11% |
+| The prefetch keeps its share of the link during the exchange's downloads | `c23`, one shard: reading the contribution takes 1.1 s, and 0.37 s were predicted |
+| Slices beyond the memory budget are read, merged and written in turn | `c21` went from −28% to +11% |
+| Parquet: whole row groups are downloaded, staging waits for each request, and pyarrow needs 0.6 s and 120 MB | `c18` went from −18% to +4%, and the memory of `c17` from −19% to 0% |
+
+Then 22 constants were fitted by least squares to 23 jobs, one run each: the logarithms of the time
+up to round 2, of the later rounds and of the GET count, with a prior of 40% around the measured or
+previous value, and with the 300-worker run as a weak target. The results were rounded, and the
+training and parsing times moved toward those of the kernels alone.
+
+| Step | Before | Now |
+| --- | --- | --- |
+| Train fm and linear, per field | 19 and 13 ns, plus 16 ns per cache miss | 10 and 7 ns, plus 7 ns |
+| Parse Criteo text, per byte | 0.8 ns | 0.7 ns |
+| Merge a slice, per value | 26 ns | 19 ns |
+| Parquet, per field | 30 ns | 38 ns |
+| Load the kernels | 0.55 s | 0.45 s |
+
+On the calibration jobs, the time is within −14% and +15%, and the bill within −11% and +6%. The model
+was then committed, and five new jobs were defined and run three times each. No constant has changed
+since.
+
+| Errors of the third set, against the median | `v1` | `v2` | `v3` | `v4` | `v5` |
+| --- | --- | --- | --- | --- | --- |
+| Time | −1% | −11% | +3% | −8% | −2% |
+| Bill | −1% | −3% | −1% | −9% | −1% |
+
+What remains:
+
+- `c22` took 14.9, 22.8 and 20.6 s on a busy machine and 18.1 s on a quiet one, where 16.1 s are
+  predicted. One or two of its twelve workers needed 40% more CPU time than the others.
+- The recorded full-size runs, with the older kernels, took 47.1 s and $0.85 on 300 workers and 264 s
+  and $0.24 on 24 of 1,769 MB. The model now says 38 s and $0.77, and 225 s and $0.20. For 100, 32 and
+  8 workers it is 15%, 23% and 32% short; the 8-worker job `c12` fell from 38.6 to 29.4 s in that time.
+- With less CPU time and memory per row, the Calder choice is now 24 workers of 1,024 MB ($0.14,
+  projected). A run with tasks of the same size (506M rows from 23 repeated files, 4 rounds, one busy
+  machine) took 83.8 s, $0.052 and 775 MB, against 75.6 s, $0.045 and 757 MB. Half of the bill's
+  error is 745 PUTs that the model lacks, most likely the heartbeats of long tasks.
+
 ## Refusals
+
+A lifetime was first compared with twice the longest task only. A small job then passed with 1 or
+2 s, and stalled or restarted without end, because no invocation got past its start. With 3 s and
+1,024 MB it succeeded. So the lifetime must also hold the start, the task and 1.6 s for the requests
+and the exit.
 
 A limit refuses a job only if 80% of the prediction exceeds it. The machine's memory first had the
 same margin. But 300 emulated workers of 484 MB pass that test on 125 GB and exhaust the machine, so

@@ -14,8 +14,8 @@ Shares of a worker's samples (`perf`, and `py-spy` for the Python callers), one 
 | | Linear job | `fm`, 50M parameters, 6 workers of 1,769 MB |
 | --- | --- | --- |
 | Numba kernels: parse, train, encode, merge | 32% | 51% |
-| Linux: stopping and waking threads | 25% | under 2% |
 | Linux: page faults | 4% | 15% |
+| Linux: the rest | 31%, mostly to stop and wake threads | 11% |
 | The interpreter, with imports | 17% | 9% |
 | NumPy, libc and obstore | 12% | 12% |
 
