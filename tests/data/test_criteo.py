@@ -164,3 +164,16 @@ def test_every_buffer_type_uses_one_signature():
         assert len(parse_lines(buffer_type(make_line())).labels) == 1
     assert len(field_kernels.parse_rows.signatures) == 1
     assert len(text_kernels.count_line_feeds.signatures) == 1
+
+
+@pytest.mark.parametrize("field_count", [1, 39])
+def test_excess_delimiters_write_nothing_past_the_separators(field_count):
+    parser = TextParser(create_criteo_schema(field_count), Columns(field_count, 0))
+    size = len(parser.workspace.separators)
+    memory = np.zeros((size + 64, text_kernels.BLOCK_ROW_COUNT), np.int64)
+    parser.workspace = parser.workspace._replace(separators=memory[:size])
+    for delimiter_count in range(field_count + 1, 200):
+        text = join_lines([b"0" + b"\t" * delimiter_count])
+        with pytest.raises(MalformedRowError, match=f"found {delimiter_count + 1}"):
+            parser.parse_text(text, len(text), True)
+    assert not memory[size:].any()

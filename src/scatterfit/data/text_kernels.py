@@ -29,8 +29,12 @@ from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
 
 PADDING_SIZE = 72
 BLOCK_ROW_COUNT = 64
-SPARE_SEPARATOR_COUNT = 64
-"""The last elements of a row's separators receive the excess delimiters of a malformed row."""
+_STORE_GROUP_SIZE = 10
+SPARE_SEPARATOR_COUNT = 64 + -64 % _STORE_GROUP_SIZE
+"""The last elements of a row's separators receive the excess delimiters of a malformed row.
+
+A vector has up to 64 delimiters, which are stored in whole groups.
+"""
 
 (
     VALID,
@@ -109,7 +113,7 @@ def _tokenize_line(
         column_count += count_set_bits(delimiters)
         while delimiters:
             # A fixed trip count costs a few unused stores and avoids a mispredicted branch.
-            for _ in range(10):
+            for _ in range(_STORE_GROUP_SIZE):
                 _store_separator(separators, index, start + count_trailing_zeros(delimiters))
                 delimiters &= delimiters - uint64(1)
                 index += 1
