@@ -67,7 +67,9 @@ Simulated, as the mean of 30 seeds (standard error 0.05 s), with each change by 
 
 The prediction learns from round 1, whose waits include the cold starts, and unlearns that slowly.
 Measured alternately, with the single I/O thread too: 10.8, 9.9, 9.8, 10.1, 10.1 and 10.3 s before,
-and 9.4, 9.2, 9.2, 9.6, 9.3 and 9.1 s after.
+and 9.4, 9.2, 9.2, 9.6, 9.3 and 9.1 s after. These runs had 4.0M rows. With 4.2M rows (1 GB), and with
+the faster kernels and cold start too: 10.6, 10.6, 10.0, 10.5 and 10.6 s before, and 9.2, 9.1, 9.1, 9.1
+and 9.7 s after.
 
 The two polling changes ("eager polling") have a limit. At 16 shards they save 4% of the time and
 0.4% of the bill, and at 48 they save 6% and cost 4% more (simulated). They first applied to workers
