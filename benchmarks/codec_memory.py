@@ -11,10 +11,11 @@ import resource
 import numpy as np
 from codec_round import create_parser, create_workload_model, generate_batches
 
+from scatterfit.config.model import ModelConfig
 from scatterfit.worker.allocator import retain_freed_memory
+from scatterfit.worker.budget import plan_memory_budget
 
-PREFETCH_SIZE = 156_000_000
-"""The whole budget, which only staged rows take. Parsed text takes about two thirds."""
+MEMORY_MB = 3008
 
 
 def copy_payloads(payload: bytes, count: int) -> list[bytearray]:
@@ -24,7 +25,9 @@ def copy_payloads(payload: bytes, count: int) -> list[bytearray]:
 def measure_peak_megabytes(arguments: argparse.Namespace) -> float:
     retain_freed_memory()
     model, grid, workload, summary = create_workload_model(arguments)
-    prefetched_rows = np.ones(PREFETCH_SIZE, np.uint8)
+    budget = plan_memory_budget(ModelConfig(), arguments.shard_count, 1, MEMORY_MB)
+    # The whole budget, which only staged rows take. Parsed text takes about two thirds.
+    prefetched_rows = np.ones(budget.prefetch_bytes, np.uint8)
     replica, state, history = model.create_replica(), None, []
     for round_index in range(2):
         rows = range(round_index * arguments.row_count, (round_index + 1) * arguments.row_count)

@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -22,6 +23,9 @@ def test_slices_fit_unless_one_merge_exceeds_the_share(shard_count, owned_count,
     assert copy_count <= 2 or copy_count * slice_bytes <= share
 
 
-def test_small_slices_are_all_cached_and_the_prefetch_does_not_grow_with_memory():
-    plans = {budget.plan_memory_budget(FM, 300, 12, memory_mb) for memory_mb in (1769, 10_240)}
-    assert plans == {(156_000_000, budget.STEP_CONCURRENCY, 12)}
+@pytest.mark.parametrize(("shard_count", "prefetch_bytes"), [(48, 156e6), (300, 312e6)])
+def test_small_slices_are_all_cached_and_the_prefetch_follows_the_barriers(
+    shard_count, prefetch_bytes
+):
+    plans = {budget.plan_memory_budget(FM, shard_count, 12, memory) for memory in (4096, 10_240)}
+    assert plans == {(prefetch_bytes, budget.STEP_CONCURRENCY, 12)}

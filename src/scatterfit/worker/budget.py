@@ -4,12 +4,13 @@ from typing import NamedTuple
 
 from scatterfit.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.config.model import ModelConfig
+from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 
 STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
-PREFETCH_SECONDS = 2
-"""The prefetch buffer holds what the link carries during a barrier of this length."""
+ONE_LEVEL_BARRIER_SECONDS, TWO_LEVEL_BARRIER_SECONDS = 2, 4
+"""The prefetch buffer holds what the link carries during the barriers of a round."""
 PREFETCH_BYTES_PER_MEMORY_MB = 100_000
 MIN_SLICE_BYTES_PER_MEMORY_MB = 100_000
 MODEL_BYTES_PER_MEMORY_MB = 310_000
@@ -42,8 +43,10 @@ def plan_memory_budget(
         memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
         memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
     )
+    is_two_level = shard_count > MAX_ONE_LEVEL_SHARD_COUNT
+    seconds = TWO_LEVEL_BARRIER_SECONDS if is_two_level else ONE_LEVEL_BARRIER_SECONDS
     prefetch_bytes = min(
-        memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(PREFETCH_SECONDS * WORKER_BYTES_PER_SECOND)
+        memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND)
     )
     excess_bytes = max(0, 2 * slice_bytes - available_bytes)
     prefetch_bytes = max(prefetch_bytes - excess_bytes, min(prefetch_bytes, MAX_PENDING_BYTES))
