@@ -74,6 +74,12 @@ simulator (2.2 s) does not have. Reading the logs, 17 s and $0.25, is hidden beh
 Round 1 ends after 9 s, of which 4.3 s are two cold starts, the kernels and page faults, and 2.5 s
 the slowest start.
 
-Not tried: applying bundles and training before the manifest arrives (about 0.1 s a round), reading
-logs while the kernels load (0.6 s), and log chunks of 16 MB ($0.01). The largest remaining lever is
+With the faster kernels (`training-kernel.md`), on another set of machines, computation fell from 9.5
+to 6.7 s per worker, but the job took 52 s instead of 47. The median worker there got its bundles 0.4
+to 1.6 s after the last one was written, and the commit's small reads from the same store machines
+took up to 1.2 s. Store processes were 12% busy, so the machines' links are the likely cause. The two
+versions did not run on the same machines, so a regression is not excluded.
+
+Not tried: applying bundles and training before the manifest arrives (about 0.1 s a round), and log
+chunks of 16 MB ($0.01). The largest remaining lever is
 the round count: 8 rounds took 36.7 s and $0.67, and cost 0.8 points of retained improvement.

@@ -59,7 +59,7 @@ Mean change over eight cases when one thing is altered. The rows come from succe
 
 ## Few clicks
 
-At a click rate of 0.1%, three things added up (`models/round_settings.py` addresses the first two):
+At a click rate of 0.1%, three things added up (the next section replaced the first remedy):
 
 1. Frequent features follow the label noise of the last rounds, which hold a few dozen clicks each. The calibration error alone cost 1.8 points at 8 shards and 1.0 at 32.
 2. The factors' gradients are mostly noise, and momentum amplifies it.
@@ -88,6 +88,55 @@ The sweeps used new seeds and scored against the true probabilities. The columns
 The shift needs the mean prediction of the last round, which has no label noise, so `Statistics` sums the predictions. Damping harms drifting data, so it and the shift apply only while sampling noise explains the click rates of the last six rounds. That test misses drift at a constant click rate, so damping also halves at 30,000 clicks. Every correction is exactly 0 from 20 million clicks, where a round's noise is about 0.1%.
 
 On the report seeds (*product*), `rare-clicks` went from 90.3, 92.1, 92.0 and 94.4 to 99.0, 94.8, 95.1 and 95.5, and its worst calibration from 1.12 to 0.99. Five workloads at 0.1% that were generated afterwards went from a mean of 95.7 to 98.2 at 8 shards, and from 99.0 to 100.1 at 32; two of these ten cases got worse, by 1.1 and 0.2. `by-campaign` lost up to 0.4. The real Criteo pair went from 0.4701 to 0.4692.
+
+## Constants that follow the clicks
+
+The rule above still missed 95 on one report cell. A wider sample showed a worse gap: no tuning workload had combined few clicks with drift, where it retained as little as 73.
+
+The sample had 140 workloads with 5 to 40 fields, 8 to 128 shards and 100,000 rows per shard, about half of them at a click rate of 0.1%. A float32 prototype with 2¹⁹ or 2²⁰ hash buckets ran the product's kernel, and scored against the true probabilities and the best of ten sequential passes. Cells are the mean and the minimum.
+
+| Rule | 0.1%, 8 shards | 0.1%, 32 | 0.1% to 2.5% | Above | Drift, few clicks | Drift | Sorted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 99.8, 92.9 | 99.3, 95.4 | 99.5, 92.2 | 99.5, 98.3 | 93.3, 73.0 | 100.1, 96.1 | 98.6, 81.8 |
+| Search over 34 constants | 100.6, 95.1 | 100.5, 99.0 | 100.0, 94.3 | 99.9, 98.6 | 95.3, 82.4 | 101.0, 97.8 | 100.4, 81.5 |
+| Kalman filters instead of the dispersion test | 100.6, 95.1 | 100.8, 98.9 | 100.0, 94.1 | 99.9, 98.6 | 96.4, 84.3 | 100.8, 98.0 | 100.1, 81.2 |
+| Searched again | 101.8, 97.7 | 101.0, 98.0 | 100.2, 90.5 | 100.0, 98.6 | 97.6, 73.6 | 100.7, 97.4 | 101.3, 95.1 |
+| **20 constants, some depending on the field count** | 102.3, 95.3 | 101.1, 99.1 | 101.3, 96.5 | 100.3, 98.8 | 98.4, 91.7 | 101.6, 98.8 | 101.9, 90.4 |
+
+The search was simultaneous perturbation, about 1,500 pairs of runs each time, with one random workload per pair. Each constant had one value for few clicks and one for many. The objective fell exponentially below 100, and subtracted the standard error that a holdout of 2M rows would have. These are training figures; `docs/quality.md` has workloads that were generated afterwards.
+
+What each part gains by itself, from resetting it in the fourth row. The unit is the objective, about a point near 100, and the standard errors are 0.01 to 0.23:
+
+| Part | Few clicks | Many | Kept |
+| --- | --- | --- | --- |
+| Tracking the click rate, with the last round's shift | 0.69 | 0.17 | Yes |
+| A smaller trust region | 0.62 | 0.08 | Yes |
+| A precision added to the inverse linear step, with a larger learning rate | 0.61 | 0.25 | Yes |
+| Factor steps that fall over the run | 0.35 | 0.14 | Yes |
+| A lower linear collinearity | 0.24 | 0.06 | Yes |
+| Round sizes, strided fraction, step exponents and lookahead together | 0.21 | 0.04 | No |
+| Larger initial factors | 0.19 | 0.02 | No |
+| Amplification and local learning rates | 0.06 | −0.01 | No |
+| Extrapolating the click rate's trend | 0.06 | 0.00 | No |
+
+Wrong guesses and failures:
+
+- Striding was the first suspect under drift. Without it, the drifting workloads with few clicks scored 92.5 instead of 92.7, and the sorted ones lost 3.6. With 48 rounds they scored 93.5. The largest losses were calibration errors of up to 21%: the dispersion test missed the drift, and the shift went to the mean rate of all rounds.
+- Averaging the last 4 versions instead of damping gave 99.0 to 100.6 on stationary workloads, about what damping gives, and lost 8 points under drift.
+- Weight decay converged to 0.
+- The benchmark's sequential grid was too narrow: under drift, twice the linear learning rate is up to 2% better than any of its three settings, and Vowpal Wabbit's `--rank` beat all three on `full-drift`. The grid now has eight settings.
+- Logs that are sorted by a very skewed campaign stay miscalibrated by 10% or more, like the sequential learner's, because the last third holds only small campaigns. Replaying strided rows in those rounds helps, but costs about as much under drift, and nothing in the input tells a sort key from a time stamp. It is not built:
+
+| Strided rows per row in order (8 shards) | Skewed and sorted | Drift |
+| --- | --- | --- |
+| **0** | 98.4, 94.5 | 102.4, 99.5 |
+| 0.1 | 100.6, 97.1 | 101.0, 98.3 |
+| 0.25 | 101.9, 97.9 | 99.0, 93.5 |
+| Every round strided | 102.0, 96.6 | 87.1, 45.0 |
+
+The constants at 20 million clicks are the earlier ones, which the 400 GB job was measured with. The search had no input of that size. At 8 million clicks, the result went from 99.3 to 99.4 against the same three sequential settings (*product*). `rare-clicks` went from 99.0, 94.8, 95.1 and 95.5 to 100.0, 96.6, 96.1 and 95.9, and the real Criteo pair from 0.4692 to 0.4696.
+
+A smaller default table would make small jobs faster, and was rejected. With a quarter of the hash buckets, the sequential learner lost 0.5 to 5.6 points on three workloads, and with an eighth, 1.2 to 12.
 
 ## The sequential learner
 

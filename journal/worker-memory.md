@@ -51,12 +51,15 @@ Before and after all changes, alternately on an otherwise idle machine, with 8 w
 
 The goal of 1.5 s is usually met at 3,008 MB, and not reliably below. Overlap cannot help a worker that is limited by its CPU share. Faulting in 400 MB takes 0.04 CPU seconds on backed memory and 1.4 to 1.7 on other memory, with 1, 2 or 4 threads. With 0.7 s of imports, the floor on such memory is 1.3 s at 1.7 vCPUs and 2.2 s at one.
 
+On seven idle machines that return free pages to their hypervisor, without a CPU limit, imports and kernels took 0.55 to 0.92 s. The table added 1.1 to 2.0 s of system time, and was ready after 1.4 to 1.7 s with one thread, 0.9 to 1.1 s with two and 0.7 to 0.9 s with four.
+
 A replacement was ready to apply deltas 0.7 and 1.3 s after its handler started, against 1.8 to 2.2 s before (one job each). If it loads a whole version instead, the download starts before the kernels are loaded.
 
 Not built:
 
 - Initializing a row at its first touch. The first batch touches every page, so only the metric would gain.
 - Loading the merge kernels later. That moves about 0.1 s onto the critical path of round 1.
+- A bfloat16 table of 150 MB, with a working copy of each touched row. It would save about 0.9 CPU seconds of faults on memory without backing, but adds a cache miss per feature, and memory that grows with the rows of a round. The undo log was moved into the rows to remove both.
 - `MADV_POPULATE_WRITE`. It needs Linux 5.14, and holds the address space's lock, which the imports need.
 
 ## What grew with the input
@@ -78,6 +81,15 @@ The prefetch buffer, simulated with 100 workers and rounds of 190 MB per worker,
 | Job | 24.3, 24.5 s | 24.6, 24.4 s | 24.9, 24.9 s | 27.2, 26.9 s |
 
 The simulated 400 GB job took 30.1 s with 301 MB and 29.7 s with 150 MB. The remaining growth of 14% is this buffer filling, and larger payloads. Allocating both in advance would equalize the peaks only by raising the small one, and was rejected.
+
+The simulation was wrong for 300 workers, because it has equal rounds and no tail of log reads. The largest rounds of the real job exceed 156 MB per worker, so their last chunks were requested only during training, and the slowest of those held up the round. Three runs each on the same 132 machines, one variant after the other:
+
+| Buffer | Slowest contribution of round 10 | Job | Bill | Peak |
+| --- | --- | --- | --- | --- |
+| 156 MB | 6.5, 3.1, 6.0 s | 58.7, 52.0, 55.9 s | $1.07, $0.95, $1.01 | 799 MB |
+| **301 MB** | 1.0, 1.0, 1.0 s | 53.3, 52.6, 51.6 s | $0.97, $0.96, $0.94 | 915 MB |
+
+So jobs with two levels, whose barriers are longer, get 4 s of the link. Smaller fleets keep 2 s: 8 workers took 853 MB with 11 GB of logs and 906 MB with 110 GB.
 
 ## Large slices
 
