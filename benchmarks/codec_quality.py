@@ -78,6 +78,7 @@ def measure_variant(arguments: argparse.Namespace, name: str) -> float:
 
 
 def compare_variants(arguments: argparse.Namespace) -> None:
+    arguments.directory.mkdir(parents=True, exist_ok=True)
     create_readers(arguments)
     names = ["sequential", "float32", *arguments.variants]
     improvements = {}
