@@ -134,6 +134,8 @@ Wrong guesses and failures:
 | 0.25 | 101.9, 97.9 | 99.0, 93.5 |
 | Every round strided | 102.0, 96.6 | 87.1, 45.0 |
 
+Two of ten random workloads at 300 shards, both sorted by campaign with little skew, retained 93.1 and 94.0 (*product*). The constants of 100,000 clicks gained only 0.3 and 0.7 there, and −0.1 to 0.8 on six other workloads of 30M rows. A campaign of such logs has about 800 rows and falls into one shard's round, so spreading it over rounds would need a shuffle of the rows.
+
 The constants at 20 million clicks are the earlier ones, which the 400 GB job was measured with. The search had no input of that size. At 8 million clicks, the result went from 99.3 to 99.4 against the same three sequential settings (*product*). `rare-clicks` went from 99.0, 94.8, 95.1 and 95.5 to 100.0, 96.6, 96.1 and 95.9, and the real Criteo pair from 0.4692 to 0.4696.
 
 A smaller default table would make small jobs faster, and was rejected. With a quarter of the hash buckets, the sequential learner lost 0.5 to 5.6 points on three workloads, and with an eighth, 1.2 to 12.
