@@ -134,7 +134,12 @@ Wrong guesses and failures:
 | 0.25 | 101.9, 97.9 | 99.0, 93.5 |
 | Every round strided | 102.0, 96.6 | 87.1, 45.0 |
 
-Two of ten random workloads at 300 shards, both sorted by campaign with little skew, retained 93.1 and 94.0 (*product*). The constants of 100,000 clicks gained only 0.3 and 0.7 there, and −0.1 to 0.8 on six other workloads of 30M rows. A campaign of such logs has about 800 rows and falls into one shard's round, so spreading it over rounds would need a shuffle of the rows.
+Two of ten random workloads at 300 shards, both sorted by campaign with little skew, retained 93.1 and 94.0 (*product*). The constants of 100,000 clicks gained only 0.3 and 0.7 there, and −0.1 to 0.8 on six other workloads of 30M rows. I blamed the single step that a small campaign gets, but at 128 shards a larger trust region or learning rate lost 0.4 to 1.7. The cause is the amplification, which assumes that other shards see the same feature. Lowering it trades unsorted logs for sorted ones, so it stays; amplifying each feature by how widely it is shared is untried.
+
+| Amplification at 128 shards (*product*) | Two sorted workloads | `base` | `few` | `rare` | `drift` | `correlated` | `flat` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 22 instead of 90 | +2.0, +2.3 | −0.4 | +0.1 | −1.3 | −0.3 | −0.3 | −0.1 |
+| 6 | +3.6, +3.6 | −8.6 | −4.7 | −13.2 | −4.6 | −1.2 | +0.1 |
 
 The constants at 20 million clicks are the earlier ones, which the 400 GB job was measured with. The search had no input of that size. At 8 million clicks, the result went from 99.3 to 99.4 against the same three sequential settings (*product*). `rare-clicks` went from 99.0, 94.8, 95.1 and 95.5 to 100.0, 96.6, 96.1 and 95.9, and the real Criteo pair from 0.4692 to 0.4696.
 
