@@ -84,3 +84,76 @@ in which 292 workers exit, from 34 s to 36 s.
 - That recovery is slow: 8 core workers take over and restart the other indices one by one.
 - A cancellation in the instant in which a training thread requests its first batch may leave a
   cancelled read in the prefetcher. By reading, the worst outcome is a crash and a takeover.
+
+## The second audit
+
+After commit 46ad04f, the start-up, the memory budget, the undo log, the kernels, polling, handover
+accounting, the merge rule and the store emulator changed. The second audit read those changes and
+checked new histories. It found one defect, and no violation of a promise. All figures are measured,
+once each, after the fix, unless they are labeled as simulated.
+
+### The defect: a heap overflow in the parser
+
+The tokenizer stores the delimiters of a 64-byte vector in groups, and the array has spare elements
+for the excess of a malformed row. Tuning raised the group from 8 to 10, so a vector could take 70
+elements, while 64 were spare. More than 60 delimiters in one vector near the end of a row then
+wrote up to 3 kB past the array. Rows with 300 extra tabs aborted the process with glibc's
+"corrupted double-linked list". The spare count now follows from the group size, and
+`test_excess_delimiters_write_nothing_past_the_separators` fails without that. No test had looked
+at the memory after the array.
+
+### Kernels
+
+Both comparisons are with commit 46ad04f. The tables, logs, workspaces and inputs of the new kernels
+began or ended at an inaccessible page. No case differed in a bit or an error message, or faulted.
+
+| Kernels | Cases | Covered |
+| --- | --- | --- |
+| Parsing | 6,000 | 1 to 9,999 fields, 0 to 200 rows around the block size, three quotings, malformed and overlong rows, row starts |
+| Training, undo, merge, evaluation | 1,500 | `fm` and `linear`, both logs, 1 to 4,097 hash buckets, 1 to 10,000 fields, 0 to 97 rows, one hash bucket in all fields of a row, sampling, L2, a failing row source. The merge rule had its constants for many clicks |
+
+### Histories
+
+The first eight rows use 1.5M new rows with skew 1.5, drift and campaign order, or a part of them.
+They ran on a copy of the source that counted the paths taken, and hashed the whole table before
+and after every training task. Every run ended with the reference digest, verified and passed the
+checker.
+
+| Scenario | Runs | Paths taken |
+| --- | --- | --- |
+| Chaos, and rounds interrupted at random times by a hook; 2 shards per worker; `fm`, `linear`, float32 | 3 | 55 interrupted training tasks |
+| A corrupt contribution or a late write in every round, with slow links; two runs with chaos | 7 | 8 interrupted training tasks |
+| Chaos with 50M (`fm`) and 25M (`linear`) parameters on 2 lean workers | 2 | 46 own slices not cached |
+| Chaos with a lifetime of 8 s | 2 | 15 and 16 generations |
+| Chaos with 16, 3 and 1 shards on as many workers | 3 | Eager polling |
+| A kill in every round, and kills in the first 1.5 s of invocations | 1 | 14 kills |
+| Warm starts with chaos and kills in round 1, and their fault-free bases | 2 + 2 | 30 slices downloaded before the kernels |
+| Chaos on shuffled plain and gzip text with excess delimiters | 1 | Staging, skipped rows |
+| `chaos_sweep seeds --first-seed 7000` | 20 | 9,631 faults |
+| Chaos, 5M parameters, 56 shards on 8 workers | 1 | Two levels |
+| A 55 s outage | 2 | 2 and 4 workers exit with an error after their retries |
+
+The first eight rows have 3,197 faults, 7,749 writes, 184 version reads and 6,007 status reads. In
+them, 193 chunks and 110 slices were requested before the kernels were loaded. The table was
+unchanged after all 63 interrupted tasks. 55 of those had already changed rows, 36 with the inline
+log.
+
+Also: 10,000 simulated histories have no violation. Input that is overwritten, appended to, deleted
+or replaced still fails the run and exports nothing. 14 cycles of `cancel` and `resume` at 50M
+parameters give the reference digest, with peaks of 746 to 807 MB cold and 929 to 1,370 MB warm.
+
+Every changed fault test is as strict as before. `test_permanent_failure_stalls_and_resumes` only
+gained assertions, and `test_concurrent_creates_have_one_winner` no longer retries.
+
+### What went wrong in the audit
+
+- Corrupt contributions were meant to interrupt training, and without chaos interrupted none in
+  three runs. Only 8 tasks were interrupted without the hook.
+- In a first sweep, seeds 7005 to 7013 stalled in round 0 with `ModuleNotFoundError`. The kernel
+  comparison had replaced a class in the same copy of the source, and Numba had pickled the
+  replacement into its cache index. The whole sweep was repeated on a clean copy.
+
+### Left open
+
+- `pages.py` has no lock around its reservations. By reading, only the serial thread of an
+  invocation maps pages, so a race needs a thread of an earlier invocation at the same instant.
