@@ -49,7 +49,7 @@ Before and after all changes, alternately on an otherwise idle machine, with 8 w
 | 1,769 MB, loaded machine, 4 workers | 1.40, 1.82, 3.61 | 2.04, 2.19, 1.45 |
 | The same without huge pages | 1.63, 1.37, 1.51 | 1.34, 1.25, 1.47 |
 
-The goal of 1.5 s is usually met at 3,008 MB, and not reliably below. Overlap cannot help a worker that is limited by its CPU share. Faulting in 400 MB takes 0.04 CPU seconds on backed memory and 1.4 to 1.7 on other memory, with 1, 2 or 4 threads. With 0.7 s of imports, the floor on such memory is 1.3 s at 1.7 vCPUs and 2.2 s at one.
+The goal of 1.5 s is met on backed memory from 1,769 MB, and not reliably on other memory at any size. Overlap cannot help a worker that is limited by its CPU share. Faulting in 400 MB takes 0.04 CPU seconds on backed memory and 1.4 to 1.7 on other memory, with 1, 2 or 4 threads. With 0.7 s of imports, the floor on such memory is 1.3 s at 1.7 vCPUs and 2.2 s at one.
 
 On seven idle machines that return free pages to their hypervisor, without a CPU limit, imports and kernels took 0.55 to 0.92 s. The table added 1.1 to 2.0 s of system time, and was ready after 1.4 to 1.7 s with one thread, 0.9 to 1.1 s with two and 0.7 to 0.9 s with four.
 
