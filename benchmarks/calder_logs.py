@@ -1,6 +1,5 @@
 """The layout of the Calder logs over machines, and their generation in place."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -8,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from scatterfit.concurrency import get_core_count
 from scatterfit.data.synthetic import CHUNK_ROW_COUNT, Workload, generate_text
 from scatterfit.emulator.store import create_bucket
 from scatterfit.emulator.store.disk import Bucket, StagedFile
@@ -80,5 +80,5 @@ def generate_bucket(layout: LogLayout, store_directory: Path, bucket_name: str) 
         return len(path.read_bytes())
 
     generate_text(workload, 0, 1, 1)  # Calibrates the click rate once instead of once per thread.
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+    with ThreadPoolExecutor(get_core_count()) as executor:
         return sum(executor.map(write_file, files))

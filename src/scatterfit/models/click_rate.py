@@ -45,10 +45,8 @@ def estimate_click_rate(
         observation = (part.positive_count / part.row_count - rate) / curvature
         for index, drift_variance in enumerate(DRIFT_VARIANCES):
             variance = variances[index] + drift_variance * abs(position - previous_position)
-            error, error_variance = (
-                observation - means[index],
-                variance + 1 / (curvature * part.row_count),
-            )
+            error = observation - means[index]
+            error_variance = variance + 1 / (curvature * part.row_count)
             weights[index] *= _compute_likelihood(error, error_variance)
             means[index] += variance / error_variance * error
             variances[index] = variance - variance * variance / error_variance

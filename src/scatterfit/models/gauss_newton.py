@@ -89,11 +89,8 @@ def _derive_group_settings(
 ) -> tuple[GroupSettings, GroupSettings]:
     """Return the settings of the linear weights and of the factors."""
     assert training.linear_learning_rate and training.factor_learning_rate
-    interpolate, field_count, root = (
-        scale.interpolate,
-        summary.field_count,
-        math.sqrt(summary.field_count),
-    )
+    interpolate, field_count = scale.interpolate, summary.field_count
+    root = math.sqrt(field_count)
     # Under label noise, the best learning rates fall faster with the field count than the defaults.
     ratio = math.sqrt(math.sqrt(4 / root))
     cube = ratio * ratio * ratio

@@ -10,7 +10,13 @@ import numpy as np
 from scatterfit.kernels import borrowing_kernel
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
 from scatterfit.models.logits import ZERO, combine_sums, load_parameters
-from scatterfit.models.shape import FACTOR_COUNT, FM_SHAPE, LINEAR_SHAPE
+from scatterfit.models.shape import (
+    FACTOR_COUNT,
+    FM_VALUE_COUNT,
+    FM_WIDTH,
+    LINEAR_VALUE_COUNT,
+    LINEAR_WIDTH,
+)
 from scatterfit.models.step_sizes import StepSettings, compute_inverse_step
 from scatterfit.models.transposition import gather_four_columns, gather_two_columns
 from scatterfit.models.undo_log import UndoLog, clear_saved_bits, load_saved_parameters
@@ -25,8 +31,6 @@ from scatterfit.models.vector import (
     sum_rest,
 )
 
-FM_WIDTH, FM_PROGRESS = FM_SHAPE.parameter_count, FM_SHAPE.value_count
-LINEAR_WIDTH, LINEAR_PROGRESS = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count
 ONE = np.float32(1)
 
 
@@ -168,7 +172,7 @@ def apply_steps(
     (error, curvature, penalty), (parents, norms, linear_steps, factor_steps, _) = terms, fields
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
-        column = FM_PROGRESS if has_factors else LINEAR_PROGRESS
+        column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT
     for field in range(len(hash_buckets)):
         hash_bucket, linear_step = hash_buckets[field], linear_steps[0, field]
         table[hash_bucket, column] += curvature + penalty

@@ -42,3 +42,7 @@ FM_SHAPE = RowShape(
 )
 LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4, inline_column_count=3)
 ROW_SHAPES = {"fm": FM_SHAPE, "linear": LINEAR_SHAPE}
+
+# Kernels cannot read the attributes of a `RowShape`. The progress columns follow the values.
+FM_WIDTH, FM_VALUE_COUNT = FM_SHAPE.parameter_count, FM_SHAPE.value_count
+LINEAR_WIDTH, LINEAR_VALUE_COUNT = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count

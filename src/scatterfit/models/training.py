@@ -20,7 +20,6 @@ from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.interface import LOSS_SCALE, Statistics
 from scatterfit.models.logits import BLOCK_ROW_COUNT, prefetch_block
 from scatterfit.models.row_step import (
-    FM_WIDTH,
     ONE,
     Fields,
     apply_steps,
@@ -29,7 +28,7 @@ from scatterfit.models.row_step import (
     load_parents,
     prepare_steps,
 )
-from scatterfit.models.shape import FM_SHAPE, RowShape
+from scatterfit.models.shape import FM_SHAPE, FM_WIDTH, RowShape
 from scatterfit.models.step_sizes import StepSettings
 from scatterfit.models.undo_log import UndoLog, prefetch_saved_parameters, save_values
 from scatterfit.models.vector import LANE_COUNT

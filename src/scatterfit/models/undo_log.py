@@ -15,7 +15,14 @@ from scatterfit.kernels import borrowing_kernel, kernel
 from scatterfit.models.arithmetic import prefetch_row
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
 from scatterfit.models.logits import ZERO, load_parameters
-from scatterfit.models.shape import FM_SHAPE, LINEAR_SHAPE, RowShape
+from scatterfit.models.shape import (
+    FM_SHAPE,
+    FM_VALUE_COUNT,
+    FM_WIDTH,
+    LINEAR_VALUE_COUNT,
+    LINEAR_WIDTH,
+    RowShape,
+)
 from scatterfit.models.vector import (
     Vector,
     fill_vector,
@@ -26,8 +33,6 @@ from scatterfit.models.vector import (
 )
 
 PREFETCH_DISTANCE = 32
-FM_WIDTH, FM_VALUE_COUNT = FM_SHAPE.parameter_count, FM_SHAPE.value_count
-LINEAR_WIDTH, LINEAR_VALUE_COUNT = LINEAR_SHAPE.parameter_count, LINEAR_SHAPE.value_count
 FM_SAVED_START, LINEAR_SAVED_START = 2 * (FM_VALUE_COUNT + FM_SHAPE.group_count), 2 * LINEAR_WIDTH
 """Indices into `UndoLog.halves`: the last 4 columns, or the lower half of the accumulator."""
 MAX_REUSED_SIZE = 48 * 2**20

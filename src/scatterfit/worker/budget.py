@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from scatterfit.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.config.model import ModelConfig
-from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.grid import create_grid
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 
 STEP_CONCURRENCY = 8
@@ -43,7 +43,7 @@ def plan_memory_budget(
         memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
         memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
     )
-    is_two_level = shard_count > MAX_ONE_LEVEL_SHARD_COUNT
+    is_two_level = create_grid(shard_count).is_two_level
     seconds = TWO_LEVEL_BARRIER_SECONDS if is_two_level else ONE_LEVEL_BARRIER_SECONDS
     prefetch_bytes = min(
         memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND)

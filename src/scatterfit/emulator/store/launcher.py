@@ -1,6 +1,5 @@
 """Starting and stopping the store emulator from another process."""
 
-import os
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -9,6 +8,7 @@ from typing import Self
 
 import msgspec
 
+from scatterfit.concurrency import get_core_count
 from scatterfit.config.platform import Credentials
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.errors import EmulatorError
@@ -61,7 +61,7 @@ def start_store_server(
     Raises `EmulatorError` if the port or the directory is in use, or a setting is invalid.
     """
     if process_count is None:
-        process_count = max(len(os.sched_getaffinity(0)) // 4, 1)
+        process_count = max(get_core_count() // 4, 1)
     arguments = ServerArguments(str(directory), credentials, settings, host, port, process_count)
     process = subprocess.Popen(
         [sys.executable, "-P", "-m", "scatterfit.emulator.store"],

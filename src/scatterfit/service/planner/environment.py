@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-import os
 from collections.abc import Mapping
 from dataclasses import dataclass
 from importlib.util import find_spec
@@ -11,6 +10,7 @@ from urllib.parse import urlsplit
 import psutil
 from msgspec.structs import replace
 
+from scatterfit.concurrency import get_core_count
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.store.latency import (
@@ -77,7 +77,7 @@ def describe_environment(platform: PlatformConfig | None, config: EmulatorConfig
     """Return the environment of `platform`. None stands for the local emulator with `config`."""
     local = Environment(
         config,
-        core_count=len(os.sched_getaffinity(0)),
+        core_count=get_core_count(),
         machine_memory_mb=psutil.virtual_memory().total / 2**20,
         has_cuda_libraries=find_spec("nvidia") is not None,
     )
