@@ -25,7 +25,7 @@ BATCH = generate_batch(200)
 def train_and_undo(model_type, is_inline, seed, bound):
     """Return the touched hash buckets and their changes, after checking the restored table."""
     shape, random = ROW_SHAPES[model_type], np.random.default_rng(seed)
-    table = allocate_rows(ROW_COUNT, shape.inline_column_count if is_inline else shape.column_count)
+    table = allocate_rows(ROW_COUNT, shape.min_column_count if is_inline else shape.column_count)
     table[:, : shape.value_count] = random.normal(0, 0.1, (ROW_COUNT, shape.value_count))
     table[::3, : shape.parameter_count] = 0
     table[:, shape.parameter_count : shape.value_count] **= 2

@@ -14,7 +14,7 @@ from scatterfit.models.vector import Vector, fill_vector, get_lane, load_vector,
 
 BLOCK_ROW_COUNT = 32
 """The rows whose hash buckets are prefetched together."""
-_UNALIGNED_COLUMN_COUNT = LINEAR_SHAPE.inline_column_count
+_UNALIGNED_COLUMN_COUNT = LINEAR_SHAPE.min_column_count
 """A row of this size can end in the next cache line."""
 ZERO = np.float32(0)
 

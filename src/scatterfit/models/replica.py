@@ -53,8 +53,9 @@ class HashedLearner:
 
     def __init__(self, spec: HashedSpec) -> None:
         self._spec, self._bias = spec, float(spec.step_settings.bias)
-        is_inline = spec.exchange.is_bfloat16 and not spec.step_settings.is_sequential
-        column_count = spec.shape.inline_column_count if is_inline else spec.shape.column_count
+        is_bfloat16, is_sequential = spec.exchange.is_bfloat16, spec.step_settings.is_sequential
+        column_count = spec.shape.get_column_count(is_bfloat16, is_sequential)
+        is_inline = is_bfloat16 and not is_sequential
         self._table = allocate_rows(spec.partition.row_count, column_count)
         self.arrays = [self._table]
         self._log = create_undo_log(self._table, spec.shape, is_inline)

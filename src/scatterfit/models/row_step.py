@@ -140,6 +140,8 @@ def prepare_steps(
                 table, (hash_buckets, field), LINEAR_WIDTH
             )
             linear_sums = clear_saved_bits(log, linear_sums)
+            if settings.is_sequential:  # The undo log may use this column.
+                linear_progress = fill_vector(ZERO, ZERO)
         linear_sums = linear_sums + settings.amplification * (linear_progress + curvature)
         responses = ONE / compute_inverse_step(settings.linear, linear_sums)
         store_vector(fields.linear_steps, 0, field, responses)

@@ -20,8 +20,12 @@ class RowShape:
     group_count: int
     column_count: int
     """A power of two, so that no row spans two cache lines. The last one is the undo log's."""
-    inline_column_count: int
-    """Replaces `column_count` if the undo log is inline."""
+    min_column_count: int
+    """Without a column of the undo log's own."""
+
+    def get_column_count(self, is_bfloat16: bool, is_sequential: bool) -> int:
+        """The undo log is inline for bfloat16, and the sequential learner records no progress."""
+        return self.min_column_count if is_bfloat16 or is_sequential else self.column_count
 
     @property
     def value_count(self) -> int:
@@ -38,9 +42,9 @@ class RowShape:
 
 
 FM_SHAPE = RowShape(
-    parameter_count=1 + FACTOR_COUNT, group_count=2, column_count=16, inline_column_count=16
+    parameter_count=1 + FACTOR_COUNT, group_count=2, column_count=16, min_column_count=16
 )
-LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4, inline_column_count=3)
+LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4, min_column_count=3)
 ROW_SHAPES = {"fm": FM_SHAPE, "linear": LINEAR_SHAPE}
 
 # Kernels cannot read the attributes of a `RowShape`. The progress columns follow the values.

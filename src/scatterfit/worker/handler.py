@@ -141,7 +141,7 @@ def _reserve_table(model: ModelConfig) -> None:
     """Take the page faults of a hashed model during the imports."""
     if (shape := ROW_SHAPES.get(model.type)) and model.parameter_count:
         column_size = 4 * (model.parameter_count // shape.parameter_count)
-        reserve_pages(column_size * shape.inline_column_count, column_size * shape.column_count)
+        reserve_pages(column_size * shape.min_column_count, column_size * shape.column_count)
 
 
 @pause_garbage_collection()

@@ -89,7 +89,7 @@ def profile_model(
     is_merged, rate = job.training.shard_count != 1, summary.positive_rate
     encoding = derive_encoding_settings(job.training, summary, hash_bucket_count)
     is_log_inline = encoding.is_quantized and encoding.has_bfloat16_values
-    column_count = shape.inline_column_count if is_log_inline else shape.column_count
+    column_count = shape.get_column_count(is_log_inline, not is_merged)
     miss_fraction = max(0.0, 1 - CACHE_SIZE / (4 * column_count * hash_bucket_count))
     field_seconds = TRAINING_SECONDS_PER_FIELD[job.model.type] + miss_fraction * CACHE_MISS_SECONDS
     trained_fraction = rate + (1 - rate) * job.training.negative_sampling_rate
