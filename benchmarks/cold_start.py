@@ -4,6 +4,9 @@
 
 Run `python -m scatterfit.warmup` and `python -m compileall src` first, as the worker image does.
 Each job has new processes. The platform's own delay before a process starts is left out.
+
+Work that only moves behind the first row is no gain, so this also prints when the first
+contribution of a worker is stored, and when round 1 is committed, counted from the first process.
 """
 
 import argparse
@@ -13,6 +16,7 @@ import tempfile
 import time
 from pathlib import Path
 from statistics import median
+from typing import NamedTuple
 
 import scatterfit
 from benchmarks.main_job import place_logs
@@ -24,7 +28,14 @@ from scatterfit.service.operations import operate_on_run
 
 PR_SET_THP_DISABLE = 41
 ROWS_PER_SHARD = 400_000
-"""Also the size of the holdout. A much smaller one would be staged before the first row."""
+
+
+class JobTimes(NamedTuple):
+    first_row_seconds: list[float]
+    """For each worker, from the start of its process."""
+    contribution_seconds: list[float]
+    commit_seconds: float
+    wall_seconds: float
 
 
 def create_parser():
@@ -33,6 +44,7 @@ def create_parser():
     parser.add_argument("--type", default="fm")
     parser.add_argument("--parameter-count", type=int, default=50_000_000)
     parser.add_argument("--shard-count", type=int, default=8)
+    parser.add_argument("--holdout-row-count", type=int, default=ROWS_PER_SHARD)
     parser.add_argument("--job-count", type=int, default=3)
     parser.add_argument("--no-huge-pages", action="store_true", help="as Lambda may have none")
     parser.add_argument(
@@ -42,7 +54,6 @@ def create_parser():
 
 
 def measure_job(arguments, logs, memory_mb):
-    """Return the seconds to the first row of each worker, and the job's seconds."""
     with (
         tempfile.TemporaryDirectory() as name,
         open_local_emulator(Path(name), EmulatorConfig(cold_start_seconds=0)) as platform,
@@ -56,19 +67,38 @@ def measure_job(arguments, logs, memory_mb):
         time.sleep(arguments.idle_seconds)
         result = scatterfit.train(job, platform=platform)
         reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
+        commit = operate_on_run(result.run_id, platform, lambda _, run: run.get_commit(1))
         records = get_run_usage(platform, result.run_id).invocations
-    return list_first_row_seconds(reports, records, arguments.shard_count), result.wall_seconds
+    start_times = sorted(record.start_time for record in records)[: arguments.shard_count]
+    first_rows, contributions = list_worker_seconds(reports, start_times)
+    commit_seconds = commit.manifest.commit_time - start_times[0]
+    return JobTimes(first_rows, contributions, commit_seconds, result.wall_seconds)
 
 
-def list_first_row_seconds(reports, records, worker_count):
-    """Reports and records share no id, so they are paired in the order of their starts."""
-    start_times = sorted(record.start_time for record in records)[:worker_count]
-    pairs = zip(sorted(reports, key=lambda report: report.start_time), start_times, strict=False)
-    return [
-        report.start_time + report.first_row_seconds - start
-        for report, start in pairs
-        if report.first_row_seconds
-    ]
+def list_worker_seconds(reports, start_times):
+    """Reports and processes share no id, so they are paired in the order of their starts."""
+    first_rows, contributions = [], []
+    reports = sorted(reports, key=lambda report: report.start_time)
+    for report, start_time in zip(reports, start_times, strict=False):
+        offset = report.start_time - start_time
+        if writes := [span for span in report.spans if span.activity == "write contribution"]:
+            first_rows.append(offset + report.first_row_seconds)
+            contributions.append(offset + writes[0].end_seconds)
+    return first_rows, contributions
+
+
+def format_seconds(seconds):
+    return f"{median(seconds):.2f} s ({min(seconds):.2f} to {max(seconds):.2f})"
+
+
+def format_jobs(jobs):
+    first_rows = [seconds for job in jobs for seconds in job.first_row_seconds]
+    contributions = [seconds for job in jobs for seconds in job.contribution_seconds]
+    return (
+        f"first row {format_seconds(first_rows)}, contribution {format_seconds(contributions)}, "
+        f"round 1 {median(job.commit_seconds for job in jobs):.2f} s, "
+        f"job {median(job.wall_seconds for job in jobs):.2f} s"
+    )
 
 
 def main():
@@ -79,18 +109,13 @@ def main():
         workload = scatterfit.Workload(seed=secrets.randbelow(2**32))
         row_count = ROWS_PER_SHARD * arguments.shard_count
         scatterfit.generate_logs(
-            name, row_count, workload=workload, holdout_row_count=ROWS_PER_SHARD
+            name, row_count, workload=workload, holdout_row_count=arguments.holdout_row_count
         )
         for memory_mb in arguments.memory_mb:
             jobs = [
                 measure_job(arguments, Path(name), memory_mb) for _ in range(arguments.job_count)
             ]
-            seconds = [value for values, _ in jobs for value in values]
-            print(
-                f"{memory_mb} MB: first row after {median(seconds):.2f} s "
-                f"({min(seconds):.2f} to {max(seconds):.2f}), "
-                f"job {median(wall_seconds for _, wall_seconds in jobs):.2f} s"
-            )
+            print(f"{memory_mb} MB: {format_jobs(jobs)}")
 
 
 if __name__ == "__main__":
