@@ -21,7 +21,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.protocol.sections import HEADER_SIZE, MAGIC
-from scatterfit.storage.interface import Location, ObjectInfo
+from scatterfit.storage.interface import Location, ObjectInfo, list_body_parts
 from simulation.faults import READS, WRITES
 from simulation.history import Request
 from simulation.resources import RateLimit
@@ -85,7 +85,8 @@ class SimulatedStore:
             await asyncio.sleep(0)
         agent.check_alive()
         if method in WRITES:
-            await agent.uplink.transfer(self.get_simulated_size(argument, 0, len(argument)))
+            data = b"".join(list_body_parts(argument))
+            await agent.uplink.transfer(self.get_simulated_size(data, 0, len(data)))
         quantiles = READ_QUANTILES_MS if method in READS else WRITE_QUANTILES_MS
         profile = self._world.scenario.latency_profile
         one_way_seconds = interpolate_quantile(quantiles[profile], self._random.random()) / 2000
@@ -103,6 +104,8 @@ class SimulatedStore:
     def _serve_request(self, request, response, delay):
         agent, method, location, argument, fault = request
         kind, result = fault and fault.kind, None
+        if method in WRITES:  # An abandoned upload may read its buffers as late as this.
+            argument = b"".join(list_body_parts(argument))
         status = self._get_refusal(method, location, kind)
         if status is None:
             status, result = self._execute_request(method, location, argument, fault)
@@ -209,10 +212,10 @@ class StoreConnection:
         return await self._send(self._agent, "head", location)
 
     async def create(self, location, data):
-        await self._send(self._agent, "create", location, bytes(data))
+        await self._send(self._agent, "create", location, data)
 
     async def put(self, location, data):
-        await self._send(self._agent, "put", location, bytes(data))
+        await self._send(self._agent, "put", location, data)
 
     async def list_objects(self, prefix):
         return await self._send(self._agent, "list", prefix)

@@ -62,6 +62,16 @@ def list_keys(store, prefix):
     return [info.key for info in asyncio.run(store.list_objects(Location(BUCKET, prefix)))]
 
 
+@pytest.mark.parametrize("sizes", [[], [0, 0], [448, 0, 6_000_000, 1, 0], [3] * 2000])
+def test_parts_are_created_as_one_object_and_only_once(store, location, sizes):
+    generator, buffer_types = random.Random(0), (bytes, bytearray, memoryview)
+    parts = [generator.choice(buffer_types)(generator.randbytes(size)) for size in sizes]
+    asyncio.run(store.create(location, parts))
+    with pytest.raises(ObjectExistsError):
+        asyncio.run(store.create(location, [b"other", *parts]))
+    assert bytes(asyncio.run(store.get(location))) == b"".join(parts)
+
+
 @pytest.mark.parametrize("size", [0, 1, 65_537, 12_000_001])
 @pytest.mark.parametrize("buffer_type", [bytes, bytearray, memoryview])
 def test_object_round_trips(store, prefix, location, size, buffer_type):

@@ -17,7 +17,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.storage.hedging import Hedger
-from scatterfit.storage.interface import Location, ObjectInfo, Store
+from scatterfit.storage.interface import Body, Location, ObjectInfo, Store, list_body_parts
 
 Result = TypeVar("Result")
 
@@ -67,21 +67,23 @@ class StoreClient:
     async def head(self, location: Location) -> ObjectInfo | None:
         return await self.retry(lambda: self._head_once(location))
 
-    async def create(self, location: Location, data: Buffer) -> bool:
+    async def create(self, location: Location, data: Body) -> bool:
         """Make sure that the key exists, and never replace it.
 
         True means that `data` was stored. After False the key holds either `data` or the bytes
-        of another writer.
+        of another writer. A cancelled or hedged attempt may go on reading `data`, but after the
+        call has returned, the store refuses that attempt for as long as the key exists.
         """
+        size = sum(map(len, list_body_parts(data)))
 
         async def send_request() -> None:
             self.usage.requests.put += 1
             await self.store.create(location, data)
-            self.usage.stored_bytes += len(data)
+            self.usage.stored_bytes += size
 
         async def create_once() -> bool:
             try:
-                await self._uploads.send(send_request, len(data))
+                await self._uploads.send(send_request, size)
             except ObjectExistsError:
                 if await self._head_once(location) is None:
                     raise StoreUnavailableError(f"conflicting write of {location.key}") from None

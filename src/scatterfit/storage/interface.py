@@ -5,6 +5,15 @@ from typing import NamedTuple, Protocol
 
 from scatterfit.buffers import Buffer
 
+Body = Buffer | list[Buffer]
+"""The bytes of an object, or its parts in order. They must not change during a request."""
+
+
+def list_body_parts(body: Body) -> list[memoryview]:
+    """Return views of the non-empty parts of `body`."""
+    parts = body if isinstance(body, list) else [body]
+    return [memoryview(part).cast("B") for part in parts if len(part)]
+
 
 class Location(NamedTuple):
     bucket: str
@@ -33,8 +42,8 @@ class Store(Protocol):
     async def head(self, location: Location) -> ObjectInfo:
         """Return the object's metadata, or raise `ObjectNotFoundError`."""
 
-    async def create(self, location: Location, data: Buffer) -> None:
-        """Write with `If-None-Match: *`, or raise `ObjectExistsError`."""
+    async def create(self, location: Location, data: Body) -> None:
+        """Write in one request with `If-None-Match: *`, or raise `ObjectExistsError`."""
 
     async def put(self, location: Location, data: Buffer) -> None:
         """Write unconditionally, in one request."""

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 from scatterfit.buffers import Buffer
 from scatterfit.errors import ObjectChangedError, ObjectExistsError, ObjectNotFoundError
-from scatterfit.storage.interface import Location, ObjectInfo
+from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
 
 
 class MemoryStore:
@@ -29,10 +29,10 @@ class MemoryStore:
     async def head(self, location: Location) -> ObjectInfo:
         return self._find_object(location)[1]
 
-    async def create(self, location: Location, data: Buffer) -> None:
+    async def create(self, location: Location, data: Body) -> None:
         if location in self.objects:
             raise ObjectExistsError(f"{location} exists")
-        self._write_object(location, bytes(data))
+        self._write_object(location, b"".join(list_body_parts(data)))
 
     async def put(self, location: Location, data: Buffer) -> None:
         self._write_object(location, bytes(data))

@@ -15,7 +15,7 @@ from scatterfit import errors
 from scatterfit.buffers import Buffer
 from scatterfit.config.platform import Credentials, StoreConfig
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
-from scatterfit.storage.interface import Location, ObjectInfo
+from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
 
 if TYPE_CHECKING:
     from obstore import GetOptions, ObjectMeta
@@ -136,7 +136,7 @@ class S3Store:
             client = self._get_client(location.bucket)
             return _convert_metadata(await obstore.head_async(client, _validate_key(location.key)))
 
-    async def create(self, location: Location, data: Buffer) -> None:
+    async def create(self, location: Location, data: Body) -> None:
         await self._write_object(location, data, is_exclusive=True)
 
     async def put(self, location: Location, data: Buffer) -> None:
@@ -162,12 +162,12 @@ class S3Store:
             with _translate_errors(Location(bucket, keys[0])):
                 await obstore.delete_async(self._get_client(bucket), list(map(_validate_key, keys)))
 
-    async def _write_object(self, location: Location, data: Buffer, is_exclusive: bool) -> None:
+    async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         with _translate_errors(location):
             await obstore.put_async(
                 self._get_client(location.bucket),
                 _validate_key(location.key),
-                memoryview(data).cast("B") if len(data) else b"",
+                list_body_parts(data),  # obstore sends them in one request, without a copy.
                 mode="create" if is_exclusive else "overwrite",
                 use_multipart=False,
             )
