@@ -59,11 +59,15 @@ class ToyModel:
     def merge_slice(self, slice_index, parent, sections, history):
         self.runtime.charge_cpu(self.workload.merge_seconds)
         delta = self.create_delta(sections, bytes(parent.optimizer_state) if parent else b"")
-        return self.create_state(parent, delta), delta
+        state = self.create_state(parent, delta)
+        for buffer in (parent.parameters, parent.optimizer_state) if parent else ():
+            if not memoryview(buffer).readonly:  # A merge may overwrite its parent.
+                buffer[:] = b"\xff" * len(buffer)
+        return state, delta
 
     def create_state(self, parent, delta):
         parameters = (bytes(parent.parameters) if parent else b"") + delta
-        return SliceState(parameters, xxhash.xxh3_64_digest(parameters))
+        return SliceState(bytearray(parameters), bytearray(xxhash.xxh3_64_digest(parameters)))
 
     def compute_metrics(self, evaluations):
         """The log loss is the number of distinct versions that were evaluated."""

@@ -3,8 +3,9 @@ import pytest
 
 from scatterfit.errors import ModelError
 from scatterfit.grid import create_grid
-from scatterfit.models import table_exchange
+from scatterfit.models import sparse_rows, table_exchange
 from scatterfit.models.columns import ColumnGroup, EncodingSettings, Kind
+from scatterfit.models.interface import SliceState
 from scatterfit.models.partition import partition_table
 from tests.models.helpers import misalign, sum_group
 
@@ -37,7 +38,7 @@ class Table:
 
     def run_round(self, report):
         """Return the size of a contribution and of all deltas."""
-        sections = self.exchange.encode_sections(INDICES[: len(report)], report, 0)
+        sections = self.exchange.build_sections(INDICES[: len(report)], report.__getitem__, 0)
         inputs = [sum_group(self.exchange, GRID, [sections] * 4, k) for k in GRID.shard_groups]
         delta_size = 0
         for index, partial_sums in enumerate(zip(*inputs, strict=True)):
@@ -121,9 +122,33 @@ def test_sampling_does_not_hide_a_non_finite_row():
 
 def test_threads_do_not_change_the_sections(monkeypatch):
     exchange, report = Table(sampling_threshold=0.8).exchange, generate_report()
-    expected = exchange.encode_sections(INDICES, report, 0)
+    expected = exchange.build_sections(INDICES, report.__getitem__, 0)
     monkeypatch.setattr(table_exchange, "MIN_PARALLEL_ENTRY_COUNT", 0)
-    assert exchange.encode_sections(INDICES, report, 0) == expected
+    assert exchange.build_sections(INDICES, report.__getitem__, 0) == expected
+
+
+@pytest.mark.parametrize("settings", [{"is_quantized": False}, {"has_bfloat16_values": True}])
+def test_a_merge_overwrites_a_writable_parent_and_copies_a_read_only_one(settings):
+    exchange = Table(**settings).exchange
+    section = exchange.build_sections(INDICES, generate_report().__getitem__, 0)[0]
+    sections = exchange.sum_sections(0, [section])[:1]
+    parent, _ = exchange.merge_slice(0, None, sections, [])
+    read_only_parent = SliceState(bytes(parent.parameters), bytes(parent.optimizer_state))
+    expected, expected_delta = exchange.merge_slice(0, read_only_parent, sections, [])
+    assert read_only_parent == parent != expected
+    assert exchange.merge_slice(0, parent, sections, []) == (expected, expected_delta)
+    assert parent == expected
+
+
+@pytest.mark.parametrize("is_quantized", [False, True])
+def test_payloads_in_mapped_pages_have_the_same_bytes(monkeypatch, is_quantized):
+    """A report on every row has the largest possible size."""
+    expected, table = Table(is_quantized=is_quantized), Table(is_quantized=is_quantized)
+    report = generate_report()
+    expected_sizes = expected.run_round(report)
+    monkeypatch.setattr(sparse_rows, "MAX_COPIED_SIZE", 0)
+    assert table.run_round(report) == expected_sizes
+    assert table.states == expected.states
 
 
 def test_state_of_another_encoding_is_rejected():

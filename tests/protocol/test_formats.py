@@ -1,4 +1,7 @@
 import asyncio
+from contextlib import suppress
+from random import Random
+from unittest.mock import Mock, patch
 
 import pytest
 from hypothesis import given, settings
@@ -7,6 +10,7 @@ from msgspec.structs import replace
 
 from scatterfit.errors import CorruptObjectError
 from scatterfit.models.interface import Statistics
+from scatterfit.protocol import outputs
 from scatterfit.protocol.coverage import (
     check_complete,
     create_coverage,
@@ -23,6 +27,9 @@ from scatterfit.protocol.sections import (
     encode_object,
 )
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
 
 IDENTITY = Identity("r" * 80, Task(1000, Step.CONTRIBUTION, 4095), 100, "d" * 32)
 SECTIONS = st.lists(st.tuples(st.binary(max_size=40), st.integers(0, 40)), min_size=1, max_size=5)
@@ -32,9 +39,8 @@ def encode_sections(buffers, slot_sizes, shard_index=0):
     payloads = Payloads(buffers)
     statistics = Statistics(*[2**63] * len(Statistics.__struct_fields__))
     coverage = create_coverage(shard_index, payloads.digest, statistics)
-    return encode_object(
-        IDENTITY, coverage, PayloadSizes(2**33, 2**33, 2**33), payloads, slot_sizes
-    )
+    sizes = PayloadSizes(2**33, 2**33, 2**33)
+    return b"".join(encode_object(IDENTITY, coverage, sizes, payloads, slot_sizes))
 
 
 def create_header(shard_index, payload=b""):
@@ -56,6 +62,36 @@ def test_a_damaged_object_never_decodes_to_other_payloads(sections, data):
         except CorruptObjectError:
             continue
         assert [bytes(part.payload) for part in decoded] == buffers
+
+
+def read_stored_section(encoded, slot_sizes, section_index):
+    client, location = StoreClient(MemoryStore(), Random(0)), Location("bucket", "key")
+    reader = outputs.RoundOutputs(Mock(client=client), None, 0)
+    reader.get_location, reader.get_identity = lambda _: location, lambda _: IDENTITY
+    reader.get_slot_sizes = lambda _: slot_sizes
+
+    async def write_and_read():
+        await client.create(location, encoded)
+        return await reader.read_section(IDENTITY.task, section_index)
+
+    return asyncio.run(write_and_read()).payload
+
+
+@settings(derandomize=True, deadline=None)
+@given(SECTIONS, st.integers(1, 40), st.data())
+def test_a_section_that_is_read_in_ranges_is_intact_or_rejected(sections, max_read_size, data):
+    buffers, slot_sizes = map(list, zip(*sections, strict=True))
+    encoded = encode_sections(buffers, slot_sizes)
+    position = data.draw(st.integers(0, len(encoded) - 1))
+    flipped = encoded[:position] + bytes([encoded[position] ^ 4]) + encoded[position + 1 :]
+    with patch.object(outputs, "MAX_READ_SIZE", max_read_size):
+        for index, expected in enumerate(buffers):
+            payload = read_stored_section(encoded, slot_sizes, index)
+            assert payload == expected
+            assert memoryview(payload).readonly == (len(expected) <= max_read_size)
+            for damaged in (flipped, encoded[:position]):
+                with suppress(CorruptObjectError):
+                    assert read_stored_section(damaged, slot_sizes, index) == expected
 
 
 @pytest.mark.parametrize("change", [{"run_id": "other"}, {"generation": 0}, {"parent_digest": "e"}])

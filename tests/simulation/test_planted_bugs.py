@@ -116,6 +116,25 @@ def test_contribution_counted_twice(expect_violation, model, promise, text):
     expect_violation(replace(BASE, model=model), [patch], promise, text)
 
 
+def test_overwritten_parent_stays_in_the_cache(expect_violation):
+    """A new generation interrupts the uploads, so the merges of round 2 are repeated."""
+    take_parent_state = steps.Steps._take_parent_state
+
+    async def keep_parent_state(self, slice_index):
+        cache = self._worker.slice_states
+        entries = dict(cache)
+        state = await take_parent_state(self, slice_index)
+        cache.update(entries)
+        return state
+
+    faults = (
+        Fault("corrupt_object", "0002/0/contribution-0001"),
+        Fault("drop", "0002/0/slice-*", WRITES, max_count=math.inf),
+    )
+    patch = (steps.Steps, "_take_parent_state", keep_parent_state)
+    expect_violation(replace(BASE, faults=faults), [patch], 1, "version 2 is not its parent plus")
+
+
 def test_training_on_a_stale_replica(expect_violation):
     get_replica = ReplicaKeeper.get_replica
     patch = (ReplicaKeeper, "get_replica", lambda self, version: get_replica(self, min(version, 1)))

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.protocol import outputs, versions
 from simulation.checker import check_history
 from simulation.faults import STORE_METHODS, WRITES, Fault
 from simulation.scenario import Scenario, Workload
@@ -53,6 +54,27 @@ def test_a_write_after_later_commits_and_garbage_collection(kind, key):
     late_writes = [write for write in list_writes(world, key) if write.time > 60]
     assert late_writes
     assert world.commit_snapshots[-1].time < 60
+
+
+@pytest.mark.parametrize(("prune_times", "status"), [((), 412), ((12.0,), 200)])
+def test_an_upload_outlives_the_merge_that_overwrites_its_buffers(prune_times, status):
+    """The hedge stores the slice. The first attempt can only reopen a pruned key."""
+    fault = Fault("delay", "0001/0/slice-0002", WRITES, seconds=60)
+    world = simulate_and_check(ONE_LEVEL, fault, reader_count=1, prune_times=prune_times)
+    hedge, late_write = list_writes(world, "0001/0/slice-0002")
+    assert (hedge.agent, hedge.status, late_write.status) == (late_write.agent, 200, status)
+    assert late_write.body != hedge.body
+
+
+@pytest.mark.parametrize("scenario", [ONE_LEVEL, TWO_LEVELS], ids=["one level", "two levels"])
+def test_large_sections_are_read_in_ranges_under_faults(scenario, monkeypatch):
+    for module in (outputs, versions):
+        monkeypatch.setattr(module, "MAX_READ_SIZE", 20)
+    faults = (
+        Fault("kill_before", "0003/*/slice-0001", WRITES),
+        Fault("truncate", "*/slice-*", ("get",), probability=0.05, max_count=math.inf),
+    )
+    simulate_and_check(scenario, *faults, reader_count=1)
 
 
 def test_all_workers_and_the_store_die_at_once():

@@ -144,11 +144,14 @@ class CompositeModel:
 
 
 def join_payloads(payloads: Sequence[Buffer]) -> Buffer:
-    """Return the uint64 sizes of all payloads but the last, then the payloads."""
+    """Return the uint64 sizes of all payloads but the last, then the payloads.
+
+    A joined payload is writable, so the next merge overwrites a joined state instead of copying it.
+    """
     if len(payloads) == 1:
         return payloads[0]
     sizes = np.array([len(payload) for payload in payloads[:-1]], np.uint64)
-    return b"".join((sizes.tobytes(), *payloads))
+    return bytearray().join((sizes.tobytes(), *payloads))
 
 
 def split_payloads(data: Buffer, payload_count: int) -> list[Buffer]:

@@ -20,7 +20,7 @@ from scatterfit.models.sparse_rows import PayloadReader, RowCodec
 
 class DeltaCodec:
     def __init__(self, layout: Layout, settings: EncodingSettings) -> None:
-        self._codec, self._settings = RowCodec(layout, settings), settings
+        self.row_codec, self._settings = RowCodec(layout, settings), settings
         starts = accumulate((group.width for group in layout), initial=0)
         groups = [
             (start, start + width, -1 if weight_column is None else weight_column)
@@ -40,14 +40,14 @@ class DeltaCodec:
         else:
             indices = list_changed_rows(values.view(np.uint32), targets.view(np.uint32))
             rows = targets.take(indices, axis=0)
-        return self._codec.encode_block(indices, rows, 0, description)
+        return self.row_codec.encode_block(indices, rows, 0, description)
 
     def apply_block(self, table: Floats, reader: PayloadReader) -> None:
         """Advance the first columns of `table` by the next block."""
         if self._settings.is_quantized:
-            self._codec.add_block(table, reader, self._settings.has_bfloat16_values)
+            self.row_codec.add_block(table, reader, self._settings.has_bfloat16_values)
         else:
-            scatter_rows(table, *self._codec.read_float32_block(len(table), reader), False)
+            scatter_rows(table, *self.row_codec.read_float32_block(len(table), reader), False)
 
     def _find_threshold(self, scores: Floats) -> np.float32:
         """Return the largest score of a row that the delta omits."""

@@ -130,6 +130,8 @@ class Model(Protocol):
 
         `parent` is None for version 0. `sections` are partial sums if the grid has two levels and
         contribution sections otherwise. `history` ends with the totals of this round.
+
+        The call consumes `parent`: it may overwrite its writable buffers, also if it raises.
         """
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:

@@ -5,6 +5,7 @@ and its rows: either float32, or the maximum of each field and then one plane pe
 """
 
 import struct
+from collections.abc import Callable, Sequence
 from itertools import accumulate
 
 import numpy as np
@@ -24,9 +25,12 @@ from scatterfit.models.arrays import (
 )
 from scatterfit.models.columns import EncodingSettings, Kind, Layout, count_columns
 from scatterfit.models.float32_rows import scatter_rows
+from scatterfit.models.pages import map_pages
 
 HEADER = struct.Struct("<II")
 EMPTY_BLOCK = HEADER.pack(0, 0)
+MAX_COPIED_SIZE = 16 * 2**20
+"""A payload that can be larger gets pages of its own, into which its blocks are written."""
 
 
 def derive_seed(rows: Floats) -> int:
@@ -91,6 +95,17 @@ class RowCodec:
         ):
             raise create_non_finite_error(description)
         return b"".join((header, gaps.data, maxima.data, planes.data))
+
+    def join_blocks(self, blocks: Sequence[range], encode: Callable[[range], bytes]) -> Buffer:
+        """Return the payload of `encode(block)` for each range of table rows, called in order."""
+        row_size = 1 + (self._plane_count if self._is_quantized else 4 * self.column_count)
+        max_size = sum(HEADER.size + 2 * len(self._fields) + len(b) * row_size for b in blocks)
+        if max_size <= MAX_COPIED_SIZE:
+            return b"".join(map(encode, blocks))
+        payload = map_pages(max_size)
+        for block in blocks:
+            payload.write(encode(block))
+        return memoryview(payload)[: payload.tell()].toreadonly()
 
     def add_block(self, table: Floats, reader: PayloadReader, is_bfloat16: bool = False) -> None:
         """Add the next block to the first columns of `table`. Raises `ModelError` if invalid.

@@ -4,7 +4,7 @@ Every step works on one block of rows at a time, so its temporary matrices fit i
 whatever the size of a slice is.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
@@ -78,16 +78,13 @@ class TableExchange:
         if self.is_bfloat16:
             round_to_bfloat16(rows)
 
-    def encode_sections(self, indices: Indices, report: Floats, shard_index: int) -> list[Buffer]:
-        """Return one section per slice group for a `report` on the ascending `indices`."""
-        return self.build_sections(indices, lambda entries: report[entries], shard_index)
-
     def build_sections(
         self, indices: Indices, build_report: Callable[[slice], Floats], shard_index: int
     ) -> list[Buffer]:
-        """Like `encode_sections`. `build_report` returns the rows of a part of `indices`.
+        """Return one section per slice group for a report on the ascending `indices`.
 
-        It is called once for each block with entries, possibly by several threads at a time.
+        `build_report` returns the rows of a part of `indices`. It is called once for each block
+        with entries, possibly by several threads at a time.
         """
 
         def build_block(block: range) -> tuple[Indices, Floats] | None:
@@ -116,7 +113,8 @@ class TableExchange:
             return self._encode_report(offsets, report, threshold, description)
 
         def encode_section(group: range) -> Buffer:
-            return b"".join(encode_block(block) for index in group for block in self._blocks[index])
+            blocks = [block for index in group for block in self._blocks[index]]
+            return self._report_codec.join_blocks(blocks, encode_block)
 
         if entry_count < MIN_PARALLEL_ENTRY_COUNT:
             return list(map(encode_section, self._grid.slice_groups))
@@ -127,13 +125,15 @@ class TableExchange:
         """Return one partial sum per slice of the group."""
         group, readers = self._grid.slice_groups[slice_group_index], _open_payloads(sections)
 
-        def encode_slice(index: int) -> Iterator[bytes]:
-            for block in self._blocks[index]:
+        def encode_slice(index: int) -> Buffer:
+            def encode_block(block: range) -> bytes:
                 indices = np.arange(len(block), dtype=np.uint32)
                 totals = self._sum_block(block, readers)
-                yield self._encode_report(indices, totals, 0.0, f"a partial sum of slice {index}")
+                return self._encode_report(indices, totals, 0.0, f"a partial sum of slice {index}")
 
-        partial_sums = [b"".join(encode_slice(index)) for index in group]
+            return self._report_codec.join_blocks(self._blocks[index], encode_block)
+
+        partial_sums = list(map(encode_slice, group))
         _check_consumed(readers)
         return partial_sums
 
@@ -144,22 +144,24 @@ class TableExchange:
         sections: Sequence[Buffer],
         history: Sequence[Statistics],
     ) -> tuple[SliceState, Buffer]:
-        """Return the next state of a slice and the delta that leads to it."""
+        """Return the next state of a slice and its delta. Overwrites a writable `parent`."""
         rows, readers = self._partition.slices[slice_index], _open_payloads(sections)
-        old_values, old_state = self._open_slice(len(rows), parent)
-        new_values, new_state = self._open_slice(len(rows), None)
-        deltas = []
-        for block in self._blocks[slice_index]:
+        stored_values, stored_state = self._open_slice(len(rows), parent)
+
+        def advance_block(block: range) -> bytes:
             part = slice(block.start - rows.start, block.stop - rows.start)
-            values, state = old_values.read_block(part), old_state.read_block(part)
+            values, state = stored_values.read_block(part), stored_state.read_block(part)
             if parent is None:
                 self.initialize_rows(values, block.start)
             totals = self._sum_block(block, readers)
-            deltas.append(self._merge_block(values, state, totals, history, f"slice {slice_index}"))
-            new_values.write_block(part, values)
-            new_state.write_block(part, state)
+            delta = self._merge_block(values, state, totals, history, f"slice {slice_index}")
+            stored_values.write_block(part, values)
+            stored_state.write_block(part, state)
+            return delta
+
+        delta = self._delta_codec.row_codec.join_blocks(self._blocks[slice_index], advance_block)
         _check_consumed(readers)
-        return SliceState(new_values.get_bytes(), new_state.get_bytes()), b"".join(deltas)
+        return SliceState(stored_values.get_bytes(), stored_state.get_bytes()), delta
 
     def load_slice(self, table: Floats, slice_index: int, parameters: Buffer) -> None:
         """Overwrite the first columns of a slice of `table` with `SliceState.parameters`."""
@@ -177,9 +179,10 @@ class TableExchange:
         reader.check_consumed()
 
     def _open_slice(self, row_count: int, state: SliceState | None) -> list[StoredMatrix]:
-        """Return the matrices of `state`, or zeros."""
-        is_quantized = self._settings.is_quantized
-        values, owner_state = (state.parameters, state.optimizer_state) if state else (None, None)
+        """Return the writable matrices of `state`, or zeros."""
+        is_quantized, values, owner_state = self._settings.is_quantized, None, None
+        if state is not None:
+            values, owner_state = map(_ensure_writable, (state.parameters, state.optimizer_state))
         widths = self._value_count, self._rule.state_column_count + self._value_count * is_quantized
         return [
             StoredMatrix((row_count, widths[0]), self.is_bfloat16, values),
@@ -226,6 +229,10 @@ class TableExchange:
         indices, columns = sample_rows(indices, report, column, float(threshold), seed)
         rows = columns[: self._report_codec.column_count].T
         return self._report_codec.encode_block(indices, rows, seed, description)
+
+
+def _ensure_writable(data: Buffer) -> Buffer:
+    return bytearray(data) if memoryview(data).readonly else data
 
 
 def _open_payloads(payloads: Iterable[Buffer]) -> list[PayloadReader]:

@@ -25,7 +25,8 @@ class BaseVersion(Protocol):
 
     def read_parameters(self, slice_index: int) -> Buffer: ...
 
-    def read_state(self, slice_index: int) -> SliceState: ...
+    def read_state(self, slice_index: int) -> SliceState:
+        """Return buffers that are read-only or belong to the caller, which may overwrite them."""
 
 
 def apply_warm_start(model: Model, base: BaseVersion | None) -> Model:

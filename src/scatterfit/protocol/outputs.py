@@ -1,12 +1,18 @@
 """Reading and encoding the task outputs of one round."""
 
+from itertools import accumulate
+
 from scatterfit.buffers import Buffer
+from scatterfit.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
+from scatterfit.models.pages import map_pages
 from scatterfit.models.schedule import list_shard_intervals
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import (
+    HEADER_SIZE,
+    Header,
     Identity,
     PayloadSizes,
     Section,
@@ -15,6 +21,7 @@ from scatterfit.protocol.sections import (
     decode_section,
     get_overflow_range,
     get_slot_range,
+    verify_section,
 )
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Step, Task
@@ -22,6 +29,9 @@ from scatterfit.storage.interface import Location
 
 DIGEST_SIZE = 32
 MIN_SLOT_SIZE = 1024
+MAX_READ_SIZE = 8 * 2**20
+"""A larger payload is read in ranges of this size, which bounds the memory that a hedge takes."""
+RANGE_CONCURRENCY = 2
 
 
 class RoundOutputs:
@@ -61,11 +71,15 @@ class RoundOutputs:
         slot_sizes = self.get_slot_sizes(task)
 
         async def read_once() -> Section | None:
-            slot = await client.get(location, get_slot_range(slot_sizes, section_index))
+            slot_range = get_slot_range(slot_sizes, section_index)
+            slot = await client.get(location, slot_range[: HEADER_SIZE + MAX_READ_SIZE])
             if slot is None:
                 return None
             header = decode_header(slot, self.get_identity(task), section_index)
             overflow_range = get_overflow_range(header, slot_sizes[section_index])
+            if header.payload_size > MAX_READ_SIZE:
+                remainder = slot_range[len(slot) : HEADER_SIZE + header.payload_size]
+                return await self._read_large_section(header, slot, [remainder, overflow_range])
             overflow = await client.get(location, overflow_range) if overflow_range else b""
             return None if overflow is None else decode_section(header, slot, overflow)
 
@@ -97,6 +111,33 @@ class RoundOutputs:
             return None if sections is None else sections[1:]
         section = await self.read_section(task, 0)
         return None if section is None else [section]
+
+    async def _read_large_section(
+        self, header: Header, slot: Buffer, remainders: list[range]
+    ) -> Section | None:
+        """Return a writable payload: the part in `slot`, then the bytes in `remainders`."""
+        location, offset = self.get_location(header.identity.task), len(slot) - HEADER_SIZE
+        payload = memoryview(map_pages(header.payload_size))[: header.payload_size]
+        payload[:offset] = memoryview(slot)[HEADER_SIZE:]
+        ranges = [
+            remainder[start : start + MAX_READ_SIZE]
+            for remainder in remainders
+            for start in range(0, len(remainder), MAX_READ_SIZE)
+        ]
+        offsets = dict(zip(ranges, accumulate(map(len, ranges), initial=offset), strict=False))
+
+        async def read_range(byte_range: range) -> bool:
+            if (data := await self.run.client.get(location, byte_range)) is None:
+                return False
+            if len(data) != len(byte_range):
+                raise CorruptObjectError(f"{header.identity.task} is truncated")
+            payload[offsets[byte_range] : offsets[byte_range] + len(data)] = data
+            return True
+
+        results = await map_concurrently(
+            lambda part: retry_corrupt_read(lambda: read_range(part)), ranges, RANGE_CONCURRENCY
+        )
+        return verify_section(header, payload) if all(results) else None
 
 
 def join_digests(digests: list[str]) -> bytes:

@@ -93,7 +93,8 @@ def encode_object(
     payload_sizes: PayloadSizes,
     payloads: Payloads,
     slot_sizes: Sequence[int],
-) -> bytes:
+) -> list[Buffer]:
+    """Return the parts of the object, which include views of `payloads`."""
     slots: list[Buffer] = []
     overflow: list[Buffer] = []
     overflow_offset = HEADER_SIZE * len(slot_sizes) + sum(slot_sizes)
@@ -105,11 +106,11 @@ def encode_object(
         )
         prefix = PREFIX.pack(MAGIC, FORMAT_VERSION, len(header), xxhash.xxh3_64_intdigest(header))
         inline = view[:slot_size]
-        slots += (prefix, header, bytes(HEADER_SIZE - PREFIX.size - len(header)))
-        slots += (inline, bytes(slot_size - len(inline)))
+        slots += (prefix + header + bytes(HEADER_SIZE - PREFIX.size - len(header)), inline)
+        slots.append(bytes(slot_size - len(inline)))
         overflow.append(view[slot_size:])
         overflow_offset += len(overflow[-1])
-    return b"".join(slots + overflow)
+    return slots + overflow
 
 
 def decode_header(slot: Buffer, expected_identity: Identity, section_index: int) -> Header:
@@ -143,6 +144,10 @@ def get_overflow_range(header: Header, slot_size: int) -> range:
 def decode_section(header: Header, slot: Buffer, overflow: Buffer) -> Section:
     inline = memoryview(slot)[HEADER_SIZE : HEADER_SIZE + header.payload_size]
     payload = b"".join((inline, overflow)) if len(inline) and len(overflow) else inline or overflow
+    return verify_section(header, payload)
+
+
+def verify_section(header: Header, payload: Buffer) -> Section:
     if xxhash.xxh3_128_digest(payload) != header.payload_checksum:
         raise CorruptObjectError(
             f"section {header.section_index} of {header.identity.task} does not match its checksum"

@@ -3,13 +3,15 @@
 from collections.abc import Awaitable, Callable
 
 from scatterfit.buffers import Buffer
+from scatterfit.concurrency import gather
 from scatterfit.errors import CorruptObjectError, VersionPrunedError
+from scatterfit.models.interface import SliceState
 from scatterfit.protocol.manifest import Commit
-from scatterfit.protocol.outputs import RoundOutputs, check_digest
+from scatterfit.protocol.outputs import MAX_READ_SIZE, RoundOutputs, check_digest
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
-from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.topology import OPTIMIZER_SECTION, PARAMETER_SECTION, Step, Task
 
 SLICE_BYTES_PER_PARAMETER_BYTE = 3
 """The optimizer state is up to about twice as large as the parameters."""
@@ -30,12 +32,17 @@ class Version:
 
         return (await self._read_committed(slice_index, read_sections))[0].payload
 
-    async def read_slice(self, slice_index: int) -> list[Section]:
+    async def read_state(self, slice_index: int) -> SliceState:
+        """Return buffers that belong to the caller. A small slice takes a single request."""
         sizes = self.manifest.payload_sizes
         size = sizes.delta + SLICE_BYTES_PER_PARAMETER_BYTE * sizes.parameters
-        return await self._read_committed(
+        if size > MAX_READ_SIZE:
+            indices = (PARAMETER_SECTION, OPTIMIZER_SECTION)
+            return SliceState(*await gather(self.read_section(slice_index, i) for i in indices))
+        _, parameters, optimizer_state = await self._read_committed(
             slice_index, lambda task: self.outputs.read_object(task, size)
         )
+        return SliceState(parameters.payload, optimizer_state.payload)
 
     async def _read_committed(
         self, slice_index: int, read: Callable[[Task], Awaitable[list[Section] | None]]

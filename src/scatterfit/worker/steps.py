@@ -111,13 +111,23 @@ class Steps:
         await self._write_output(task, Payloads(sums), coverage, sizes)
 
     async def _merge_slice(self, task: Task) -> None:
-        await self._write_output(task, *await self._compute_slice(task))
+        """The next merge overwrites the cached state, so it is cached only once its key exists.
 
-    async def _compute_slice(self, task: Task) -> tuple[Payloads, Coverage, PayloadSizes]:
-        """Returning releases the parent and the sections, before the upload makes its copy."""
+        Until then, an abandoned attempt of the upload could still store those buffers.
+        """
+        worker, index = self._worker, task.shard_index
+        state, payloads, coverage, sizes = await self._compute_slice(task)
+        await self._write_output(task, payloads, coverage, sizes)
+        if index in worker.get_shards(worker.roster.own_index)[: worker.budget.cached_count]:
+            worker.slice_states[index] = payloads.digest, state
+
+    async def _compute_slice(
+        self, task: Task
+    ) -> tuple[SliceState, Payloads, Coverage, PayloadSizes]:
+        """Returning releases the sections before the upload."""
         worker, index = self._worker, task.shard_index
         async with TaskScope() as scope:
-            parent_read = scope.start(self._read_parent_state(index))
+            parent_read = scope.start(self._take_parent_state(index))
             headers, sections = await self._read_inputs(task)
             parent = await parent_read
         with translate_corruption():
@@ -127,15 +137,12 @@ class Steps:
             task, lambda: worker.model.merge_slice(index, parent, sections, history)
         )
         payloads = Payloads([delta, state.parameters, state.optimizer_state])
-        own_shards = worker.get_shards(worker.roster.own_index)
-        if index in own_shards[: worker.budget.cached_count]:
-            worker.slice_states[index] = payloads.digest, state
         sizes = replace(
             get_max_payload_sizes(headers),
             delta=len(payloads.views[0]),
             parameters=len(payloads.views[1]),
         )
-        return payloads, coverage, sizes
+        return state, payloads, coverage, sizes
 
     async def _bundle_deltas(self, task: Task) -> None:
         headers, deltas = await self._read_inputs(task)
@@ -214,15 +221,16 @@ class Steps:
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
         return Evaluation(pairs[0][0], model.compute_metrics(sums), bins)
 
-    async def _read_parent_state(self, slice_index: int) -> SliceState | None:
+    async def _take_parent_state(self, slice_index: int) -> SliceState | None:
+        """Remove the state from the cache, which must never hold a half-merged one."""
         if self._parent is None or self._parent.round_index == 0:
             return None
         digest, state = self._worker.slice_states.pop(slice_index, (None, None))
         if digest == self._parent.slice_digests[slice_index]:
             return state
+        del state  # The download needs its memory.
         version = await open_version(self._worker.run, self._parent.round_index)
-        _, parameters, optimizer_state = await version.read_slice(slice_index)
-        return SliceState(parameters.payload, optimizer_state.payload)
+        return await version.read_state(slice_index)
 
     async def _consume_rows(
         self, task: Task, function: Callable[[Replica, Iterable[RowBatch]], Result]

@@ -23,8 +23,7 @@ class StoredBaseVersion:
         return self._bridge.run(self._version.read_section(slice_index, PARAMETER_SECTION))
 
     def read_state(self, slice_index: int) -> SliceState:
-        _, parameters, optimizer_state = self._bridge.run(self._version.read_slice(slice_index))
-        return SliceState(parameters.payload, optimizer_state.payload)
+        return self._bridge.run(self._version.read_state(slice_index))
 
 
 async def open_base_version(
