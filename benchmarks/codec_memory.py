@@ -11,7 +11,7 @@ import resource
 import numpy as np
 from codec_round import create_parser, create_workload_model, generate_batches
 
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.job import load_job
 from scatterfit.worker.allocator import retain_freed_memory
 from scatterfit.worker.budget import plan_memory_budget
 
@@ -25,7 +25,8 @@ def copy_payloads(payload: bytes, count: int) -> list[bytearray]:
 def measure_peak_megabytes(arguments: argparse.Namespace) -> float:
     retain_freed_memory()
     model, grid, workload, summary = create_workload_model(arguments)
-    budget = plan_memory_budget(ModelConfig(), arguments.shard_count, 1, MEMORY_MB)
+    job = {"data": {"train": "logs"}, "training": {"shard_count": arguments.shard_count}}
+    budget = plan_memory_budget(load_job(job), 1, MEMORY_MB)
     # The whole budget, which only staged rows take. Parsed text takes about two thirds.
     prefetched_rows = np.ones(budget.prefetch_bytes, np.uint8)
     replica, state, history = model.create_replica(), None, []
@@ -35,13 +36,11 @@ def measure_peak_megabytes(arguments: argparse.Namespace) -> float:
             generate_batches(workload, rows, summary.row_count), 0, history
         )
         history.append(result.statistics)
-        b"".join(result.sections)  # The object that the worker uploads.
         inputs = copy_payloads(result.sections[0], len(grid.shard_groups[0]))
         del result
         if grid.is_two_level:
             inputs = copy_payloads(model.sum_sections(0, inputs)[0], len(grid.shard_groups))
         state, delta = model.merge_slice(0, state, inputs, history)
-        b"".join((delta, state.parameters, state.optimizer_state))
         inputs = copy_payloads(delta, grid.shard_count)
         replica.apply_delta(0, inputs[0])
         del inputs

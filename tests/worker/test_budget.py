@@ -2,30 +2,65 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.job import load_job
+from scatterfit.data.interface import InputSummary
+from scatterfit.grid import create_grid
+from scatterfit.models.defaults import resolve_model
+from scatterfit.models.factory import create_model
 from scatterfit.worker import budget
+from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 
-FM = ModelConfig(parameter_count=50_000_000)
+PARAMETER_COUNT = 50_000_000
+
+
+def create_job(shard_count, model_type="fm", parameter_count=PARAMETER_COUNT, **training):
+    model = {"type": model_type, "parameter_count": parameter_count}
+    training["shard_count"] = shard_count
+    return load_job({"data": {"train": "logs"}, "model": model, "training": training})
 
 
 @settings(derandomize=True)
 @given(st.integers(1, 1000), st.integers(0, 1000), st.integers(128, 10_240))
 def test_slices_fit_unless_one_merge_exceeds_the_share(shard_count, owned_count, memory_mb):
-    owned_count = min(owned_count, shard_count)
-    plan = budget.plan_memory_budget(FM, shard_count, owned_count, memory_mb)
+    owned_count, job = min(owned_count, shard_count), create_job(shard_count)
+    plan = budget.plan_memory_budget(job, owned_count, memory_mb)
     assert plan.prefetch_bytes > 0
     assert 1 <= plan.merge_count <= budget.STEP_CONCURRENCY
     assert 0 <= plan.cached_count <= owned_count
-    uncached_merge_count = min(plan.merge_count, owned_count - plan.cached_count)
-    copy_count = plan.cached_count + plan.merge_count + uncached_merge_count
-    slice_bytes = 7 * FM.parameter_count // shard_count
+    copy_count = min(plan.cached_count + plan.merge_count, owned_count)
+    _, slice_bytes, merge_bytes = budget.estimate_model_sizes(job)
     share = memory_mb * budget.MODEL_BYTES_PER_MEMORY_MB
-    assert copy_count <= 2 or copy_count * slice_bytes <= share
+    assert copy_count <= 1 or copy_count * slice_bytes + plan.merge_count * merge_bytes <= share
 
 
 @pytest.mark.parametrize(("shard_count", "prefetch_bytes"), [(48, 156e6), (300, 312e6)])
 def test_small_slices_are_all_cached_and_the_prefetch_follows_the_barriers(
     shard_count, prefetch_bytes
 ):
-    plans = {budget.plan_memory_budget(FM, shard_count, 12, memory) for memory in (4096, 10_240)}
+    job = create_job(shard_count)
+    plans = {budget.plan_memory_budget(job, 12, memory_mb) for memory_mb in (4096, 10_240)}
     assert plans == {(prefetch_bytes, budget.STEP_CONCURRENCY, 12)}
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear"])
+def test_the_only_slice_of_a_large_model_displaces_the_prefetch_buffer(model_type):
+    assert budget.plan_memory_budget(create_job(1, model_type), 1, 3008) == (
+        MAX_PENDING_BYTES,
+        1,
+        1,
+    )
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear"])
+@pytest.mark.parametrize(
+    ("shard_count", "encoding"), [(1, "quantized"), (2, "quantized"), (2, "float32")]
+)
+def test_sizes_match_the_model(model_type, shard_count, encoding):
+    job = create_job(shard_count, model_type, 1_600_000, encoding=encoding)
+    summary = InputSummary(field_count=5, numeric_count=0, row_count=800, positive_rate=0.5)
+    tables = resolve_model(job.model, job.training, summary)
+    model = create_model(*tables, summary, create_grid(shard_count))
+    replica = model.create_replica()
+    state, _ = model.merge_slice(0, None, [], [replica.train_shard([], 0, []).statistics])
+    expected = replica.learner.arrays[0].nbytes, len(state.parameters) + len(state.optimizer_state)
+    assert budget.estimate_model_sizes(job)[:2] == expected

@@ -3,8 +3,10 @@
 from typing import NamedTuple
 
 from scatterfit.billing import WORKER_BYTES_PER_SECOND
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.job import Job
+from scatterfit.config.model import TORCH_TYPES
 from scatterfit.grid import create_grid
+from scatterfit.models.shape import LINEAR_SHAPE, ROW_SHAPES
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 
 STEP_CONCURRENCY = 8
@@ -15,8 +17,8 @@ PREFETCH_BYTES_PER_MEMORY_MB = 100_000
 MIN_SLICE_BYTES_PER_MEMORY_MB = 100_000
 MODEL_BYTES_PER_MEMORY_MB = 310_000
 """For the replica and the slices together."""
-FM_PARAMETER_SIZES, OTHER_PARAMETER_SIZES = (8, 7), (12, 10)
-"""The bytes per parameter of a replica, and of all slices of a quantized version."""
+QUANTIZED_MERGE_FACTOR, FLOAT32_MERGE_FACTOR = 0.5, 2.0
+"""What a merge holds besides its slice, relative to that: mainly its sections and its delta."""
 
 
 class MemoryBudget(NamedTuple):
@@ -28,31 +30,46 @@ class MemoryBudget(NamedTuple):
     """The number of slices that are kept for the next round. The others are downloaded again."""
 
 
-def plan_memory_budget(
-    model: ModelConfig, shard_count: int, owned_count: int, memory_mb: int
-) -> MemoryBudget:
-    """Return the budget of a worker that owns `owned_count` slices.
+def plan_memory_budget(job: Job, owned_count: int, memory_mb: int) -> MemoryBudget:
+    """Return the budget of a worker that owns `owned_count` slices of a resolved `job`.
 
-    A merge holds two copies of its slice, one of which is the cached one. If even one merge
-    exceeds the slices' share of the memory, the prefetch buffer shrinks by the excess.
+    If even one merge exceeds the slices' share of the memory, the prefetch buffer shrinks by the
+    excess.
     """
-    sizes = FM_PARAMETER_SIZES if model.type == "fm" else OTHER_PARAMETER_SIZES
-    replica_bytes, version_bytes = (size * (model.parameter_count or 0) for size in sizes)
-    slice_bytes = max(1, version_bytes // shard_count)
+    replica_bytes, slice_bytes, merge_bytes = estimate_model_sizes(job)
     available_bytes = max(
         memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
         memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
     )
-    is_two_level = create_grid(shard_count).is_two_level
+    is_two_level = create_grid(job.training.shard_count or 1).is_two_level
     seconds = TWO_LEVEL_BARRIER_SECONDS if is_two_level else ONE_LEVEL_BARRIER_SECONDS
     prefetch_bytes = min(
         memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND)
     )
-    excess_bytes = max(0, 2 * slice_bytes - available_bytes)
+    excess_bytes = max(0, slice_bytes + merge_bytes - available_bytes)
     prefetch_bytes = max(prefetch_bytes - excess_bytes, min(prefetch_bytes, MAX_PENDING_BYTES))
-    copy_count = available_bytes // slice_bytes
-    is_all_cached = owned_count == 1 or copy_count > owned_count
-    merge_count = copy_count - owned_count if is_all_cached else copy_count // 2
-    merge_count = min(max(merge_count, 1), STEP_CONCURRENCY)
-    cached_count = owned_count if is_all_cached else max(copy_count - 2 * merge_count, 0)
+    merge_count = (available_bytes - owned_count * slice_bytes) // merge_bytes
+    if merge_count > 0 or owned_count <= 1:
+        return MemoryBudget(prefetch_bytes, min(max(merge_count, 1), STEP_CONCURRENCY), owned_count)
+    task_bytes = slice_bytes + merge_bytes
+    merge_count = min(max(available_bytes // task_bytes, 1), STEP_CONCURRENCY)
+    cached_count = max(available_bytes - merge_count * task_bytes, 0) // slice_bytes
     return MemoryBudget(prefetch_bytes, merge_count, cached_count)
+
+
+def estimate_model_sizes(job: Job) -> tuple[int, int, int]:
+    """Return the bytes of the replica, of a slice, and of the rest of a merge.
+
+    A PyTorch model counts as a linear one, and its merge also copies the slice.
+    """
+    shape, shard_count = ROW_SHAPES.get(job.model.type, LINEAR_SHAPE), job.training.shard_count or 1
+    row_count = (job.model.parameter_count or 0) // shape.parameter_count
+    is_merged = shard_count > 1
+    is_quantized = is_merged and job.training.encoding == "quantized"
+    # A slice has the values and the momentum. If it is quantized, it also has the residuals.
+    column_count = shape.value_count * (1 + is_quantized) + shape.parameter_count * is_merged
+    slice_bytes = row_count * column_count * (2 if is_quantized else 4) // shard_count
+    factor = QUANTIZED_MERGE_FACTOR if is_quantized else FLOAT32_MERGE_FACTOR
+    factor += job.model.type in TORCH_TYPES
+    replica_bytes = 4 * row_count * shape.get_column_count(is_quantized, not is_merged)
+    return replica_bytes, max(1, slice_bytes), max(1, int(factor * slice_bytes))

@@ -125,9 +125,7 @@ class _Worker:
         source = await runtime.open_rows(run)
         spec, worker_count = run.spec, supervisor.control.launched_count
         shards = get_worker_shards(invocation.worker_index, spec.shard_count, worker_count)
-        budget = plan_memory_budget(
-            spec.job.model, spec.shard_count, len(shards), invocation.fleet.memory_mb
-        )
+        budget = plan_memory_budget(spec.job, len(shards), invocation.fleet.memory_mb)
         prefetcher = self._prefetcher = Prefetcher(source, budget.prefetch_bytes)
         replica = ReplicaKeeper(runtime, run, model, self._scope, self._timeline)
         # These downloads overlap with loading the kernels.

@@ -84,9 +84,7 @@ class _RunModel:
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._job, self._inputs, self._grid = job, inputs, create_grid(shard_count)
         self._fleet = FleetModel(environment, self._limits, self._grid)
-        self._budget = plan_memory_budget(
-            job.model, shard_count, self._fleet.worker_shard_count, workers.memory_mb
-        )
+        self._budget = plan_memory_budget(job, self._fleet.worker_shard_count, workers.memory_mb)
         self._model = model = profile_model(job, inputs.summary, environment.has_cuda_libraries)
         self._rounds = _group_rounds(job.training)
         self._max_fraction = max(fraction for _, fraction in self._rounds)

@@ -96,17 +96,18 @@ def estimate_peak_bytes(
     buffered_bytes = min(planned_bytes, budget.prefetch_bytes)
     row_bytes = buffered_bytes * train.row_count * train.record_size / train.read_bytes
     row_bytes += min(planned_bytes, 2 * MAX_PENDING_BYTES)
-    replica_bytes = payloads.touched_count * model.touched_size + payloads.delta_bytes
-    replica_bytes += model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
-    # An owner keeps its slices, and also holds the parent or the encoded object of a merged one.
-    copy_count = min(count, budget.cached_count + concurrent_count) + concurrent_count
-    slice_bytes = payloads.version_bytes / fleet.shard_count * copy_count
-    section_bytes = (1 + concurrent_count) * payloads.contribution_bytes
+    replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
+    # A merge overwrites its slice. It copies one that also has dense parameters.
+    copy_count = min(count, budget.cached_count + concurrent_count)
+    copy_count += concurrent_count * (model.dense_bytes > 0)
+    slice_bytes = (payloads.version_bytes - payloads.delta_bytes) / fleet.shard_count * copy_count
+    training_bytes = payloads.touched_count * model.touched_size + payloads.contribution_bytes
+    merge_bytes = concurrent_count * payloads.contribution_bytes + payloads.delta_bytes
     part_size = min(PART_SIZE, fleet.fleet.lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
     staging_bytes = min(
         STAGING_PART_COUNT * part_size, 4 * train.part_bytes * train.max_unit_fraction
     )
-    round_bytes = replica_bytes + row_bytes + slice_bytes + section_bytes
+    round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
     smaller, larger = sorted((round_bytes, staging_bytes))
     runtime_bytes = model.runtime_bytes + train.has_parquet_files * PARQUET_RUNTIME_BYTES
     return runtime_bytes + larger + UNREUSED_FRACTION * smaller
