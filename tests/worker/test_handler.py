@@ -4,6 +4,8 @@ import asyncio
 import subprocess
 import sys
 import threading
+import time
+import weakref
 from concurrent.futures import CancelledError
 from contextlib import suppress
 from types import SimpleNamespace
@@ -11,7 +13,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import uvloop
 
-from scatterfit.worker import handler, warm_start
+from scatterfit.worker import allocator, handler, warm_start
 
 
 class SlowVersion:
@@ -50,6 +52,32 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     uvloop.run(handler.serve_event(Mock(), context=None))
     threads[0].join(timeout=30)
     assert not threads[0].is_alive()
+
+
+def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monkeypatch):
+    references = []
+
+    async def exit_during_merge(runtime, invocation):
+        replica, has_started = Mock(), threading.Event()
+        replica.cycle = replica
+        references.append(weakref.ref(replica))
+
+        def merge_slice():
+            has_started.set()
+            time.sleep(0.3)
+            replica.apply_delta()
+
+        merge = asyncio.create_task(runtime.run_blocking(merge_slice))
+        await asyncio.to_thread(has_started.wait)
+        merge.cancel()
+
+    monkeypatch.setattr(handler, "S3Store", Mock())
+    monkeypatch.setattr(handler, "run_worker", exit_during_merge)
+    monkeypatch.setattr(handler.LambdaRuntime, "start_imports", Mock())
+    monkeypatch.setattr(allocator, "THREAD_TIMEOUT_SECONDS", 60)
+    uvloop.run(handler.serve_event(Mock(), context=None))
+    allocator.release_previous_invocation()
+    assert references[0]() is None
 
 
 def test_the_handler_imports_no_numpy():

@@ -2,6 +2,8 @@
 
 import ctypes
 import gc
+import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -10,6 +12,8 @@ M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 MAX_RETAINED_SIZE = 512 * 2**20
 MIN_MAPPED_SIZE = 32 * 2**20
 """Larger buffers, such as the slices of a job with few shards, would fragment the heap."""
+THREAD_NAME_PREFIX = "invocation"
+THREAD_TIMEOUT_SECONDS = 5.0
 
 
 def retain_freed_memory() -> None:
@@ -27,7 +31,7 @@ def retain_freed_memory() -> None:
 def pause_garbage_collection() -> Iterator[None]:
     """Skip the collections that an import triggers, which find almost nothing to free.
 
-    Later collections also skip every object that exists afterwards, until `collect_all_garbage`.
+    Later collections also skip every object that exists afterwards, until the next invocation.
     """
     gc.disable()
     try:
@@ -37,6 +41,16 @@ def pause_garbage_collection() -> Iterator[None]:
         gc.enable()
 
 
-def collect_all_garbage() -> None:
+def release_previous_invocation() -> None:
+    """Free the replica, the sockets and the heap pages that a warm process still holds.
+
+    A thread that was frozen in an abandoned merge refers to the replica, as do reference cycles.
+    """
+    deadline = time.monotonic() + THREAD_TIMEOUT_SECONDS
+    for thread in threading.enumerate():
+        if thread.name.startswith(THREAD_NAME_PREFIX):
+            thread.join(max(0.0, deadline - time.monotonic()))
     gc.unfreeze()
     gc.collect()
+    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim_heap(0)

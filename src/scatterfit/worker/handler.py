@@ -26,8 +26,9 @@ from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
 from scatterfit.worker.allocator import (
-    collect_all_garbage,
+    THREAD_NAME_PREFIX,
     pause_garbage_collection,
+    release_previous_invocation,
     retain_freed_memory,
 )
 from scatterfit.worker.inputs import Inputs
@@ -44,8 +45,7 @@ Result = TypeVar("Result")
 def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, and return why it exited."""
     event = msgspec.convert(payload, Event)
-    # In a warm process, reference cycles hold the previous invocation's sockets and replica.
-    collect_all_garbage()
+    release_previous_invocation()
     retain_freed_memory()
     report = uvloop.run(serve_event(event, context))
     if report.error:
@@ -77,9 +77,9 @@ class LambdaRuntime(LambdaAgent):
         self.buckets: Sequence[str] = event.store.buckets
         self.random = Random()
         self._context, self._bridge = context, bridge
-        self._serial_executor = ThreadPoolExecutor(1)
-        self._compute_executor = ThreadPoolExecutor(2)
-        self._input_executor = ThreadPoolExecutor(MAX_PENDING_COUNT + 2)
+        self._serial_executor = ThreadPoolExecutor(1, THREAD_NAME_PREFIX)
+        self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)
+        self._input_executor = ThreadPoolExecutor(MAX_PENDING_COUNT + 2, THREAD_NAME_PREFIX)
         self._has_kernels = asyncio.Event()
         self._inputs: Inputs | None = None
 
