@@ -39,6 +39,8 @@ class Fields(NamedTuple):
 
     parents: Floats
     """The parameters at which the loss is linearized, with one row per field."""
+    gradients: Floats
+    """The gradient of the logit with respect to `parents`."""
     norms: Floats
     """The mean squared gradient of the logit with respect to the factors."""
     linear_steps: Floats
@@ -49,8 +51,8 @@ class Fields(NamedTuple):
 
 def create_fields(field_count: int) -> Fields:
     size = field_count + -field_count % LANE_COUNT
-    memory = allocate_rows(FM_WIDTH + 4, size)
-    return Fields(memory[:FM_WIDTH].reshape(size, FM_WIDTH), *memory[FM_WIDTH:, np.newaxis])
+    matrices, vectors = np.split(allocate_rows(2 * FM_WIDTH + 4, size), [2 * FM_WIDTH])
+    return Fields(*matrices.reshape(2, size, FM_WIDTH), *vectors[:, np.newaxis])
 
 
 @borrowing_kernel
@@ -75,38 +77,34 @@ def load_parents(
 
 
 @borrowing_kernel
-def _compute_gradient(sums: Vector, parent: Vector) -> Vector:
-    return blend_vectors(fill_vector(ONE, ONE), sums - parent)
-
-
-@borrowing_kernel
-def compute_change(
-    table: Floats, has_factors: bool, sums: Vector, hash_buckets: Indices, fields: Fields
+def compute_gradients(
+    table: Floats,
+    has_factors: bool,
+    settings: StepSettings,
+    sums: Vector,
+    hash_buckets: Indices,
+    fields: Fields,
 ) -> np.float32:
-    """Return the change of the linearized logit by the shard's earlier steps."""
+    """Fill `fields.gradients`. Return the linearized logit's change by a shard's earlier steps."""
     changes = fill_vector(ZERO, ZERO)
     for field in range(len(hash_buckets)):
         parent = load_vector(fields.parents, field, 0)
-        distance = load_parameters(table, has_factors, hash_buckets[field]) - parent
-        changes = changes + _compute_gradient(sums, parent) * distance
+        gradient = blend_vectors(fill_vector(ONE, ONE), sums - parent)
+        if has_factors:
+            store_vector(fields.gradients, field, 0, gradient)
+        if not settings.is_sequential:
+            distance = load_parameters(table, has_factors, hash_buckets[field]) - parent
+            changes = changes + gradient * distance
     return np.float32(get_lane(changes, 0) + sum_rest(changes))
 
 
 @borrowing_kernel
-def _square_gradients(sums: Vector, lane: int, parents: Vector) -> Vector:
-    gradients = get_lane(sums, lane) - parents
-    return gradients * gradients
-
-
-@borrowing_kernel
-def _compute_norms(sums: Vector, parents: Floats, first_field: int) -> Vector:
+def _compute_norms(gradients: Floats, first_field: int) -> Vector:
     """Return the norms of `LANE_COUNT` fields. The additions have the order of `sum_rest`."""
-    _, first, second, third = gather_four_columns(parents, first_field, 0)
-    fourth, fifth, sixth, seventh = gather_four_columns(parents, first_field, 4)
-    even = _square_gradients(sums, 2, second) + _square_gradients(sums, 6, sixth)
-    even = _square_gradients(sums, 4, fourth) + even
-    odd = _square_gradients(sums, 1, first) + _square_gradients(sums, 5, fifth)
-    odd = odd + (_square_gradients(sums, 3, third) + _square_gradients(sums, 7, seventh))
+    _, first, second, third = gather_four_columns(gradients, first_field, 0)
+    fourth, fifth, sixth, seventh = gather_four_columns(gradients, first_field, 4)
+    even = fourth * fourth + (second * second + sixth * sixth)
+    odd = (first * first + fifth * fifth) + (third * third + seventh * seventh)
     return (even + odd) * np.float32(1 / FACTOR_COUNT)
 
 
@@ -116,7 +114,6 @@ def prepare_steps(
     has_factors: bool,
     settings: StepSettings,
     log: UndoLog,
-    sums: Vector,
     curvature: np.float32,
     hash_buckets: Indices,
     fields: Fields,
@@ -127,7 +124,7 @@ def prepare_steps(
     """
     group_count = (len(hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
     for group in range(group_count if has_factors else 0):
-        norms = _compute_norms(sums, fields.parents, group * LANE_COUNT)
+        norms = _compute_norms(fields.gradients, group * LANE_COUNT)
         store_vector(fields.norms, 0, group * LANE_COUNT, norms)
     for group in range(group_count):
         field = group * LANE_COUNT
@@ -164,28 +161,28 @@ def prepare_steps(
 def apply_steps(
     table: Floats,
     has_factors: bool,
+    has_penalty: bool,
     settings: StepSettings,
-    sums: Vector,
     terms: tuple[np.float32, np.float32, np.float32],
     hash_buckets: Indices,
     fields: Fields,
 ) -> None:
     """`terms` are the row's weighted error, curvature and L2 penalty."""
-    (error, curvature, penalty), (parents, norms, linear_steps, factor_steps, _) = terms, fields
+    (error, curvature, penalty), (_, gradients, norms, linear_steps, factor_steps, _) = terms, fields
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
         column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT
     for field in range(len(hash_buckets)):
         hash_bucket, linear_step = hash_buckets[field], linear_steps[0, field]
-        table[hash_bucket, column] += curvature + penalty
         if has_factors:
+            steps = fill_vector(linear_step, factor_steps[0, field])
             increment = curvature * norms[0, field]
-            table[hash_bucket, column + 1] += increment + penalty if penalty else increment
             parameters = load_vector(table, hash_bucket, 0)
-            gradient = error * _compute_gradient(sums, load_vector(parents, field, 0))
-            if penalty:
-                gradient = gradient + penalty * parameters
-            change = fill_vector(linear_step, factor_steps[0, field]) * gradient
-            store_vector(table, hash_bucket, 0, parameters - change)
+            gradient = error * load_vector(gradients, field, 0)
+            if has_penalty:
+                increment, gradient = increment + penalty, gradient + penalty * parameters
+            store_vector(table, hash_bucket, 0, parameters - steps * gradient)
+            table[hash_bucket, column + 1] += increment
         else:
             table[hash_bucket, 0] -= linear_step * (error + penalty * table[hash_bucket, 0])
+        table[hash_bucket, column] += curvature + penalty

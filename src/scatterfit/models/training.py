@@ -23,7 +23,7 @@ from scatterfit.models.row_step import (
     ONE,
     Fields,
     apply_steps,
-    compute_change,
+    compute_gradients,
     create_fields,
     load_parents,
     prepare_steps,
@@ -132,12 +132,9 @@ def _train_rows(
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
-        curvature, change = np.float32(probability * (1 - probability)), np.float32(0)
-        if not settings.is_sequential:
-            change = compute_change(table, has_factors, sums, hash_buckets, fields)
-        response = prepare_steps(
-            table, has_factors, settings, log, sums, curvature, hash_buckets, fields
-        )
+        curvature = np.float32(probability * (1 - probability))
+        change = compute_gradients(table, has_factors, settings, sums, hash_buckets, fields)
+        response = prepare_steps(table, has_factors, settings, log, curvature, hash_buckets, fields)
         loss = compute_loss(prediction, labels[row]) * LOSS_SCALE
         rate = 1.0 if labels[row] else settings.negative_rate
         scaled_loss_sum += int(loss / rate + 0.5)
@@ -148,7 +145,10 @@ def _train_rows(
         weight /= ONE + weight * (curvature + l2) * response
         error = weight * (np.float32(probability - labels[row]) + curvature * change)
         terms = error, weight * curvature, weight * l2
-        apply_steps(table, has_factors, settings, sums, terms, hash_buckets, fields)
+        if has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
+            apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
+        else:
+            apply_steps(table, has_factors, True, settings, terms, hash_buckets, fields)
     return scaled_loss_sum, prediction_sum
 
 
@@ -167,7 +167,7 @@ def _train_fm_rows(
     assert table.shape[1] == FM_COLUMN_COUNT
     assert log.entry_numbers.shape[1] == FM_COLUMN_COUNT
     assert log.halves.shape[1] == 2 * FM_COLUMN_COUNT
-    assert workspace.fields.parents.shape[1] == FM_WIDTH
+    assert workspace.fields.parents.shape[1] == workspace.fields.gradients.shape[1] == FM_WIDTH
     rows = _select_rows(labels, settings, first_row_index)
     return _train_rows(table, True, labels, hashes, rows, settings, first_row_index, log, workspace)
 
