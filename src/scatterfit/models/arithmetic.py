@@ -19,12 +19,12 @@ MAX_LOGIT = 20.0
 def compute_exp(x: float) -> float:
     """Return e**x with a relative error below 1e-9. `x` is clamped to [-700, 700]."""
     x = min(x, 700.0) if x > -700.0 else -700.0
-    biased_exponent = np.int64(x * (1 / LN_2) + 1023.5)
-    r = x - (biased_exponent - 1023) * LN_2
+    biased_exponent = np.int32(x * (1 / LN_2) + 1023.5)  # AVX2 has no conversion to int64.
+    r = x - (np.float64(biased_exponent) - 1023) * LN_2
     r2 = r * r
     low = (1 + r) + r2 * (1 / 2 + r * (1 / 6))
     high = (1 / 24 + r * (1 / 120)) + r2 * ((1 / 720 + r * (1 / 5040)) + r2 * (1 / 40320))
-    return float((low + r2 * r2 * high) * np.int64(biased_exponent << 52).view(np.float64))
+    return float((low + r2 * r2 * high) * np.int64(np.int64(biased_exponent) << 52).view(np.float64))
 
 
 @kernel
@@ -64,6 +64,24 @@ def mix_bits(bits: np.uint64) -> np.uint64:
     bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     return bits ^ (bits >> np.uint64(31))
+
+
+def _define_hash_counter(_context: Any, _seed: Any, _counter: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        word = cgutils.int32_t
+        bits = builder.add(arguments[0], builder.mul(arguments[1], word(0x9E3779B1)))
+        for shift, multiplier in ((16, 0x21F0AAAD), (15, 0x735A2D97)):
+            bits = builder.mul(builder.xor(bits, builder.lshr(bits, word(shift))), word(multiplier))
+        return builder.lshr(bits, word(12))
+
+    return types.uint32(types.uint32, types.uint32), generate_code
+
+
+hash_counter = intrinsic(_define_hash_counter)
+"""`hash_counter(seed, counter)` returns 20 pseudorandom bits, from the lower 32 bits of both.
+
+Numba would widen each product to 64 bits, which makes a vectorized loop several times slower.
+"""
 
 
 def _define_prefetch(_context: Any, table_type: Any, index_type: Any) -> Any:

@@ -19,9 +19,10 @@ from scatterfit.models.arithmetic import compute_exp
 from scatterfit.models.arrays import Floats
 from scatterfit.models.click_scale import ClickScale, derive_click_scale
 from scatterfit.models.interface import Statistics
+from scatterfit.models.logits import load_parameters, store_parameters
 from scatterfit.models.round_settings import RoundSettings, derive_round_settings
 from scatterfit.models.schedule import list_round_positions
-from scatterfit.models.shape import FACTOR_COUNT, RowShape
+from scatterfit.models.shape import FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.step_sizes import (
     LINEAR_PRIOR,
     StepSettings,
@@ -30,6 +31,7 @@ from scatterfit.models.step_sizes import (
     compute_inverse_step,
 )
 from scatterfit.models.undo_log import LocalChanges
+from scatterfit.models.vector import fill_vector, get_lane
 
 
 class GroupSettings(NamedTuple):
@@ -121,13 +123,21 @@ def _compute_coverage_ratio(exponent: float) -> float:
     return 1 - 0.5 * exponent if exponent < 1e-3 else (1 - compute_exp(-exponent)) / exponent
 
 
-@inline_kernel
-def _compute_report_scale(
-    size: StepSize, start: np.float32, end: np.float32, exponent: float
-) -> np.float32:
-    """Return curvature times collinearity over coverage, for accumulators `start` to `end`."""
-    inverse_step = 0.5 * (compute_inverse_step(size, start) + compute_inverse_step(size, end))
-    return np.float32(inverse_step / _compute_coverage_ratio(float(exponent / inverse_step)))
+@kernel
+def _fill_report_scales(
+    size: StepSize,
+    amplification: np.float32,
+    collinearity: float,
+    accumulators: Floats,
+    curvatures: Floats,
+    scales: Floats,
+) -> None:
+    """Compute curvature times collinearity over coverage. The loop is vectorized."""
+    for row in range(len(curvatures)):
+        start, curvature = accumulators[row], curvatures[row]
+        end = start + amplification * curvature
+        inverse_step = 0.5 * (compute_inverse_step(size, start) + compute_inverse_step(size, end))
+        scales[row] = inverse_step / _compute_coverage_ratio(collinearity * curvature / inverse_step)
 
 
 @inline_kernel
@@ -136,34 +146,49 @@ def _fill_report(
     steps: StepSettings,
     collinearities: tuple[float, float],
     report: Floats,
-    parameter_count: int,
-    group_count: int,
+    has_factors: bool,
 ) -> None:
-    old_values, new_values, curvatures = changes
+    old_values, new_values, progress = changes
+    width, group_count = (FM_WIDTH, 2) if has_factors else (LINEAR_WIDTH, 1)
+    columns = np.empty((3, group_count, len(report)), np.float32)
+    accumulators, curvatures, scales = columns[0], columns[1], columns[2]
     for row in range(len(report)):
         for group in range(group_count):
-            curvature, start = curvatures[row, group], old_values[row, parameter_count + group]
-            size, end = (steps.linear, steps.factor)[group], start + steps.amplification * curvature
-            scale = _compute_report_scale(size, start, end, collinearities[group] * curvature)
-            for column in range(group, parameter_count if group else 1):
-                report[row, column] = scale * (new_values[row, column] - old_values[row, column])
-            report[row, parameter_count + group] = curvature
+            accumulators[group, row] = old_values[row, width + group]
+            curvatures[group, row] = progress[row, group]
+    for group in range(group_count):
+        _fill_report_scales(
+            (steps.linear, steps.factor)[group],
+            steps.amplification,
+            collinearities[group],
+            accumulators[group],
+            curvatures[group],
+            scales[group],
+        )
+    for row in range(len(report)):
+        old = load_parameters(old_values, has_factors, row)
+        new = load_parameters(new_values, has_factors, row)
+        distances = fill_vector(scales[0, row], scales[group_count - 1, row]) * (new - old)
+        store_parameters(report, has_factors, row, distances)
+        for group in range(group_count):
+            report[row, width + group] = curvatures[group, row]
         # The first column is about the sum of the errors. A frequent row must always be reported.
-        report[row, -1] = report[row, 0] * report[row, 0] + curvatures[row, 0] * curvatures[row, 0]
+        error, curvature = get_lane(distances, 0), curvatures[0, row]
+        report[row, width + group_count] = error * error + curvature * curvature
 
 
 @kernel
 def _fill_fm_report(
     changes: LocalChanges, steps: StepSettings, collinearities: tuple[float, float], report: Floats
 ) -> None:
-    _fill_report(changes, steps, collinearities, report, 1 + FACTOR_COUNT, 2)
+    _fill_report(changes, steps, collinearities, report, True)
 
 
 @kernel
 def _fill_linear_report(
     changes: LocalChanges, steps: StepSettings, collinearities: tuple[float, float], report: Floats
 ) -> None:
-    _fill_report(changes, steps, collinearities, report, 1, 1)
+    _fill_report(changes, steps, collinearities, report, False)
 
 
 @inline_kernel

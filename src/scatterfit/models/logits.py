@@ -1,7 +1,5 @@
 """The logit of a hashed model. `RowShape` has the columns."""
 
-from collections.abc import Iterable
-
 import numpy as np
 
 from scatterfit.data.interface import RowBatch
@@ -10,7 +8,7 @@ from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
 from scatterfit.models.arithmetic import prefetch_row
 from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.shape import LINEAR_SHAPE, RowShape
-from scatterfit.models.vector import Vector, fill_vector, get_lane, load_vector, sum_rest
+from scatterfit.models.vector import Vector, fill_vector, get_lane, load_vector, store_vector, sum_rest
 
 BLOCK_ROW_COUNT = 32
 """The rows whose hash buckets are prefetched together."""
@@ -30,19 +28,20 @@ def compute_logits(table: Floats, shape: RowShape, bias: float, batch: RowBatch)
 
 
 @borrowing_kernel
-def prefetch_block(table: Floats, hashes: Indices, rows: Iterable[int], block: Indices) -> None:
-    """Fill `block` with the hash buckets of `rows`, and start loading them from `table`.
+def compute_hash_bucket(hash_value: np.uint32, hash_bucket_count: int) -> np.uint32:
+    return np.uint32(np.uint64(hash_value) * np.uint64(np.uint32(hash_bucket_count)) >> 32)
+
+
+@borrowing_kernel
+def prefetch_block(table: Floats, hashes: Indices, block: Indices) -> None:
+    """Fill the first rows of `block` with the hash buckets of `hashes`, and start loading them.
 
     A prefetch that misses the TLB stalls the instructions after it. In a loop of their own, many
     such misses overlap (`journal/training-kernel.md`).
     """
-    count = 0
-    for row in rows:
-        for field in range(hashes.shape[1]):
-            product = np.uint64(hashes[np.uint64(row), field]) * np.uint64(len(table))
-            block[np.uint64(count), field] = product >> np.uint64(32)
-        count += 1
-    for hash_bucket in block[:count].flat:
+    for index in range(hashes.size):
+        block.flat[index] = compute_hash_bucket(hashes.flat[index], len(table))
+    for hash_bucket in block[: len(hashes)].flat:
         prefetch_row(table, hash_bucket)
         if table.shape[1] == _UNALIGNED_COLUMN_COUNT:
             prefetch_row(table, hash_bucket + 1)
@@ -52,6 +51,15 @@ def prefetch_block(table: Floats, hashes: Indices, rows: Iterable[int], block: I
 def load_parameters(table: Floats, has_factors: bool, index: np.uint32) -> Vector:
     """Return the linear weight and the factors, which are 0 in a linear model."""
     return load_vector(table, index, 0) if has_factors else fill_vector(table[index, 0], ZERO)
+
+
+@borrowing_kernel
+def store_parameters(table: Floats, has_factors: bool, index: np.uint32, values: Vector) -> None:
+    """Invert `load_parameters`."""
+    if has_factors:
+        store_vector(table, index, 0, values)
+    else:
+        table[index, 0] = get_lane(values, 0)
 
 
 @inline_kernel
@@ -67,7 +75,7 @@ def _fill_logits(
     block = np.empty((BLOCK_ROW_COUNT, hashes.shape[1]), np.uint32)
     for start in range(0, len(hashes), BLOCK_ROW_COUNT):
         rows = range(start, min(start + BLOCK_ROW_COUNT, len(hashes)))
-        prefetch_block(table, hashes, rows, block)
+        prefetch_block(table, hashes[start : start + BLOCK_ROW_COUNT], block)
         for index, row in enumerate(rows):
             sums = squares = fill_vector(ZERO, ZERO)
             for field in range(hashes.shape[1]):

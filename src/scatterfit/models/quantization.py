@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.kernels import inline_kernel, kernel
-from scatterfit.models.arithmetic import prefetch_row
+from scatterfit.models.arithmetic import hash_counter, prefetch_row
 from scatterfit.models.arrays import Bytes, Floats, Indices
 from scatterfit.models.columns import Kind
 
@@ -28,10 +28,7 @@ MAX_DITHER = 2**DISCARDED_BIT_COUNT - 1
 @inline_kernel
 def compute_dither(seed: int, counter: int) -> np.uint32:
     """Return 20 pseudorandom bits, or the midpoint of their range if `seed` is 0."""
-    bits = np.uint32(seed + counter * 0x9E3779B1)
-    bits = np.uint32((bits ^ (bits >> 16)) * 0x21F0AAAD)
-    bits = np.uint32((bits ^ (bits >> 15)) * 0x735A2D97)
-    return np.uint32(bits >> 12) if seed else np.uint32(MAX_DITHER // 2)
+    return hash_counter(seed, counter) if seed else np.uint32(MAX_DITHER // 2)
 
 
 @inline_kernel

@@ -6,7 +6,7 @@ from scatterfit.kernels import kernel
 from scatterfit.models.arrays import Floats, Indices
 from scatterfit.models.quantization import MAX_DITHER, TILE_SIZE, compute_dither
 
-MIN_PROBABILITY = 1 / 16
+MIN_PROBABILITY, ONE = np.float32(1 / 16), np.float32(1)
 
 
 @kernel
@@ -21,18 +21,25 @@ def sample_rows(
     """
     count, row_bits = 0, rows.view(np.uint32)
     positions, weights = np.empty(len(rows), np.uint32), np.empty(len(rows), np.float32)
-    for entry in range(len(rows)):
-        positions[count], weights[count] = entry, 1
-        if threshold:
-            probability = np.sqrt(rows[entry, squared_error_column]) * np.float32(1 / threshold)
-            probability = max(probability, np.float32(MIN_PROBABILITY)) if probability < 1 else 1
-            weights[count] = 1 / probability
-            count += compute_dither(seed, -1 - entry) < probability * (MAX_DITHER + 1)
-        else:
+    if threshold:
+        for entry in range(len(rows)):
+            weights[entry] = rows[entry, squared_error_column]
+        for entry in range(len(rows)):  # This loop is vectorized.
+            probability = np.sqrt(weights[entry]) * np.float32(1 / threshold)
+            probability = max(probability, MIN_PROBABILITY) if probability < ONE else ONE
+            dither = np.float32(np.int32(compute_dither(seed, -1 - entry)))
+            is_kept = dither < probability * np.float32(MAX_DITHER + 1)
+            weights[entry] = np.float32(is_kept) / probability
+    else:
+        for entry in range(len(rows)):
             bits = np.uint32(0)
             for column in range(rows.shape[1]):
                 bits |= row_bits[entry, column]
-            count += bits != 0
+            weights[entry] = bits != 0
+    for entry in range(len(rows)):
+        weight = weights[entry]
+        positions[count], weights[count] = entry, weight
+        count += weight > 0
     columns = np.empty((rows.shape[1], count), np.float32)
     for start in range(0, count, TILE_SIZE):
         entries = range(np.uint32(start), np.uint32(min(start + TILE_SIZE, count)))

@@ -14,7 +14,7 @@ import numpy as np
 
 from scatterfit.data.interface import RowBatch
 from scatterfit.errors import ModelError
-from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
+from scatterfit.kernels import borrowing_kernel, kernel
 from scatterfit.models.arithmetic import compute_loss, compute_probability, mix_bits, prefetch_row
 from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.interface import LOSS_SCALE, Statistics
@@ -39,6 +39,17 @@ FINAL_DECAY = 0.03
 """The weight of the sequential learner's last row."""
 
 
+class _Sample(NamedTuple):
+    """The rows of a batch that take a step."""
+
+    labels: Floats
+    """Of the whole batch."""
+    rows: Indices
+    hashes: Indices
+    """One row for each of `rows`."""
+    first_row_index: int
+
+
 class _Workspace(NamedTuple):
     block: Indices
     """The hash buckets of `BLOCK_ROW_COUNT` rows, and `LANE_COUNT` rows of zeros."""
@@ -61,21 +72,24 @@ def train_batch(
     to the progress columns. `first_row_index` decides the sampling and the decay.
     """
     labels, hashes = view_read_only(batch.labels), view_read_only(batch.hashes)
-    field_count = hashes.shape[1]
+    rows, field_count = _select_rows(labels, settings, first_row_index), hashes.shape[1]
+    if len(rows) < len(labels):
+        hashes = view_read_only(hashes.take(rows, axis=0))
     workspace = _Workspace(
         np.zeros((BLOCK_ROW_COUNT + LANE_COUNT, field_count), np.uint32),
         np.empty(BLOCK_ROW_COUNT * field_count, np.uint32),
         create_fields(field_count),
     )
     train_rows = _train_fm_rows if shape.group_count > 1 else _train_linear_rows
-    loss, prediction = train_rows(table, labels, hashes, settings, first_row_index, log, workspace)
+    sample = _Sample(labels, rows, hashes, first_row_index)
+    loss, prediction = train_rows(table, sample, settings, log, workspace)
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
     positive_count = int(np.count_nonzero(labels))
     return Statistics(len(labels), positive_count, loss, scaled_prediction_sum=prediction)
 
 
-@inline_kernel
+@kernel
 def _select_rows(labels: Floats, settings: StepSettings, first_row_index: int) -> Indices:
     """Return the positive rows and a sample of the others."""
     rows, count = np.empty(len(labels), np.uint32), 0
@@ -91,18 +105,13 @@ def _load_block(
     table: Floats,
     has_factors: bool,
     hashes: Indices,
-    remaining_rows: Indices,
     settings: StepSettings,
     log: UndoLog,
     workspace: _Workspace,
 ) -> None:
-    """Fill `workspace.block` from the first `remaining_rows`, and log its hash buckets."""
-    for row in remaining_rows[BLOCK_ROW_COUNT : 2 * BLOCK_ROW_COUNT]:
-        for field in range(0, hashes.shape[1], HASHES_PER_CACHE_LINE):
-            prefetch_row(hashes[row], field)
-    rows = remaining_rows[:BLOCK_ROW_COUNT]
-    block = workspace.block[: len(rows)]
-    prefetch_block(table, hashes, rows, block)
+    """Fill `workspace.block` from the first rows of `hashes`, and log its hash buckets."""
+    block = workspace.block[: min(len(hashes), BLOCK_ROW_COUNT)]
+    prefetch_block(table, hashes[:BLOCK_ROW_COUNT], block)
     save_values(table, has_factors, log, block, workspace.unsaved)
     if not settings.is_sequential:
         prefetch_saved_parameters(log, block)
@@ -112,19 +121,19 @@ def _load_block(
 def _train_rows(
     table: Floats,
     has_factors: bool,
-    labels: Floats,
-    hashes: Indices,
-    rows: Indices,
+    sample: _Sample,
     settings: StepSettings,
-    first_row_index: int,
     log: UndoLog,
     workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
     scaled_loss_sum, prediction_sum, l2, fields = 0, 0, settings.l2_regularization, workspace.fields
+    labels, rows, hashes, first_row_index = sample
     for index, row in enumerate(rows):
         if index % BLOCK_ROW_COUNT == 0:
-            _load_block(table, has_factors, hashes, rows[index:], settings, log, workspace)
+            _load_block(table, has_factors, hashes[index:], settings, log, workspace)
+        for field in range(0, hashes.shape[1], HASHES_PER_CACHE_LINE):
+            prefetch_row(hashes[min(index + BLOCK_ROW_COUNT, len(rows) - 1)], field)
         hash_buckets = workspace.block[index % BLOCK_ROW_COUNT]
         logit, sums = load_parents(table, has_factors, settings, log, hash_buckets, fields)
         if not np.isfinite(logit):
@@ -155,34 +164,18 @@ def _train_rows(
 # Separate kernels make `has_factors` a constant.
 @kernel
 def _train_fm_rows(
-    table: Floats,
-    labels: Floats,
-    hashes: Indices,
-    settings: StepSettings,
-    first_row_index: int,
-    log: UndoLog,
-    workspace: _Workspace,
+    table: Floats, sample: _Sample, settings: StepSettings, log: UndoLog, workspace: _Workspace
 ) -> tuple[int, int]:
     # After these checks, the compiler treats the strides as constants.
     assert table.shape[1] == FM_COLUMN_COUNT
     assert log.entry_numbers.shape[1] == FM_COLUMN_COUNT
     assert log.halves.shape[1] == 2 * FM_COLUMN_COUNT
     assert workspace.fields.parents.shape[1] == workspace.fields.gradients.shape[1] == FM_WIDTH
-    rows = _select_rows(labels, settings, first_row_index)
-    return _train_rows(table, True, labels, hashes, rows, settings, first_row_index, log, workspace)
+    return _train_rows(table, True, sample, settings, log, workspace)
 
 
 @kernel
 def _train_linear_rows(
-    table: Floats,
-    labels: Floats,
-    hashes: Indices,
-    settings: StepSettings,
-    first_row_index: int,
-    log: UndoLog,
-    workspace: _Workspace,
+    table: Floats, sample: _Sample, settings: StepSettings, log: UndoLog, workspace: _Workspace
 ) -> tuple[int, int]:
-    rows = _select_rows(labels, settings, first_row_index)
-    return _train_rows(
-        table, False, labels, hashes, rows, settings, first_row_index, log, workspace
-    )
+    return _train_rows(table, False, sample, settings, log, workspace)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from scatterfit.kernels import borrowing_kernel, kernel
 from scatterfit.models.arithmetic import prefetch_row
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
-from scatterfit.models.logits import ZERO, load_parameters
+from scatterfit.models.logits import ZERO, load_parameters, store_parameters
 from scatterfit.models.shape import (
     FM_SHAPE,
     FM_VALUE_COUNT,
@@ -212,40 +212,50 @@ def _list_set_bits(words: NDArray[np.uint64], start: int, stop: int, indices: In
 
 
 @borrowing_kernel
-def _restore_rows(
-    table: Floats, has_factors: bool, log: UndoLog, hash_buckets: Indices, changes: LocalChanges
+def _restore_row(
+    table: Floats,
+    has_factors: bool,
+    log: UndoLog,
+    hash_bucket: np.uint32,
+    changes: LocalChanges,
+    row: np.uint32,
 ) -> None:
     old_values, new_values, progress = changes
     width = FM_WIDTH if has_factors else LINEAR_WIDTH
     value_count = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT
-    saved_start = FM_SAVED_START if has_factors else LINEAR_SAVED_START
+    parameters = load_saved_parameters(has_factors, log, hash_bucket)
+    entry = np.uint32(log.entry_numbers[hash_bucket, -1] - 1)
+    if log.is_inline:
+        for column in range(width):
+            half = (FM_SAVED_START if has_factors else LINEAR_SAVED_START) + column
+            log.halves[hash_bucket, half] = 0
+    else:
+        log.entry_numbers[hash_bucket, -1] = 0
+    store_parameters(new_values, has_factors, row, load_parameters(table, has_factors, hash_bucket))
+    store_parameters(old_values, has_factors, row, parameters)
+    store_parameters(table, has_factors, hash_bucket, parameters)
+    for group in range(value_count - width):
+        column = width + group
+        new_values[row, column] = accumulator = table[hash_bucket, column]
+        if not log.is_inline:
+            table[hash_bucket, column] = accumulator = log.values[entry, column]
+        old_values[row, column] = accumulator
+        progress[row, group] = table[hash_bucket, value_count + group]
+        table[hash_bucket, value_count + group] = 0
+
+
+@borrowing_kernel
+def _restore_rows(
+    table: Floats, has_factors: bool, log: UndoLog, hash_buckets: Indices, changes: LocalChanges
+) -> None:
     for step in range(len(hash_buckets) + 2 * PREFETCH_DISTANCE):
         if step < len(hash_buckets):
             prefetch_row(table, hash_buckets[step])
         if not log.is_inline and 0 <= step - PREFETCH_DISTANCE < len(hash_buckets):
             _prefetch_entry(log, hash_buckets[step - PREFETCH_DISTANCE])
-        if step < 2 * PREFETCH_DISTANCE:
-            continue
-        row = np.uint64(step - 2 * PREFETCH_DISTANCE)
-        hash_bucket = hash_buckets[row]
-        if log.is_inline:
-            for column in range(width):
-                half = saved_start + column
-                old_values[row, column] = _decode_bfloat16(~log.halves[hash_bucket, half])
-                log.halves[hash_bucket, half] = 0
-            for column in range(width, value_count):
-                old_values[row, column] = table[hash_bucket, column]
-        else:
-            entry = np.uint32(log.entry_numbers[hash_bucket, -1] - 1)
-            log.entry_numbers[hash_bucket, -1] = 0
-            for column in range(value_count):
-                old_values[row, column] = log.values[entry, column]
-        for column in range(value_count):
-            new_values[row, column] = table[hash_bucket, column]
-            table[hash_bucket, column] = old_values[row, column]
-        for group in range(value_count - width):
-            progress[row, group] = table[hash_bucket, value_count + group]
-            table[hash_bucket, value_count + group] = 0
+        if step >= 2 * PREFETCH_DISTANCE:
+            row = np.uint32(step - 2 * PREFETCH_DISTANCE)
+            _restore_row(table, has_factors, log, hash_buckets[row], changes, row)
 
 
 @kernel
