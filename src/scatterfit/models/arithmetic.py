@@ -24,7 +24,9 @@ def compute_exp(x: float) -> float:
     r2 = r * r
     low = (1 + r) + r2 * (1 / 2 + r * (1 / 6))
     high = (1 / 24 + r * (1 / 120)) + r2 * ((1 / 720 + r * (1 / 5040)) + r2 * (1 / 40320))
-    return float((low + r2 * r2 * high) * np.int64(np.int64(biased_exponent) << 52).view(np.float64))
+    return float(
+        (low + r2 * r2 * high) * np.int64(np.int64(biased_exponent) << 52).view(np.float64)
+    )
 
 
 @kernel

@@ -137,7 +137,9 @@ def _fill_report_scales(
         start, curvature = accumulators[row], curvatures[row]
         end = start + amplification * curvature
         inverse_step = 0.5 * (compute_inverse_step(size, start) + compute_inverse_step(size, end))
-        scales[row] = inverse_step / _compute_coverage_ratio(collinearity * curvature / inverse_step)
+        scales[row] = inverse_step / _compute_coverage_ratio(
+            collinearity * curvature / inverse_step
+        )
 
 
 @inline_kernel
@@ -165,7 +167,8 @@ def _fill_report(
             curvatures[group],
             scales[group],
         )
-    for row in range(len(report)):
+    for index in range(len(report)):
+        row = np.uint32(index)
         old = load_parameters(old_values, has_factors, row)
         new = load_parameters(new_values, has_factors, row)
         distances = fill_vector(scales[0, row], scales[group_count - 1, row]) * (new - old)

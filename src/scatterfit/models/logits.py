@@ -8,9 +8,16 @@ from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
 from scatterfit.models.arithmetic import prefetch_row
 from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.shape import LINEAR_SHAPE, RowShape
-from scatterfit.models.vector import Vector, fill_vector, get_lane, load_vector, store_vector, sum_rest
+from scatterfit.models.vector import (
+    Vector,
+    fill_vector,
+    get_lane,
+    load_vector,
+    store_vector,
+    sum_rest,
+)
 
-BLOCK_ROW_COUNT = 32
+BLOCK_ROW_COUNT = 16
 """The rows whose hash buckets are prefetched together."""
 _UNALIGNED_COLUMN_COUNT = LINEAR_SHAPE.min_column_count
 """A row of this size can end in the next cache line."""

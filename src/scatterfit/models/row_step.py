@@ -77,25 +77,10 @@ def load_parents(
 
 
 @borrowing_kernel
-def compute_gradients(
-    table: Floats,
-    has_factors: bool,
-    settings: StepSettings,
-    sums: Vector,
-    hash_buckets: Indices,
-    fields: Fields,
-) -> np.float32:
-    """Fill `fields.gradients`. Return the linearized logit's change by a shard's earlier steps."""
-    changes = fill_vector(ZERO, ZERO)
-    for field in range(len(hash_buckets)):
-        parent = load_vector(fields.parents, field, 0)
-        gradient = blend_vectors(fill_vector(ONE, ONE), sums - parent)
-        if has_factors:
-            store_vector(fields.gradients, field, 0, gradient)
-        if not settings.is_sequential:
-            distance = load_parameters(table, has_factors, hash_buckets[field]) - parent
-            changes = changes + gradient * distance
-    return np.float32(get_lane(changes, 0) + sum_rest(changes))
+def _fill_gradients(sums: Vector, field_count: int, fields: Fields) -> None:
+    for field in range(field_count):
+        rest = sums - load_vector(fields.parents, field, 0)
+        store_vector(fields.gradients, field, 0, blend_vectors(fill_vector(ONE, ONE), rest))
 
 
 @borrowing_kernel
@@ -114,15 +99,17 @@ def prepare_steps(
     has_factors: bool,
     settings: StepSettings,
     log: UndoLog,
+    sums: Vector,
     curvature: np.float32,
     hash_buckets: Indices,
     fields: Fields,
-) -> np.float32:
-    """Fill the rest of `fields` and return the sum of the responses.
+) -> None:
+    """Fill the rest of `fields`.
 
     `hash_buckets` must be followed by `LANE_COUNT` valid ones.
     """
     group_count = (len(hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
+    _fill_gradients(sums, len(hash_buckets) if has_factors else 0, fields)
     for group in range(group_count if has_factors else 0):
         norms = _compute_norms(fields.gradients, group * LANE_COUNT)
         store_vector(fields.norms, 0, group * LANE_COUNT, norms)
@@ -151,10 +138,26 @@ def prepare_steps(
             store_vector(fields.factor_steps, 0, field, steps)
             responses = responses + np.float32(FACTOR_COUNT) * steps * norms
         store_vector(fields.responses, 0, field, responses)
-    response = ZERO
+
+
+@borrowing_kernel
+def sum_fields(
+    table: Floats, has_factors: bool, settings: StepSettings, hash_buckets: Indices, fields: Fields
+) -> tuple[np.float32, np.float32]:
+    """Return the sum of the responses, and the linearized logit's change by a shard's steps.
+
+    In one loop, the latencies of the two sums overlap.
+    """
+    response, changes = ZERO, fill_vector(ZERO, ZERO)
     for field in range(len(hash_buckets)):
         response += fields.responses[0, field]
-    return response
+        if not settings.is_sequential:
+            parameters = load_parameters(table, has_factors, hash_buckets[field])
+            change = parameters - load_vector(fields.parents, field, 0)
+            if has_factors:
+                change = load_vector(fields.gradients, field, 0) * change
+            changes = changes + change
+    return response, np.float32(get_lane(changes, 0) + sum_rest(changes))
 
 
 @borrowing_kernel
@@ -168,7 +171,10 @@ def apply_steps(
     fields: Fields,
 ) -> None:
     """`terms` are the row's weighted error, curvature and L2 penalty."""
-    (error, curvature, penalty), (_, gradients, norms, linear_steps, factor_steps, _) = terms, fields
+    (error, curvature, penalty), (_, gradients, norms, linear_steps, factor_steps, _) = (
+        terms,
+        fields,
+    )
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
         column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT

@@ -23,10 +23,10 @@ from scatterfit.models.row_step import (
     ONE,
     Fields,
     apply_steps,
-    compute_gradients,
     create_fields,
     load_parents,
     prepare_steps,
+    sum_fields,
 )
 from scatterfit.models.shape import FM_SHAPE, FM_WIDTH, RowShape
 from scatterfit.models.step_sizes import StepSettings
@@ -142,8 +142,8 @@ def _train_rows(
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
         curvature = np.float32(probability * (1 - probability))
-        change = compute_gradients(table, has_factors, settings, sums, hash_buckets, fields)
-        response = prepare_steps(table, has_factors, settings, log, curvature, hash_buckets, fields)
+        prepare_steps(table, has_factors, settings, log, sums, curvature, hash_buckets, fields)
+        response, change = sum_fields(table, has_factors, settings, hash_buckets, fields)
         loss = compute_loss(prediction, labels[row]) * LOSS_SCALE
         rate = 1.0 if labels[row] else settings.negative_rate
         scaled_loss_sum += int(loss / rate + 0.5)
