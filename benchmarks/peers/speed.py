@@ -34,6 +34,7 @@ def measure_shard(model_type: str, row_count: int) -> dict:
     model = one_machine.prepare_model(arguments, sample.TOTAL_ROW_COUNT)[0]
     count, start_time = max(1, round(row_count / CONTRIBUTION_ROW_COUNT)), time.process_time()
     replica = model.create_replica()
+    assert replica.learner.arrays  # Fills the table, as in every round after the first.
     with ThreadPoolExecutor(1) as executor:
         reader = one_machine.SampleReader(arguments, executor)
         for index in range(count):

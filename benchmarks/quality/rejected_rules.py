@@ -50,7 +50,7 @@ def measure_improvement(rule, workload, shard_count, round_count, row_count):
     _, sequential = resolve_model(MODEL, TrainingConfig(shard_count=1), summary)
     settings, collinearity = derive_step_settings(sequential, summary), 1.5 * workload.field_count
     table = allocate_rows(MODEL.parameter_count // 8, FM_SHAPE.column_count)
-    initialize_values(table, 0, FM_SHAPE, 0)
+    initialize_values(table, range(len(table)), FM_SHAPE, 0)
     velocity, read = np.zeros((len(table), 8)), workloads.create_reader(workload, row_count, False)
     training = TrainingConfig(shard_count=shard_count, round_count=round_count)
     for round_index in range(1, round_count + 1):

@@ -120,13 +120,6 @@ def test_sampling_does_not_hide_a_non_finite_row():
         Table(sampling_threshold=1.0).run_round(report)
 
 
-def test_threads_do_not_change_the_sections(monkeypatch):
-    exchange, report = Table(sampling_threshold=0.8).exchange, generate_report()
-    expected = exchange.build_sections(INDICES, report.__getitem__, 0)
-    monkeypatch.setattr(table_exchange, "MIN_PARALLEL_ENTRY_COUNT", 0)
-    assert exchange.build_sections(INDICES, report.__getitem__, 0) == expected
-
-
 @pytest.mark.parametrize("settings", [{"is_quantized": False}, {"has_bfloat16_values": True}])
 def test_a_merge_overwrites_a_writable_parent_and_copies_a_read_only_one(settings):
     exchange = Table(**settings).exchange

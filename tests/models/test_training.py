@@ -60,7 +60,7 @@ def test_kernel_matches_the_definition(field_count, model_type, shard_count, l2_
     )
     shape, settings = ROW_SHAPES[model_type], derive_step_settings(training, SUMMARY)
     table = allocate_rows(1000, shape.column_count)
-    initialize_values(table, 0, shape, 0)
+    initialize_values(table, range(len(table)), shape, 0)
     expected, loss_sum = train_in_float64(table, shape, settings, hash_buckets, labels)
     statistics = train_batch(table, shape, batch, settings, 0, create_undo_log(table, shape))
     np.testing.assert_allclose(table[:, : shape.parameter_count], expected, atol=1e-4)

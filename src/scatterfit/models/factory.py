@@ -63,7 +63,9 @@ def create_model(
         grid,
         rule,
         shape.value_layout,
-        lambda rows, first_row: initialize_values(rows, first_row, shape, training.seed),
+        lambda rows, start: initialize_values(
+            rows, range(start, start + len(rows)), shape, training.seed
+        ),
         encoding or derive_encoding_settings(training, summary, partition.row_count),
     )
     spec = HashedSpec(
@@ -106,6 +108,7 @@ def compile_kernels(model: ModelConfig) -> None:
     instance = create_model(*configs, summary, create_grid(2))
     replica = instance.create_replica()
     batch = RowBatch(np.array([0, 1], np.float32), np.zeros((2, 2), np.uint32))
+    replica.train_shard([batch], 0, [])  # The first shard has kernels of its own.
     contribution = replica.train_shard([batch], 0, [])
     sections = instance.sum_sections(0, contribution.sections[:1])
     _, delta = instance.merge_slice(0, None, sections, [contribution.statistics])

@@ -167,8 +167,7 @@ def _fill_report(
             curvatures[group],
             scales[group],
         )
-    for index in range(len(report)):
-        row = np.uint32(index)
+    for row in range(len(report)):
         old = load_parameters(old_values, has_factors, row)
         new = load_parameters(new_values, has_factors, row)
         distances = fill_vector(scales[0, row], scales[group_count - 1, row]) * (new - old)

@@ -4,7 +4,7 @@ import numpy as np
 
 from scatterfit.kernels import kernel
 from scatterfit.models.arithmetic import compute_log, mix_bits
-from scatterfit.models.arrays import Floats
+from scatterfit.models.arrays import Floats, Indices
 from scatterfit.models.shape import FACTOR_COUNT, RowShape
 from scatterfit.models.stored_matrix import round_to_bfloat16
 
@@ -21,9 +21,13 @@ def compute_bias(positive_rate: float) -> float:
 
 
 def initialize_values(
-    rows: Floats, first_hash_bucket: int, shape: RowShape, seed: int, is_bfloat16: bool = False
+    rows: Floats,
+    hash_buckets: Indices | range,
+    shape: RowShape,
+    seed: int,
+    is_bfloat16: bool = False,
 ) -> None:
-    """Write the values of version 0 into `rows`, which must be 0."""
+    """Write version 0 of `hash_buckets` into `rows`, whose linear weights must be 0."""
     factors = (np.arange(256, dtype=np.float32) - 127.5) * np.float32(MAX_INITIAL_FACTOR / 127.5)
     accumulators = np.array([INITIAL_LINEAR_ACCUMULATOR, INITIAL_FACTOR_ACCUMULATOR], np.float32)
     if is_bfloat16:
@@ -31,18 +35,20 @@ def initialize_values(
         round_to_bfloat16(accumulators)
     if shape.group_count == 1:
         rows[:, shape.parameter_count] = accumulators[0]
-    else:
-        _initialize_fm_rows(rows, first_hash_bucket, np.uint64(seed), factors, accumulators)
+        return
+    if isinstance(hash_buckets, range):
+        hash_buckets = np.arange(hash_buckets.start, hash_buckets.stop, dtype=np.uint32)
+    _initialize_fm_rows(rows, hash_buckets, np.uint64(seed), factors, accumulators)
 
 
 @kernel
 def _initialize_fm_rows(
-    rows: Floats, first_hash_bucket: int, seed: np.uint64, factors: Floats, accumulators: Floats
+    rows: Floats, hash_buckets: Indices, seed: np.uint64, factors: Floats, accumulators: Floats
 ) -> None:
     """Draw each factor from `factors`, by one byte of a 64-bit hash of its hash bucket."""
     key = mix_bits(seed + np.uint64(1))
     for row in range(len(rows)):
-        bits = mix_bits(key + np.uint64(first_hash_bucket + row) * np.uint64(0x9E3779B97F4A7C15))
+        bits = mix_bits(key + np.uint64(hash_buckets[row]) * np.uint64(0x9E3779B97F4A7C15))
         for column in range(1, 1 + FACTOR_COUNT):
             rows[row, column] = factors[np.uint8(bits >> np.uint64(8 * column))]
         rows[row, 1 + FACTOR_COUNT], rows[row, 2 + FACTOR_COUNT] = accumulators[0], accumulators[1]

@@ -23,6 +23,8 @@ _UNALIGNED_COLUMN_COUNT = LINEAR_SHAPE.min_column_count
 """A row of this size can end in the next cache line."""
 ZERO = np.float32(0)
 
+Index = int | np.uint32
+
 
 def compute_logits(table: Floats, shape: RowShape, bias: float, batch: RowBatch) -> Floats:
     """Return the logit of each row. Only the parameter columns of `table` need to exist."""
@@ -40,7 +42,7 @@ def compute_hash_bucket(hash_value: np.uint32, hash_bucket_count: int) -> np.uin
 
 
 @borrowing_kernel
-def prefetch_block(table: Floats, hashes: Indices, block: Indices) -> None:
+def prefetch_block(table: Floats | Indices, hashes: Indices, block: Indices) -> None:
     """Fill the first rows of `block` with the hash buckets of `hashes`, and start loading them.
 
     A prefetch that misses the TLB stalls the instructions after it. In a loop of their own, many
@@ -55,13 +57,13 @@ def prefetch_block(table: Floats, hashes: Indices, block: Indices) -> None:
 
 
 @inline_kernel
-def load_parameters(table: Floats, has_factors: bool, index: np.uint32) -> Vector:
+def load_parameters(table: Floats, has_factors: bool, index: Index) -> Vector:
     """Return the linear weight and the factors, which are 0 in a linear model."""
     return load_vector(table, index, 0) if has_factors else fill_vector(table[index, 0], ZERO)
 
 
 @borrowing_kernel
-def store_parameters(table: Floats, has_factors: bool, index: np.uint32, values: Vector) -> None:
+def store_parameters(table: Floats, has_factors: bool, index: Index, values: Vector) -> None:
     """Invert `load_parameters`."""
     if has_factors:
         store_vector(table, index, 0, values)

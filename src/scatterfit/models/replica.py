@@ -1,31 +1,30 @@
 """A full copy of a hashed model."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from scatterfit.buffers import Buffer
 from scatterfit.config.model import TrainingConfig
 from scatterfit.data.interface import RowBatch
-from scatterfit.grid import split_evenly
-from scatterfit.models.arrays import Floats, Indices, allocate_rows
+from scatterfit.models.arrays import Floats, Indices
 from scatterfit.models.divergence import check_final_loss, check_progressive_loss
 from scatterfit.models.initialization import initialize_values
 from scatterfit.models.interface import Statistics, sum_statistics
+from scatterfit.models.lazy_table import LazyTable
 from scatterfit.models.logits import compute_logits
 from scatterfit.models.merge_rule import MergeRule
 from scatterfit.models.metrics import evaluate_logits, sum_losses
-from scatterfit.models.pages import FAULT_THREAD_COUNT
 from scatterfit.models.partition import TablePartition, split_into_blocks
 from scatterfit.models.shape import RowShape
 from scatterfit.models.step_sizes import StepSettings, derive_shard_settings
 from scatterfit.models.table_exchange import TableExchange
 from scatterfit.models.training import train_batch
 from scatterfit.models.undo_log import (
-    UndoLog,
     create_undo_log,
+    find_saved,
     flush_undo_log,
     list_touched_hash_buckets,
     reset_undo_log,
@@ -56,31 +55,39 @@ class HashedLearner:
         is_bfloat16, is_sequential = spec.exchange.is_bfloat16, spec.step_settings.is_sequential
         column_count = spec.shape.get_column_count(is_bfloat16, is_sequential)
         is_inline = is_bfloat16 and not is_sequential
-        self._table = allocate_rows(spec.partition.row_count, column_count)
-        self.arrays = [self._table]
-        self._log = create_undo_log(self._table, spec.shape, is_inline)
+        self._table = LazyTable(
+            (spec.partition.row_count, column_count),
+            partial(
+                initialize_values,
+                shape=spec.shape,
+                seed=spec.training.seed,
+                is_bfloat16=is_bfloat16,
+            ),
+        )
+        self._log = create_undo_log(self._table.rows, spec.shape, is_inline)
 
-        def initialize_part(part: range) -> None:
-            rows, is_bfloat16 = self._table[part.start : part.stop], spec.exchange.is_bfloat16
-            initialize_values(rows, part.start, spec.shape, spec.training.seed, is_bfloat16)
-
-        with ThreadPoolExecutor(FAULT_THREAD_COUNT) as executor:
-            list(executor.map(initialize_part, split_evenly(len(self._table), FAULT_THREAD_COUNT)))
+    @property
+    def arrays(self) -> list[Floats]:
+        return [self._table.wait_until_filled()]
 
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
     ) -> tuple[list[list[Buffer]], Statistics]:
-        table, shape, settings = self._table, self._spec.shape, self._spec.step_settings
+        table, shape, settings = self._table.rows, self._spec.shape, self._spec.step_settings
         check_progressive_loss(history, self._spec.training, self._bias)
         log, settings = self._log, derive_shard_settings(settings, shard_index)
         statistics, first_row_index = Statistics(), sum_statistics(history).row_count
+        if self._table.is_packed:
+            batches = map(self._table.pack_batch, batches)
+        else:
+            self._table.wait_until_filled()
         try:
             for batch in batches:
                 row_index = first_row_index + statistics.row_count
                 part = train_batch(table, shape, batch, settings, row_index, log)
                 flush_undo_log(log)
                 statistics = sum_statistics((statistics, part))
-            return [self._extract_sections(log, shard_index)], statistics
+            sections = self._spec.exchange.stream_sections(self._extract_block, shard_index)
         except BaseException:
             flush_undo_log(log)
             for block in split_into_blocks(range(len(table)), RESTORED_BLOCK_ROW_COUNT):
@@ -88,6 +95,8 @@ class HashedLearner:
             raise
         finally:
             self._log = reset_undo_log(table, shape, log)
+        self._table.start_filling()
+        return [sections], statistics
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
         """Raises `ModelError` if the batches of the divergence check have a high loss."""
@@ -95,7 +104,7 @@ class HashedLearner:
 
         def iterate_holdout() -> Iterator[tuple[Floats, Floats]]:
             for batch in batches:
-                logits = compute_logits(self._table, self._spec.shape, self._bias, batch)
+                logits = compute_logits(self.arrays[0], self._spec.shape, self._bias, batch)
                 if batch.is_divergence_check:
                     checked.append(sum_losses(logits, batch.labels))
                 else:
@@ -109,17 +118,20 @@ class HashedLearner:
         """`parameters` is a view: per hash bucket, the linear weight and then the factors."""
         return {
             "bias": np.array([self._spec.step_settings.bias], np.float32),
-            "parameters": self._table[:, : self._spec.shape.parameter_count],
+            "parameters": self.arrays[0][:, : self._spec.shape.parameter_count],
         }
 
-    def _extract_sections(self, log: UndoLog, shard_index: int) -> list[Buffer]:
-        """Restore and encode one block at a time, while its rows are in the CPU's cache."""
-        spec = self._spec
-
-        def build_block(block: range) -> tuple[Indices, Floats] | None:
-            if not len(touched := list_touched_hash_buckets(log, block)):
-                return None
-            changes = undo_changes(self._table, spec.shape, log, touched)
-            return touched, spec.rule.build_report(changes)
-
-        return spec.exchange.stream_sections(build_block, log.counts[0], shard_index)
+    def _extract_block(self, block: range) -> tuple[Indices, Floats] | None:
+        """Restore the hash buckets among `block`. Return those that were touched, and a report."""
+        shape, log = self._spec.shape, self._log
+        if self._table.is_packed:
+            touched, rows = self._table.list_packed_rows(block)
+            is_saved = find_saved(shape, log, rows)  # Negative sampling leaves some unused.
+            touched, rows = touched[is_saved], rows[is_saved]
+        else:
+            touched = rows = list_touched_hash_buckets(log, block)
+        if not len(touched):
+            return None
+        return touched, self._spec.rule.build_report(
+            undo_changes(self._table.rows, shape, log, rows)
+        )

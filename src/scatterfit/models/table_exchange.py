@@ -5,7 +5,6 @@ whatever the size of a slice is.
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
 import numpy as np
@@ -22,8 +21,6 @@ from scatterfit.models.sparse_rows import EMPTY_BLOCK, PayloadReader, RowCodec, 
 from scatterfit.models.stored_matrix import StoredMatrix, round_to_bfloat16
 
 MAX_BLOCK_VALUE_COUNT = 2**19
-MIN_PARALLEL_ENTRY_COUNT = 2**17
-ENCODING_THREAD_COUNT = 2
 
 
 class TableRule(Protocol):
@@ -84,7 +81,7 @@ class TableExchange:
         """Return one section per slice group for a report on the ascending `indices`.
 
         `build_report` returns the rows of a part of `indices`. It is called once for each block
-        with entries, possibly by several threads at a time.
+        with entries.
         """
 
         def build_block(block: range) -> tuple[Indices, Floats] | None:
@@ -92,13 +89,10 @@ class TableExchange:
             is_empty = entries.start == entries.stop
             return None if is_empty else (indices[entries], build_report(entries))
 
-        return self.stream_sections(build_block, len(indices), shard_index)
+        return self.stream_sections(build_block, shard_index)
 
     def stream_sections(
-        self,
-        build_block: Callable[[range], tuple[Indices, Floats] | None],
-        entry_count: int,
-        shard_index: int,
+        self, build_block: Callable[[range], tuple[Indices, Floats] | None], shard_index: int
     ) -> list[Buffer]:
         """Like `build_sections`. `build_block` returns a block's indices and report, if any."""
         column, settings = self._rule.squared_error_column, self._settings
@@ -116,10 +110,7 @@ class TableExchange:
             blocks = [block for index in group for block in self._blocks[index]]
             return self._report_codec.join_blocks(blocks, encode_block)
 
-        if entry_count < MIN_PARALLEL_ENTRY_COUNT:
-            return list(map(encode_section, self._grid.slice_groups))
-        with ThreadPoolExecutor(ENCODING_THREAD_COUNT) as executor:
-            return list(executor.map(encode_section, self._grid.slice_groups))
+        return list(map(encode_section, self._grid.slice_groups))
 
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
         """Return one partial sum per slice of the group."""

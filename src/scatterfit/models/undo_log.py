@@ -109,9 +109,14 @@ def undo_changes(
 def undo_remaining_changes(table: Floats, shape: RowShape, log: UndoLog, rows: range) -> None:
     """Restore every hash bucket among `rows` that `undo_changes` has not restored."""
     hash_buckets = list_touched_hash_buckets(log, rows)
+    undo_changes(table, shape, log, hash_buckets[find_saved(shape, log, hash_buckets)])
+
+
+def find_saved(shape: RowShape, log: UndoLog, hash_buckets: Indices) -> NDArray[np.bool_]:
+    """Return whether each of `hash_buckets` is in `log` and not restored yet."""
     saved_start = FM_SAVED_START if shape.group_count > 1 else LINEAR_SAVED_START
     markers = log.halves[:, saved_start] if log.is_inline else log.entry_numbers[:, -1]
-    undo_changes(table, shape, log, hash_buckets[markers[hash_buckets] != 0])
+    return markers[hash_buckets].astype(np.bool_)
 
 
 @borrowing_kernel
