@@ -13,7 +13,7 @@ import numpy as np
 
 from scatterfit.data.interface import RowBatch
 from scatterfit.kernels import kernel
-from scatterfit.models.arrays import Floats, Indices, allocate_rows
+from scatterfit.models.arrays import Floats, Indices, allocate_rows, view_read_only
 from scatterfit.models.logits import BLOCK_ROW_COUNT, compute_hash_bucket, prefetch_block
 from scatterfit.models.pages import FAULT_THREAD_COUNT
 from scatterfit.models.partition import split_into_blocks
@@ -42,8 +42,10 @@ class LazyTable:
     def pack_batch(self, batch: RowBatch) -> RowBatch:
         """Give each hash bucket of `batch` a row. Return `batch` with the hashes of the rows."""
         assert self._row_hashes is not None
-        start, hashes = self._packed_count, np.array(batch.hashes, order="C")
-        new_hash_buckets = _assign_rows(self._row_hashes, start, hashes)
+        start, hashes = self._packed_count, np.empty(batch.hashes.shape, np.uint32)
+        new_hash_buckets = _assign_rows(
+            self._row_hashes, start, view_read_only(batch.hashes), hashes
+        )
         self._packed_count += len(new_hash_buckets)
         self._initialize_rows(self.rows[start : self._packed_count], new_hash_buckets)
         return replace(batch, hashes=hashes)
@@ -75,22 +77,25 @@ class LazyTable:
 
 
 @kernel
-def _assign_rows(row_hashes: Indices, row_count: int, hashes: Indices) -> Indices:
-    """Replace `hashes`. Return the hash buckets that got the rows from `row_count` onward."""
+def _assign_rows(row_hashes: Indices, row_count: int, hashes: Indices, packed: Indices) -> Indices:
+    """Fill `packed`. Return the hash buckets that got the rows from `row_count` onward."""
+    assert row_hashes.shape[1] == 1  # The compiler treats the stride as a constant.
     new_hash_buckets, count = np.empty(hashes.size, np.uint32), 0
     block = np.empty((BLOCK_ROW_COUNT, hashes.shape[1]), np.uint32)
     for start in range(0, len(hashes), BLOCK_ROW_COUNT):
-        part = hashes[start : start + BLOCK_ROW_COUNT]
-        prefetch_block(row_hashes, part, block)
+        prefetch_block(row_hashes, hashes[start : start + BLOCK_ROW_COUNT], block)
+        part = packed[start : start + BLOCK_ROW_COUNT]
         for index in range(part.size):
             hash_bucket = block.flat[index]
-            if row_hashes[hash_bucket, 0] == 0:
+            if (row_hash := row_hashes[hash_bucket, 0]) == 0:
                 new_hash_buckets[count] = hash_bucket
                 count += 1
                 # The largest hash of a row is not 0.
                 limit = (np.uint64(row_count + count) << np.uint64(32)) - np.uint64(1)
-                row_hashes[hash_bucket, 0] = limit // np.uint64(len(row_hashes))
-            part.flat[index] = row_hashes[hash_bucket, 0]
+                row_hashes[hash_bucket, 0] = row_hash = np.uint32(
+                    limit // np.uint64(len(row_hashes))
+                )
+            part.flat[index] = row_hash
     return new_hash_buckets[:count]
 
 
