@@ -87,15 +87,13 @@ def _assign_rows(row_hashes: Indices, row_count: int, hashes: Indices, packed: I
         part = packed[start : start + BLOCK_ROW_COUNT]
         for index in range(part.size):
             hash_bucket = block.flat[index]
-            if (row_hash := row_hashes[hash_bucket, 0]) == 0:
+            if row_hashes[hash_bucket, 0] == 0:
                 new_hash_buckets[count] = hash_bucket
                 count += 1
                 # The largest hash of a row is not 0.
                 limit = (np.uint64(row_count + count) << np.uint64(32)) - np.uint64(1)
-                row_hashes[hash_bucket, 0] = row_hash = np.uint32(
-                    limit // np.uint64(len(row_hashes))
-                )
-            part.flat[index] = row_hash
+                row_hashes[hash_bucket, 0] = limit // np.uint64(len(row_hashes))
+            part.flat[index] = row_hashes[hash_bucket, 0]
     return new_hash_buckets[:count]
 
 
