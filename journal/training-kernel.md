@@ -85,15 +85,59 @@ table now gets one round per `parameter_count / 10` rows: at 50M parameters, 5M 
 | Shard of a linear model | 1.20, 1.15, 1.26 | 0.93, 0.91, 0.90 |
 | Parsing, within those | 0.25 to 0.27 | 0.18 to 0.20 |
 
-Vowpal Wabbit is a quarter faster there than on the busy Zen 5, and scatterfit is not. That machine
-has the lower ratios in [the comparison](../docs/comparison.md#speed-per-core).
+Vowpal Wabbit is a quarter faster there than on the busy Zen 5, and scatterfit is not.
+
+## Five times on Zen 3
+
+After the changes above, a shard took 1.0 to 1.2 µs per row on Zen 3, or 3.9 to 5.1 times the peer's
+rate: about 0.5 for training, 0.3 for restoring and encoding, and 0.2 for parsing.
+
+The first guess was the TLB, and the plan a small contiguous cache of the most frequent rows. Renumbering
+the hash buckets showed the limit of any such cache before one was built. Median ns per row of a shard's
+training, in three runs on Zen 3:
+
+| Layout | Training |
+| --- | --- |
+| The table as it is | 493, 561, 521 |
+| The 4,096 most frequent hash buckets adjacent | 513, 586, 487 |
+| The 65,536 most frequent ones adjacent | 466, 514, 499 |
+| All touched ones adjacent | 432, 652, 512 |
+| Everything within 256 kB | 388, 441, 425 |
+
+So four fifths of the time are instructions. The disassembly, with timer samples, showed where. The
+update loop had 33 instructions per field, because LLVM had not moved the test of the L2 penalty out of
+it. The report's loop was scalar, since AVX2 cannot convert a float64 to an int64. And Numba had
+widened the dither's 32-bit products to 64 bits.
+
+All variants ran in one process, alternating after every batch. Separate processes had differed by up
+to 25% with identical code. Each row adds to the one before, and a cell is the time relative to the
+start, in three runs on Zen 3:
+
+| Change | Shard, training | Sequential, training | Shard, restoring and encoding |
+| --- | --- | --- | --- |
+| **A constant for the penalty; gradients are stored once** | 0.93, 0.95, 0.94 | 0.92, 0.94, 0.92 | |
+| **Hash buckets in one flat loop per block; vector code for the report, sampling, dither and restoring** | 0.88, 0.91, 0.90 | 0.90, 0.91, 0.91 | 0.76, 0.77, 0.68 |
+| **The sums of the responses and of the changes in one loop** | 0.85, 0.88, 0.85 | 0.88, 0.91, 0.89 | |
+| **One encoding thread instead of two,** and blocks of 12 rows | 0.85, 0.86, 0.85 | 0.88, 0.90, 0.88 | 0.47, 0.54, 0.47 |
+| Blocks of 128 rows instead | 0.99, 1.00, 0.99 | 0.99, 1.03, 1.02 | |
+
+Blocks have 16 rows. In two profiles on a busy Zen 5, the parts of the second row took the report from
+106 to about 40 ns per row, restoring from 57 to 28, sampling from 47 to about 25, and quantizing from
+39 to 28.
+
+The second encoding thread was a wrong guess of the earlier design. With 300 blocks of 0.3 ms, the
+threads passed the GIL back and forth for 40% of their CPU time. At 1.7 vCPUs it saved less than 10 ms
+of a round.
 
 ## What is left
 
-Half of a shard's time is training, a fifth parsing, and a quarter restoring and encoding. Two more
-attempts gained nothing with AVX2: summing the losses in a loop of their own (412 ns both ways), and
-computing the report's scales in one (271 to 289 ns for the encoding, against 285 to 300).
+Over half of a shard's time is training, a quarter parsing, and a fifth restoring and encoding. Summing
+the losses in a loop of their own gained nothing (412 ns both ways).
 
-The kernel is at 1.3 to 1.5 times the roofline. A shard's sigmoid depends only on the parent version,
-so it could leave the chain, for a projected 50 ns. That needs a second loop structure, and a worker's
-link delivers only one row per 3,100 ns.
+Within training, a quarter is the prefetch loop, which waits for memory. The other loops have about 60
+instructions per field. Five of those multiply a hash bucket by the row size, and could go if every
+kernel indexed a flat table. A shard's sigmoid depends only on the parent version, so it could leave
+the dependency chain, for a projected 50 ns. Neither is built: a worker's link delivers only one row
+per 3,100 ns.
+
+Packing the table for [round 1](cold-start.md) costs 0.11 to 0.15 µs per row, in that round only.
