@@ -36,6 +36,15 @@ def job(tmp_path, monkeypatch):
     }
 
 
+@pytest.fixture
+def small_holdout(job, tmp_path, monkeypatch):
+    """Make `logs` a small input, and add a large plain file and a small compressed one."""
+    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 2**19)
+    (tmp_path / "large").write_bytes(ENCODERS["csv"](generate_rows(30_000)))
+    (tmp_path / "zstd").write_bytes(ENCODERS["zstd"](generate_rows(100)))
+    job["data"]["max_skipped_row_count"] = 30
+
+
 def test_workers_count_skipped_rows_like_the_reference(job):
     job["data"]["max_skipped_row_count"] = 30
     result, reference = scatterfit.train(job), scatterfit.train_reference(job)
@@ -46,6 +55,33 @@ def test_workers_count_skipped_rows_like_the_reference(job):
             30,
             10,
         )
+
+
+@pytest.mark.parametrize(
+    ("train", "holdout", "is_staged"),
+    [
+        ("large", ["csv"], False),
+        ("large", ["csv", "zstd"], True),
+        ("large", ["parquet"], True),
+        ("zstd", ["csv"], True),
+    ],
+)
+def test_small_plain_holdout_is_staged_only_with_the_training_rows(
+    job, small_holdout, train, holdout, is_staged
+):
+    job["data"] |= {"train": train, "holdout": [f"logs/{name}" for name in holdout]}
+    inputs = asyncio.run(inspect_inputs(scatterfit.load_job(job), None))
+    assert inputs.holdout.is_exact
+    assert inputs.holdout.needs_staging == is_staged
+
+
+def test_small_holdout_has_the_same_result_without_staging(job, small_holdout):
+    job["data"] |= {"train": "large", "holdout": "logs/zstd"}
+    staged = scatterfit.train_reference(job)
+    job["data"]["holdout"] = "logs/csv"
+    for result in (scatterfit.train(job), scatterfit.train_reference(job)):
+        assert (result.model_digest, result.metrics) == (staged.model_digest, staged.metrics)
+        assert result.holdout_skipped_row_count == staged.holdout_skipped_row_count == 10
 
 
 def test_tolerance_applies_to_the_total_of_all_shards(job):

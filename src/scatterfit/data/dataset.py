@@ -145,6 +145,13 @@ def inspect_files(
     )
 
 
+def skip_optional_staging(dataset: Dataset) -> Dataset:
+    """Return `dataset` split by byte range, even if it is small, if all of it is plain text."""
+    if any(schema.is_compressed or schema.format == "parquet" for schema in dataset.schemas):
+        return dataset
+    return msgspec.structs.replace(dataset, staged_file_indices=())
+
+
 def describe_files(files: Sequence[InputFile]) -> str:
     """Return the name of the first file and the number of others, for an error message."""
     if not files:

@@ -222,7 +222,7 @@ def _decode_parts(dataset: Dataset, staged: Sequence[bytes]) -> tuple[list[Stage
         raise CorruptObjectError("the staging descriptions do not cover each shard exactly once")
     parts = [part for shard in shards for part in shard.parts]
     row_count = sum(part.row_count for part in parts)
-    if dataset.is_exact and row_count != dataset.summary.row_count:
+    if dataset.is_exact and dataset.needs_staging and row_count != dataset.summary.row_count:
         raise InvalidInputError(
             f"{describe_files(dataset.files)}: the input changed after it was inspected "
             f"({dataset.summary.row_count} to {row_count} rows)"

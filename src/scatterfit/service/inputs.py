@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from scatterfit.buffers import Buffer
 from scatterfit.concurrency import ThreadBridge, map_concurrently
 from scatterfit.config.job import Job, list_patterns
-from scatterfit.data.dataset import HEADER_READ_SIZE, SMALL_INPUT_SIZE, Dataset, inspect_files
+from scatterfit.data.dataset import (
+    HEADER_READ_SIZE,
+    SMALL_INPUT_SIZE,
+    Dataset,
+    inspect_files,
+    skip_optional_staging,
+)
 from scatterfit.data.interface import InputFile
 from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.local import LocalStorage
@@ -95,10 +101,14 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
     _check_holdout(job, [file for name, file in holdout.items() if name in train and file.size])
-    return Inputs(
+    inputs = Inputs(
         await inspect_selection(train, job.training.seed if job.data.shuffle else None),
         await inspect_selection(holdout, None) if holdout else None,
     )
+    if inputs.holdout is None or inputs.train.needs_staging:
+        return inputs
+    # How the holdout is split does not affect the model, and staging would delay round 1.
+    return replace(inputs, holdout=skip_optional_staging(inputs.holdout))
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
