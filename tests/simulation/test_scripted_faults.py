@@ -84,18 +84,24 @@ def test_all_workers_and_the_store_die_at_once():
     assert list_writes(world, "control/0001")[0].agent.startswith("watchdog")
 
 
+OUTAGE = Fault("restart_store", "0002/*/contribution-0001", seconds=400)
+
+
 @pytest.mark.parametrize(
-    "fault",
+    ("fault", "workload", "expected_starts"),
     [
-        Fault("kill_before", "0002/*/contribution-0001", max_count=math.inf),
-        Fault("restart_store", "0002/*/contribution-0001", seconds=400),
+        (Fault("kill_before", OUTAGE.key, max_count=math.inf), Workload(), "round 2"),
+        (OUTAGE, Workload(train_seconds=2), "round 2"),
+        (OUTAGE, Workload(), ("round 1", "round 2")),
     ],
-    ids=["crashing shard", "outage"],
+    ids=["crashing shard", "outage", "outage within a poll of the commit"],
 )
-def test_a_persistent_failure_stalls_and_resumes_to_the_reference(fault):
+def test_a_persistent_failure_stalls_and_resumes_to_the_reference(fault, workload, expected_starts):
     changes = {"may_stall": True, "is_client_attached": True, "max_resume_count": 1}
-    world = simulate_and_check(ONE_LEVEL, fault, model="sum", fault_end_seconds=600, **changes)
-    assert world.history.stall_reasons[0].startswith("round 2")
+    world = simulate_and_check(
+        ONE_LEVEL, fault, model="sum", workload=workload, fault_end_seconds=600, **changes
+    )
+    assert world.history.stall_reasons[0].startswith(expected_starts)
     assert not [
         w for w in world.functions.started if w.invocation and w.start_time < 590 < w.end_time
     ]
