@@ -1,6 +1,7 @@
 """What an invocation leaves behind in a warm process."""
 
 import asyncio
+import itertools
 import subprocess
 import sys
 import threading
@@ -11,9 +12,11 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, Mock
 
+import pytest
 import uvloop
 
 from scatterfit.worker import allocator, handler, warm_start
+from scatterfit.worker.runtime import Invocation
 
 
 class SlowVersion:
@@ -46,6 +49,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     monkeypatch.setattr(handler, "S3Store", Mock())
     monkeypatch.setattr(handler, "run_worker", exit_during_load)
     monkeypatch.setattr(handler, "_create_model", Mock())
+    monkeypatch.setattr(handler.LambdaRuntime, "start_imports", Mock())
     monkeypatch.setattr(handler.LambdaRuntime, "_decode_inputs", MagicMock())
     monkeypatch.setattr(warm_start, "open_run", AsyncMock(return_value=run))
     monkeypatch.setattr(warm_start, "open_version", AsyncMock(return_value=version))
@@ -78,6 +82,55 @@ def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monke
     uvloop.run(handler.serve_event(Mock(), context=None))
     allocator.release_previous_invocation()
     assert references[0]() is None
+
+
+def test_only_a_warm_process_releases_an_invocation(monkeypatch):
+    release = Mock()
+    monkeypatch.setattr(handler, "release_previous_invocation", release)
+    monkeypatch.setattr(handler, "_invocation_indices", itertools.count())
+    for name in ("msgspec", "retain_freed_memory"):
+        monkeypatch.setattr(handler, name, Mock())
+    monkeypatch.setattr(handler, "serve_event", AsyncMock(return_value=Mock(error=None)))
+    for expected_count in range(3):
+        handler.handle_event({}, context=None)
+        assert release.call_count == expected_count
+
+
+@pytest.mark.parametrize("has_descendants", [False, True])
+def test_a_root_creates_its_client_before_it_imports_numba(monkeypatch, has_descendants):
+    calls = Mock()
+    monkeypatch.setattr(handler, "S3Store", Mock())
+    monkeypatch.setattr(handler, "pause_garbage_collection", lambda: lambda function: function)
+    monkeypatch.setattr(handler, "import_module", calls.import_kernels)
+    monkeypatch.setattr(handler.LambdaRuntime, "_get_client", calls.get_client)
+    runtime = handler.LambdaRuntime(Mock(), context=None, bridge=None)
+    runtime.start_imports(has_descendants)
+    uvloop.run(runtime.run_serially(runtime.stop_threads))
+    expected = ["get_client"] * has_descendants + ["import_kernels"]
+    assert [call[0] for call in calls.mock_calls] == expected
+
+
+@pytest.mark.parametrize(
+    ("changes", "warm_start_run", "is_reserved"),
+    [
+        ({}, None, False),
+        ({}, "base", True),
+        ({"launch_epoch": 1}, None, True),
+        ({"elapsed_seconds": 0.5}, None, True),
+    ],
+)
+def test_only_a_worker_that_loads_a_version_reserves_the_table(
+    monkeypatch, changes, warm_start_run, is_reserved
+):
+    for name in ("S3Store", "_create_model", "_reserve_table", "apply_warm_start"):
+        monkeypatch.setattr(handler, name, Mock())
+    monkeypatch.setattr(handler, "open_base_version", AsyncMock())
+    monkeypatch.setattr(handler.LambdaRuntime, "_decode_inputs", MagicMock())
+    fields = {"run_id": "run", "fleet": None, "launch_epoch": 0, "worker_index": 0} | changes
+    runtime = handler.LambdaRuntime(Mock(invocation=Invocation(**fields)), None, None)
+    uvloop.run(runtime.load_model(Mock(**{"spec.job.warm_start_run": warm_start_run})))
+    runtime.stop_threads()
+    assert handler._reserve_table.called == is_reserved
 
 
 def test_the_handler_imports_no_numpy():

@@ -3,10 +3,13 @@
 import time
 from typing import Any
 
-import msgspec
-import uvloop
+from scatterfit.worker.allocator import pause_garbage_collection
 
-from scatterfit.worker import handler
+with pause_garbage_collection():
+    import msgspec
+    import uvloop
+
+    from scatterfit.worker import handler
 
 RUN_COMPLETE = "the run is complete"
 

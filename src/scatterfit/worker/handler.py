@@ -1,6 +1,7 @@
 """A worker's entry point, and the `Runtime` of a real invocation."""
 
 import asyncio
+import itertools
 import os
 import resource
 import sys
@@ -41,11 +42,14 @@ from scatterfit.worker.worker import run_worker
 
 Result = TypeVar("Result")
 
+_invocation_indices = itertools.count()
+
 
 def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, and return why it exited."""
     event = msgspec.convert(payload, Event)
-    release_previous_invocation()
+    if next(_invocation_indices) > 0:
+        release_previous_invocation()
     retain_freed_memory()
     report = uvloop.run(serve_event(event, context))
     if report.error:
@@ -61,8 +65,7 @@ async def serve_event(event: Event, context: Any) -> InvocationReport:
     assert event.invocation is not None
     with ThreadBridge() as bridge:
         runtime = LambdaRuntime(event, context, bridge)
-        if not event.invocation.descendant_count:  # Imports would delay their invocations.
-            runtime.start_imports()
+        runtime.start_imports(has_descendants=bool(event.invocation.descendant_count))
         try:
             return await run_worker(runtime, event.invocation)
         finally:
@@ -77,6 +80,7 @@ class LambdaRuntime(LambdaAgent):
         self.buckets: Sequence[str] = event.store.buckets
         self.random = Random()
         self._context, self._bridge = context, bridge
+        self._is_first_launch = event.invocation is not None and event.invocation.is_first_launch
         self._serial_executor = ThreadPoolExecutor(1, THREAD_NAME_PREFIX)
         self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)
         self._input_executor = ThreadPoolExecutor(MAX_PENDING_COUNT + 2, THREAD_NAME_PREFIX)
@@ -89,14 +93,15 @@ class LambdaRuntime(LambdaAgent):
     def get_peak_memory_mb(self) -> float:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
 
-    def start_imports(self) -> None:
+    def start_imports(self, has_descendants: bool) -> None:
         """Import Numba while the spec is being read. `load_model` reports a failure."""
+        if has_descendants:  # Their invocations must not share the GIL with Numba's import.
+            self._serial_executor.submit(pause_garbage_collection()(self.create_watching_client))
         self._serial_executor.submit(pause_garbage_collection()(import_module), "scatterfit.warmup")
 
     async def load_model(self, run: Run) -> Model:
         inputs = self._decode_inputs(run)
-        # Staging a large input needs the memory first.
-        if all(dataset.is_exact or not dataset.needs_staging for dataset in inputs.list_datasets()):
+        if self._needs_full_table(run, inputs):
             _reserve_table(run.spec.job.model)
         model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
         self._has_kernels.set()
@@ -132,6 +137,12 @@ class LambdaRuntime(LambdaAgent):
         for executor in (self._serial_executor, self._compute_executor, self._input_executor):
             executor.shutdown(wait=False, cancel_futures=True)
 
+    def _needs_full_table(self, run: Run, inputs: Inputs) -> bool:
+        """Round 1 trains on a packed table, and staging a large input needs the memory first."""
+        if self._is_first_launch and run.spec.job.warm_start_run is None:
+            return False
+        return all(data.is_exact or not data.needs_staging for data in inputs.list_datasets())
+
     def _decode_inputs(self, run: Run) -> Inputs:
         self._inputs = self._inputs or msgspec.json.decode(run.spec.inputs, type=Inputs)
         return self._inputs
@@ -146,8 +157,9 @@ def _reserve_table(model: ModelConfig) -> None:
 
 @pause_garbage_collection()
 def _create_model(run: Run, summary: InputSummary) -> Model:
+    """Load the parser. Each of the model's kernels is loaded by its first call."""
+    from scatterfit.data.warmup import compile_kernels
     from scatterfit.models.factory import create_model
-    from scatterfit.warmup import compile_kernels
 
     spec = run.spec
     if spec.kernel_version != KERNEL_VERSION:
@@ -155,5 +167,5 @@ def _create_model(run: Run, summary: InputSummary) -> Model:
             f"the run needs kernel version {spec.kernel_version}, "
             f"and the worker has {KERNEL_VERSION}"
         )
-    compile_kernels(spec.job)
+    compile_kernels()
     return create_model(spec.job.model, spec.job.training, summary, run.topology.grid)

@@ -6,6 +6,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from importlib import import_module
 from typing import Any
 
 import msgspec
@@ -79,6 +80,12 @@ class LambdaAgent:
         if has_died is None and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
             await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
         return bool(has_died)
+
+    def create_watching_client(self) -> None:
+        """Create the client of `invoke_and_watch`, which may run concurrently."""
+        # Threads that enter a package through different modules can deadlock on their import locks.
+        import_module("botocore.exceptions")
+        self._get_client(is_synchronous=True)
 
     async def send_event(
         self, event: msgspec.Struct, memory_mb: int, lifetime_seconds: int

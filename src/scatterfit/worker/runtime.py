@@ -32,6 +32,11 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     durations: dict[str, float] = msgspec.field(default_factory=dict)
     """The invoker's typical durations, from which this invocation derives its first deadlines."""
 
+    @property
+    def is_first_launch(self) -> bool:
+        """Whether the submission started it, so that it probably finds no trained version."""
+        return self.launch_epoch == 0 and self.elapsed_seconds == 0
+
 
 class Agent(Protocol):
     """Anything that may start workers: a client, the watchdog or a worker."""

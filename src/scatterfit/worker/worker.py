@@ -121,12 +121,12 @@ class _Worker:
             client, lambda: read_run(client, runtime.buckets, invocation.run_id), "the spec"
         )
         model = self._scope.start(self._load_model(run))
-        supervisor, roster = await self._join_run(run)
-        source = await runtime.open_rows(run)
-        spec, worker_count = run.spec, supervisor.control.launched_count
+        spec, worker_count = run.spec, invocation.fleet.worker_count
         shards = get_worker_shards(invocation.worker_index, spec.shard_count, worker_count)
         budget = plan_memory_budget(spec.job, len(shards), invocation.fleet.memory_mb)
-        prefetcher = self._prefetcher = Prefetcher(source, budget.prefetch_bytes)
+        rows = self._scope.start(self._open_rows(run, shards, budget.prefetch_bytes))
+        supervisor, roster = await self._join_run(run)
+        source, prefetcher = await rows
         replica = ReplicaKeeper(runtime, run, model, self._scope, self._timeline)
         # These downloads overlap with loading the kernels.
         if run.latest is not None and not run.is_finished():
@@ -149,6 +149,18 @@ class _Worker:
             replica=replica,
         )
         await self._serve_rounds(context)
+
+    async def _open_rows(
+        self, run: Run, shards: range, prefetch_bytes: int
+    ) -> tuple[RowSource, Prefetcher]:
+        """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
+        source = await self._runtime.open_rows(run)
+        prefetcher = self._prefetcher = Prefetcher(source, prefetch_bytes)
+        if self._invocation.is_first_launch and not run.spec.needs_staging:
+            source.set_staged(())
+            self._has_rows = True
+            prefetcher.set_plan([RowKey(1, shard) for shard in shards])
+        return source, prefetcher
 
     async def _accept_staged_input(self, run: Run, source: RowSource) -> None:
         if not self._has_rows:
