@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 import scatterfit
 from benchmarks.calder_logs import LogLayout, estimate_row_count, generate_bucket
-from benchmarks.cold_start import list_first_row_seconds
+from benchmarks.cold_start import list_start_seconds
 from benchmarks.main_job import print_figures, read_round_seconds
 from scatterfit.concurrency import gather, run_coroutine
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
@@ -179,7 +179,7 @@ def run_job(arguments):
     spec, reports, round_seconds = operate_on_run(result.run_id, platform, read_measurements)
     files = msgspec.json.decode(spec.inputs, type=Inputs).train.files
     usage = get_run_usage(platform, result.run_id)
-    first_rows = list_first_row_seconds(reports, usage.invocations, spec.job.workers.count)
+    first_rows, _ = list_start_seconds(reports, usage.invocations, spec.job.workers.count)
     fields = json.loads(result.encode_json()) | {
         "input_bytes": sum(file.size for file in files),
         "worker_count": spec.job.workers.count,

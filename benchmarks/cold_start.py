@@ -5,8 +5,9 @@
 Run `python -m scatterfit.warmup` and `python -m compileall src` first, as the worker image does.
 Each job has new processes. The platform's own delay before a process starts is left out.
 
-Work that only moves behind the first row is no gain, so this also prints when the first
-contribution of a worker is stored, and when round 1 is committed, counted from the first process.
+"First row" is when the whole first batch, of about 8 MB, is trained. Work that only moves behind it
+is no gain, so this also prints when a worker's first contribution is stored, and when round 1 is
+committed, counted from the start of the first process.
 """
 
 import argparse
@@ -69,21 +70,25 @@ def measure_job(arguments, logs, memory_mb):
         reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
         commit = operate_on_run(result.run_id, platform, lambda _, run: run.get_commit(1))
         records = get_run_usage(platform, result.run_id).invocations
-    start_times = sorted(record.start_time for record in records)[: arguments.shard_count]
-    first_rows, contributions = list_worker_seconds(reports, start_times)
-    commit_seconds = commit.manifest.commit_time - start_times[0]
+    first_rows, contributions = list_start_seconds(reports, records, arguments.shard_count)
+    commit_seconds = commit.manifest.commit_time - min(record.start_time for record in records)
     return JobTimes(first_rows, contributions, commit_seconds, result.wall_seconds)
 
 
-def list_worker_seconds(reports, start_times):
-    """Reports and processes share no id, so they are paired in the order of their starts."""
+def list_start_seconds(reports, records, worker_count):
+    """Return the seconds to each worker's first trained batch, and to its first contribution.
+
+    Reports and records share no id, so they are paired in the order of their starts.
+    """
     first_rows, contributions = [], []
+    start_times = sorted(record.start_time for record in records)[:worker_count]
     reports = sorted(reports, key=lambda report: report.start_time)
     for report, start_time in zip(reports, start_times, strict=False):
         offset = report.start_time - start_time
-        if writes := [span for span in report.spans if span.activity == "write contribution"]:
+        if report.first_row_seconds:
             first_rows.append(offset + report.first_row_seconds)
-            contributions.append(offset + writes[0].end_seconds)
+        writes = [span for span in report.spans if span.activity == "write contribution"]
+        contributions += (offset + span.end_seconds for span in writes[:1])
     return first_rows, contributions
 
 

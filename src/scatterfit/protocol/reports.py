@@ -38,7 +38,7 @@ class InvocationReport(msgspec.Struct, frozen=True, kw_only=True):
     input_bytes: int
     """The part of `usage.downloaded_bytes` that was input rows."""
     first_row_seconds: float | None = None
-    """When the model received its first rows, if ever."""
+    """When the model had finished its first batch of rows, if ever."""
     peak_memory_mb: float
     spans: list[Span]
 

@@ -32,7 +32,7 @@ class Prefetcher:
     def __init__(self, source: RowSource, buffer_bytes: int) -> None:
         self.input_bytes = 0
         self.first_row_time: float | None = None
-        """The monotonic time at which the first batch was consumed."""
+        """The monotonic time at which the consumer had finished the first batch."""
         self._source = source
         self._buffer_bytes = buffer_bytes
         self._plan: list[RowKey] = []
@@ -59,8 +59,8 @@ class Prefetcher:
             queue.started.popleft()
             queue.started_bytes -= chunk.size
             self.input_bytes += chunk.size
-            self.first_row_time = self.first_row_time or get_monotonic_time()
             yield batch
+            self.first_row_time = self.first_row_time or get_monotonic_time()
 
     def release(self, key: RowKey) -> None:
         if self._consumed_key == key:
