@@ -42,6 +42,12 @@ def test_small_slices_are_all_cached_and_the_prefetch_follows_the_barriers(
     assert plans == {(prefetch_bytes, budget.STEP_CONCURRENCY, 12)}
 
 
+@pytest.mark.parametrize(("owned_count", "prefetch_bytes"), [(1, 300.8e6), (300, 156e6)])
+def test_slices_displace_the_larger_prefetch_buffer_of_two_levels(owned_count, prefetch_bytes):
+    plan = budget.plan_memory_budget(create_job(300, "linear"), owned_count, 3008)
+    assert plan.prefetch_bytes == pytest.approx(prefetch_bytes, rel=0.02)
+
+
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
 def test_the_only_slice_of_a_large_model_displaces_the_prefetch_buffer(model_type):
     assert budget.plan_memory_budget(create_job(1, model_type), 1, 3008) == (

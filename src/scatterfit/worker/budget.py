@@ -33,28 +33,32 @@ class MemoryBudget(NamedTuple):
 def plan_memory_budget(job: Job, owned_count: int, memory_mb: int) -> MemoryBudget:
     """Return the budget of a worker that owns `owned_count` slices of a resolved `job`.
 
-    If even one merge exceeds the slices' share of the memory, the prefetch buffer shrinks by the
-    excess.
+    The larger prefetch buffer of two levels gets only what the slices leave of their share of the
+    memory. If even one merge exceeds that share, the buffer shrinks by the excess.
     """
     replica_bytes, slice_bytes, merge_bytes = estimate_model_sizes(job)
     available_bytes = max(
         memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
         memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
     )
-    is_two_level = create_grid(job.training.shard_count or 1).is_two_level
-    seconds = TWO_LEVEL_BARRIER_SECONDS if is_two_level else ONE_LEVEL_BARRIER_SECONDS
-    prefetch_bytes = min(
-        memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND)
-    )
-    excess_bytes = max(0, slice_bytes + merge_bytes - available_bytes)
-    prefetch_bytes = max(prefetch_bytes - excess_bytes, min(prefetch_bytes, MAX_PENDING_BYTES))
-    merge_count = (available_bytes - owned_count * slice_bytes) // merge_bytes
-    if merge_count > 0 or owned_count <= 1:
-        return MemoryBudget(prefetch_bytes, min(max(merge_count, 1), STEP_CONCURRENCY), owned_count)
-    task_bytes = slice_bytes + merge_bytes
-    merge_count = min(max(available_bytes // task_bytes, 1), STEP_CONCURRENCY)
-    cached_count = max(available_bytes - merge_count * task_bytes, 0) // slice_bytes
+    is_all_cached = owned_count <= 1 or owned_count * slice_bytes + merge_bytes <= available_bytes
+    reserved_bytes = owned_count * slice_bytes if is_all_cached else 0
+    task_bytes = merge_bytes if is_all_cached else slice_bytes + merge_bytes
+    merge_count = min(max((available_bytes - reserved_bytes) // task_bytes, 1), STEP_CONCURRENCY)
+    spare_bytes = available_bytes - min(merge_count, owned_count) * task_bytes
+    cached_count = owned_count if is_all_cached else max(spare_bytes, 0) // slice_bytes
+    prefetch_bytes = _plan_prefetch(job, spare_bytes - cached_count * slice_bytes, memory_mb)
     return MemoryBudget(prefetch_bytes, merge_count, cached_count)
+
+
+def _plan_prefetch(job: Job, spare_bytes: int, memory_mb: int) -> int:
+    one_level_bytes, two_level_bytes = (
+        min(memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND))
+        for seconds in (ONE_LEVEL_BARRIER_SECONDS, TWO_LEVEL_BARRIER_SECONDS)
+    )
+    is_two_level = create_grid(job.training.shard_count or 1).is_two_level
+    max_bytes = two_level_bytes if is_two_level else one_level_bytes
+    return min(max_bytes, max(one_level_bytes + spare_bytes, MAX_PENDING_BYTES))
 
 
 def estimate_model_sizes(job: Job) -> tuple[int, int, int]:
