@@ -49,6 +49,9 @@ class SimulatedRuntime(Process):
     def get_peak_memory_mb(self):
         return 0.0
 
+    def free_unreachable_objects(self):
+        pass
+
     def charge_cpu(self, seconds):
         self._charged_seconds += seconds
 

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from scatterfit.config.job import LimitsConfig
 from scatterfit.protocol import outputs, versions
 from simulation.checker import check_history
 from simulation.faults import STORE_METHODS, WRITES, Fault
+from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 
@@ -75,6 +77,14 @@ def test_large_sections_are_read_in_ranges_under_faults(scenario, monkeypatch):
         Fault("truncate", "*/slice-*", ("get",), probability=0.05, max_count=math.inf),
     )
     simulate_and_check(scenario, *faults, reader_count=1)
+
+
+def test_only_an_abandoned_round_runs_the_cycle_collector(monkeypatch):
+    monkeypatch.setattr(SimulatedRuntime, "free_unreachable_objects", collect := Mock())
+    simulate_and_check(ONE_LEVEL, shard_count=1)
+    assert collect.call_count == 0
+    simulate_and_check(ONE_LEVEL, Fault("corrupt_object", "0002/0/contribution-*"), shard_count=1)
+    assert collect.call_count == 1
 
 
 def test_all_workers_and_the_store_die_at_once():

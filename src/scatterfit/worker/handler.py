@@ -1,6 +1,7 @@
 """A worker's entry point, and the `Runtime` of a real invocation."""
 
 import asyncio
+import gc
 import itertools
 import os
 import resource
@@ -92,6 +93,9 @@ class LambdaRuntime(LambdaAgent):
 
     def get_peak_memory_mb(self) -> float:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+
+    def free_unreachable_objects(self) -> None:
+        gc.collect()
 
     def start_imports(self, has_descendants: bool) -> None:
         """Import Numba while the spec is being read. `load_model` reports a failure."""

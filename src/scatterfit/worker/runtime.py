@@ -89,6 +89,9 @@ class Runtime(Agent, Protocol):
 
     def get_peak_memory_mb(self) -> float: ...
 
+    def free_unreachable_objects(self) -> None:
+        """Run Python's cycle collector, whose own schedule ignores the size of buffers."""
+
     async def load_model(self, run: Run) -> Model:
         """Load the kernels, and return the model of `run`."""
 

@@ -208,6 +208,7 @@ class _Worker:
             current = Round(worker)
             try:
                 await current.run_until_commit()
+                continue
             except RoundInterrupted:
                 pass
             except VersionPrunedError:
@@ -219,6 +220,9 @@ class _Worker:
                     await supervisor.stall_run(f"objects are corrupt in every generation: {error}")
                 if await run.read_commit(index) is None:
                     await supervisor.start_next_generation(current.outputs.generation, str(error))
+            # The exception and its frames form a cycle, which may hold a slice.
+            del current
+            self._runtime.free_unreachable_objects()
         if 0 in worker.roster.held:
             await sweep_finished_run(run)
         raise WorkerExit("the run is complete")
