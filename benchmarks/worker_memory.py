@@ -2,10 +2,12 @@
 
     python -m benchmarks.worker_memory DIRECTORY [--type linear] [--shard-count 8]
 
-DIRECTORY keeps the generated logs between runs. Each file has 1M rows, or about 250 MB.
+DIRECTORY keeps the generated logs between runs. Each file has 1M rows, or about 250 MB. Beyond
+40 files, the input repeats them as hard links, which a worker reads like new files.
 """
 
 import argparse
+import os
 import tempfile
 from pathlib import Path
 
@@ -14,6 +16,8 @@ from benchmarks.main_job import place_logs
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.client import get_run_usage
 from scatterfit.emulator.launcher import open_local_emulator
+
+MAX_GENERATED_FILE_COUNT = 40
 
 
 def create_parser():
@@ -26,24 +30,46 @@ def create_parser():
     parser.add_argument("--worker-count", type=int)
     parser.add_argument("--round-count", type=int, default=12)
     parser.add_argument("--memory-mb", type=int, default=3008)
+    parser.add_argument("--lifetime-seconds", type=int, default=900)
+    parser.add_argument("--encoding", default="quantized")
+    parser.add_argument("--warm-start", action="store_true", help="from a first, unmeasured run")
     return parser
+
+
+def link_logs(source_directory, output_directory, file_count):
+    for role, count in (("train", file_count), ("holdout", None)):
+        (output_directory / role).mkdir(parents=True)
+        paths = sorted((source_directory / role).iterdir())
+        for index in range(count or len(paths)):
+            os.link(paths[index % len(paths)], output_directory / role / f"part-{index:05}.tsv")
+    return output_directory
 
 
 def measure_job(arguments, file_count):
     """Return the peak MB of the busiest worker, and the job's result."""
     with (
-        tempfile.TemporaryDirectory() as name,
+        tempfile.TemporaryDirectory(dir=arguments.directory) as name,
         open_local_emulator(Path(name), EmulatorConfig()) as platform,
     ):
-        urls = place_logs(arguments.directory, Path(name), platform.store.buckets)
+        logs = link_logs(arguments.directory, Path(name, "logs"), file_count)
         shard_count = arguments.shard_count
         worker_count = arguments.worker_count or shard_count
         job = {
-            "data": {**urls, "train": urls["train"][:file_count]},
+            "data": place_logs(logs, Path(name), platform.store.buckets),
             "model": {"type": arguments.type, "parameter_count": arguments.parameter_count},
-            "training": {"shard_count": shard_count, "round_count": arguments.round_count},
-            "workers": {"count": worker_count, "memory_mb": arguments.memory_mb},
+            "training": {
+                "shard_count": shard_count,
+                "round_count": arguments.round_count,
+                "encoding": arguments.encoding,
+            },
+            "workers": {
+                "count": worker_count,
+                "memory_mb": arguments.memory_mb,
+                "lifetime_seconds": arguments.lifetime_seconds,
+            },
         }
+        if arguments.warm_start:
+            job["warm_start_run"] = scatterfit.train(job, platform=platform).run_id
         result = scatterfit.train(job, platform=platform)
         records = get_run_usage(platform, result.run_id).invocations
     return max(record.peak_rss_bytes for record in records) / 2**20, result
@@ -52,7 +78,7 @@ def measure_job(arguments, file_count):
 def main():
     arguments = create_parser().parse_args()
     if not arguments.directory.exists():
-        row_count = 1_000_000 * max(arguments.file_counts)
+        row_count = 1_000_000 * MAX_GENERATED_FILE_COUNT
         scatterfit.generate_logs(arguments.directory, row_count, holdout_row_count=400_000)
     for file_count in arguments.file_counts:
         peak_mb, result = measure_job(arguments, file_count)
