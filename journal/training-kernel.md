@@ -126,8 +126,8 @@ Blocks have 16 rows. In two profiles on a busy Zen 5, the parts of the second ro
 39 to 28.
 
 The second encoding thread was a wrong guess of the earlier design. With 300 blocks of 0.3 ms, the
-threads passed the GIL back and forth for 40% of their CPU time. At 1.7 vCPUs it saved less than 10 ms
-of a round.
+threads spent a third of their CPU time on passing the GIL back and forth. At 1.7 vCPUs, the second one
+saved at most a projected 15 ms of a round.
 
 ## What is left
 
