@@ -62,7 +62,7 @@ def list_keys(store, prefix):
     return [info.key for info in asyncio.run(store.list_objects(Location(BUCKET, prefix)))]
 
 
-@pytest.mark.parametrize("sizes", [[], [0, 0], [448, 0, 6_000_000, 1, 0], [3] * 2000])
+@pytest.mark.parametrize("sizes", [[], [0, 0], [448, 0, 9_000_000, 1, 0], [3] * 9, [5000] * 2000])
 def test_parts_are_created_as_one_object_and_only_once(store, location, sizes):
     generator, buffer_types = random.Random(0), (bytes, bytearray, memoryview)
     parts = [generator.choice(buffer_types)(generator.randbytes(size)) for size in sizes]

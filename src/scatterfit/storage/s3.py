@@ -23,6 +23,8 @@ if TYPE_CHECKING:
 
 MIN_PART_BYTES = 16 * 2**20
 MAX_PART_COUNT = 10_000
+MAX_JOINED_BYTES = 8 * 2**20
+"""obstore sends a list of buffers without a copy, but takes the GIL to release each one."""
 REQUEST_TIMEOUT = timedelta(minutes=15)
 """A last resort: deadlines and hedging belong to the caller."""
 MAX_IDLE_CONNECTION_COUNT = 512
@@ -163,11 +165,12 @@ class S3Store:
                 await obstore.delete_async(self._get_client(bucket), list(map(_validate_key, keys)))
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
+        parts = list_body_parts(data)
         with _translate_errors(location):
             await obstore.put_async(
                 self._get_client(location.bucket),
                 _validate_key(location.key),
-                list_body_parts(data),  # obstore sends them in one request, without a copy.
+                parts if sum(map(len, parts)) > MAX_JOINED_BYTES else b"".join(parts),
                 mode="create" if is_exclusive else "overwrite",
                 use_multipart=False,
             )
