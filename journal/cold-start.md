@@ -47,3 +47,91 @@ Not built:
 - Loading the merge kernels later. That moves about 0.1 s onto the critical path of round 1.
 - A bfloat16 table of 150 MB, with a working copy of each touched row. It would save about 0.9 CPU seconds of faults on memory without backing, but adds a cache miss per feature, and memory that grows with the rows of a round. The undo log was moved into the rows to remove both.
 - `MADV_POPULATE_WRITE`. It needs Linux 5.14, and holds the address space's lock, which the imports need.
+
+## The path to the first row
+
+After the changes above, the first row still took up to 2.35 s at 3,008 MB and 2.5 s at 1,024 MB. A tracer in each worker recorded the clocks at every import, request and kernel. These are medians of 16 workers with 50M parameters, in two alternating jobs after 12 idle seconds, as wall seconds and, in brackets, CPU seconds from the start of the process. "After" includes the packed table, which trains round 1 without the 400 MB of page faults.
+
+| Event | 3,008 MB, before | After | 1,024 MB, before | After |
+| --- | --- | --- | --- | --- |
+| Python and the runtime client are ready | 0.09 (0.09) | 0.07 (0.07) | 0.07 (0.07) | 0.07 (0.07) |
+| The handler is imported and runs | 0.31 (0.31) | 0.21 (0.21) | 0.29 (0.23) | 0.28 (0.22) |
+| The spec is read | 0.36 (0.36) | 0.26 (0.27) | 0.36 (0.26) | 0.35 (0.26) |
+| The first chunk is requested | 0.79 (1.22) | 0.28 (0.28) | 1.31 (0.87) | 0.38 (0.27) |
+| The control record and commit 0 are read, and the index is claimed | 0.72 (1.13) | 0.47 (0.51) | 1.28 (0.81) | 0.67 (0.45) |
+| The first chunk has arrived | 1.12 (1.77) | 0.56 (0.59) | 1.91 (1.19) | 0.68 (0.45) |
+| NumPy and Numba are imported | 1.70 (2.80) | 0.61 (0.64) | 3.35 (2.00) | 1.15 (0.73) |
+| The kernels' modules are imported | 1.78 (2.91) | 0.67 (0.70) | 3.45 (2.05) | 1.25 (0.79) |
+| The model is created | 1.98 (3.12) | 0.71 (0.74) | 3.92 (2.33) | 1.33 (0.83) |
+| The first chunk is parsed | 2.00 (3.20) | 0.73 (0.78) | 3.94 (2.35) | 1.37 (0.86) |
+| The first batch is trained | 2.03 (3.24) | 0.83 (0.91) | 4.09 (2.43) | 1.53 (0.95) |
+| The contribution is stored | 2.49 (3.43) | 1.31 (1.40) | 4.57 (2.67) | 2.20 (1.34) |
+
+The figure used to be taken when the model received its first batch. With the packed table, that left out up to 0.4 s of page faults at 1,024 MB, so it is now taken when the batch is trained. The benchmark also prints the first contribution and the commit of round 1, which show whether work was saved or only moved.
+
+Medians of 8 workers in three alternating jobs, before and after all changes, the packed table included. Other programs kept 6 to 27 of the cores busy.
+
+| Memory | Pause | First row, before | After | Slowest worker, after | Contribution, before | After | Round 1, before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3,008 MB | 15 s | 1.94, 0.97, 1.83 | 0.75, 0.74, 0.58 | 0.94 | 2.45, 1.46, 2.27 | 1.30, 1.21, 1.08 | 4.14, 3.92, 3.86 | 3.34, 3.37, 3.17 |
+| 1,769 MB | 15 s | 2.62, 2.94, 2.89 | 1.23, 0.71, 1.11 | 1.48 | 3.11, 3.38, 3.41 | 1.68, 1.29, 1.57 | 4.91, 4.88, 5.24 | 4.59, 4.18, 3.89 |
+| 1,024 MB | 15 s | 4.63, 4.74, 4.52 | 1.66, 1.49, 1.31 | 2.02 | 5.21, 5.20, 4.98 | 2.39, 2.55, 1.89 | 7.21, 7.45, 7.03 | 6.26, 6.70, 4.95 |
+| 3,008 MB | None | 0.84, 0.82, 1.80 | 0.62, 0.65, 0.72 | 0.77 | 1.36, 1.30, 2.45 | 1.09, 1.12, 1.24 | 3.38, 3.51, 4.15 | 2.49, 2.52, 3.15 |
+| 1,769 MB | None | 0.72, 0.98, 0.85 | 0.60, 0.63, 0.61 | 0.69 | 1.20, 1.38, 1.27 | 1.09, 1.12, 1.13 | 2.72, 2.89, 3.22 | 2.49, 3.19, 2.80 |
+| 1,024 MB | None | 1.92, 1.73, 1.50 | 1.16, 1.11, 1.21 | 1.35 | 2.36, 2.22, 1.94 | 1.62, 1.62, 1.73 | 5.56, 4.15, 3.88 | 3.76, 5.70, 5.15 |
+
+The goal of 1.5 s is met from 1,769 MB, and missed at 1,024 MB after a pause. Round 1 gains less than the contribution, and at 1,024 MB without a pause it was slower in two of three jobs: the table's page faults now compete with the merge, and their cost varies with the state of the memory.
+
+Without the table's share, that is with 2M parameters and without the packed table, in five alternating jobs. These runs took the first row when the model received it.
+
+| Memory | First row, before | After | Contribution, before | After |
+| --- | --- | --- | --- | --- |
+| 3,008 MB | 0.79, 0.78, 0.73, 0.87, 1.30 | 0.68, 0.58, 0.62, 0.61, 0.72 | 1.21, 1.22, 1.19, 1.30, 1.84 | 1.13, 1.05, 1.10, 1.09, 1.20 |
+| 1,024 MB | 1.52, 1.70, 1.63, 1.39, 1.36 | 1.24, 1.19, 1.19, 1.07, 1.13 | 1.98, 2.18, 2.08, 1.86, 1.82 | 1.76, 1.67, 1.70, 1.52, 1.63 |
+
+### CPU time
+
+Whole jobs vary by 0.1 s, more than most of these changes. So each was switched off by itself in a single process, in 15 alternating runs. The table has the median and the range of the CPU milliseconds of the affected step.
+
+| Change | Step | Without | With | Gain |
+| --- | --- | --- | --- | --- |
+| The cache holds an outline in place of the bitcode that Numba parses on load. The bitcode is parsed only to link the kernel into a new one | The parser's kernels, and round 1's | 44 (29–76) and 124 (86–235) | 30 (18–40) and 65 (32–81) | 73 |
+| Environments that the code never references are not stored. Unpickling them imported modules of Numba's compiler | The same | 36 (23–41) and 103 (68–130) | The same | 44 |
+| Numba's runtime is registered, not compiled: each kernel has its own copy of the compiled part | The parser's kernels | 60 (46–102) | 30 (18–40) | 30 |
+| Each source file is read, searched and hashed once, not once per kernel | The kernels' modules | 66 (41–86) | 46 (33–66) | 20 |
+| No garbage collection during the handler's imports, or before the first invocation | The handler | 154 (122–231) | 128 (104–160) | 26 |
+| The model's kernels load at their first call, in place of a trial round on a tiny model | Up to the contribution | 64 (45–112) | 39 (19–53) | 25 |
+
+The first three also lowered the resident memory from 152 to 120 MB, and the page faults of loading from 4,700 to 1,600. In jobs at 1,024 MB, they moved the contribution from 1.92, 1.97, 1.74, 1.79, 1.96 s to 1.76, 1.67, 1.70, 1.52, 1.63 s.
+
+The last change is the weakest. The merge takes back 15 of its 25 ms, and round 1 shows no gain: 2.27 s without it and 2.32 s with it, as medians of seven jobs at 1,024 MB. It stays because the first row came 0.10 s and the contribution 0.09 s earlier in those jobs. With an empty cache, four workers compile in the middle of round 1, and the job still had no takeover.
+
+A wrong guess: the first version dropped every environment without constants. But `print` in a called function checks that its environment exists, and then deadlocks without the GIL. Now an environment is dropped only if the kernel's LLVM code never refers to it, and a test prints.
+
+### Waiting
+
+Seconds in alternating jobs with 2M parameters:
+
+| Change | Measured | Without | With |
+| --- | --- | --- | --- |
+| The first launch requests round 1's logs right after the spec, not after the control record, commit 0 and its claim | Contribution at 3,008 MB | 1.25, 1.21, 1.24, 1.22, 1.31 | 1.18, 1.18, 1.14, 1.16, 1.16 |
+| | The same at 1,024 MB | 1.67, 1.58, 1.60, 1.64, 1.44 | 1.76, 1.67, 1.70, 1.52, 1.63 |
+| A root of the launch tree creates its Lambda client before it imports Numba, with the garbage collector paused | The start of the median of 17 children, at 3,008 MB | 1.11, 0.85, 0.80 | 0.61, 0.41, 0.43 |
+| | Round 1 of 3 roots and 6 children, at 1,769 MB | 2.78, 2.76, 2.69, 2.85, 2.81 | 1.97, 2.16, 2.19, 2.09, 2.14 |
+| A small plain-text holdout is split by byte range, unless the training rows are staged anyway | First row at 1,769 MB | 1.90, 1.97, 1.99 | 0.74, 0.75, 0.73 |
+| | Round 1 | 2.81, 3.04, 2.87 | 1.61, 1.62, 1.64 |
+
+The early download helps a worker that waits for its link. One that is limited by its CPU share gains nothing, and was about 0.08 s slower in all five pairs, for a reason that was not found. A worker that finds a later round open, or its index taken, has wasted three requests.
+
+Roots used to postpone Numba only until the spec was read, which takes 0.04 s. Then botocore's 0.27 s shared the GIL with it. Postponing Numba by another 0.15 s, until the requests were sent, gained nothing: 0.42, 0.52 and 0.49 s.
+
+The holdout's metrics are integer sums, so its split cannot change them. Those of PyTorch models can change in their last bits, and equal the reference's either way. Submission still parses every row of a small holdout, so a malformed row is still refused at once. A holdout that is replaced in the store during the run now fails the run at the evaluation, as a large one does. A compressed or Parquet holdout is still staged, because otherwise every shard would decode all of it.
+
+### Not built
+
+- Downloading further chunks while the first three wait for the kernels. The contribution came at 0.96, 1.08, 1.00, 1.68, 1.01 s in place of 1.13, 1.05, 1.10, 1.09, 1.20 s at 3,008 MB. But at 1,024 MB it came 0.13 s later, and the first row 0.16 s.
+- Parsing the first three chunks one after the other. At 1,024 MB the first row came at 1.09, 1.19, 1.18, 1.07, 1.12 s in place of 1.24, 1.19, 1.19, 1.07, 1.13 s, which is within the noise, and at 3,008 MB nothing changed. Downloading the first chunk alone would also only reorder work.
+- Importing less of this package. Its modules take 38 ms before the handler runs, and none takes more than 2.2 ms. `tomllib` and `difflib`, which a worker does not need, take 3.5 ms together.
+- Signing the Invoke request with `botocore.auth` alone. That import takes 0.13 s, as much as the whole client's. Only the 0.08 s of creating the client would be saved, and its retries and error parsing lost.
+- Avoiding SciPy and PyYAML, which Numba imports in 26 ms if they are installed. The worker image has neither. BLAS already starts no threads there.
+- A worker without Numba, which would load the object code through llvmlite. It would save about 0.22 of the remaining 0.55 CPU seconds of imports and kernels, or 0.4 s at 1,024 MB (projected). It needs our own dispatcher, Numba's C extensions without their package, and lazy intrinsics, all on private interfaces. This is what remains for 1,024 MB: of the other 0.33 s, Python, the runtime client, asyncio, NumPy and llvmlite take 0.25.
