@@ -1,6 +1,6 @@
-# The memory and the start of a worker
+# The memory of a worker
 
-All figures are measured on a shared 32-core virtual machine, where they vary by a factor of 2.
+All figures are measured on a shared 32-core virtual machine, where times vary by a factor of 2. Memory is in MB of 2²⁰ bytes, as on Lambda, and models have 50M parameters.
 
 ## Page faults
 
@@ -15,52 +15,6 @@ With 8 workers and 50M parameters, workers spent more system time than user time
 The job's time did not improve here, with idle cores and 59 MB slices on the link. The setting stays for its CPU time and its memory.
 
 Faults proceed in parallel: 400 MB took 1.2 and 1.5 s on one thread, 0.9 and 0.8 s on two, and 0.45 s twice on four. Version 0 is created by four.
-
-## Loading kernels
-
-Before it loads a cached kernel, Numba imports and installs all its compiler registries. Loading needs only its runtime. Skipping the rest took the kernels from 0.58–0.75 s (four runs) to 0.21–0.25 s (three runs). Pausing the garbage collector during imports took the sum with all imports from 0.96, 1.03 and 1.05 s to 0.78, 0.98 and 0.63 s, run alternately.
-
-The same subclass of Numba's cache names each file after a digest of all imported modules, and accepts a read-only directory. It uses private attributes of Numba, which `tests/test_kernel_cache.py` covers. Checking only the kernel's own file, as Numba does, had left stale code after edits to inlined functions.
-
-## Overlapping the start
-
-A cold worker read the spec, loaded the kernels, created version 0 and waited for its first logs, partly in sequence. The first benchmark timed only imports and version 0, and so missed the download. `benchmarks/cold_start.py` measures real jobs from the start of the process. Its first runs gave 2.6 s for another reason: the small holdout was staged first.
-
-Median seconds to the first row of 4 workers with 3,008 MB, in four alternating jobs each, on a loaded machine:
-
-| Variant | Seconds | Gain by itself |
-| --- | --- | --- |
-| Everything | 0.95, 0.84, 1.36, 0.97 | |
-| Logs are read only after the kernels are loaded | 1.43, 1.22, 1.49, 1.25 | 0.3 s |
-| Numba is imported only after the spec is read | 0.90, 1.24, 1.11, 1.33 | Within the noise; at most one request, 0.05 s |
-| No `gc.freeze` after the imports | 1.04, 0.89, 1.18, 1.23 | Within the noise; the skipped collection takes 0.03 to 0.06 s |
-| No page faults during the imports | 0.87, 0.88, 1.87, 0.94 | None on backed memory. Otherwise creating version 0 fell from 0.9 to 0.08 s, and loading the kernels rose by up to 0.6 s |
-| None of the four | 1.90, 1.46, 1.44, 1.37 | |
-
-Writing version 0 in one pass, with the rounding to bfloat16 in a table of 256 factors, took its CPU time from 0.13 to 0.05 s for `fm`, and from 0.4 to 0.07 s for `linear`. Smaller blocks, meant to fit the cache, were 2 to 3 times slower: the cost was per call.
-
-Before and after all changes, alternately on an otherwise idle machine, with 8 workers. The later commit also has faster kernels.
-
-| Memory | Before | After |
-| --- | --- | --- |
-| 3,008 MB | 2.77, 1.85, 1.99 | 0.86, 1.15, 1.63 |
-| 1,769 MB | 1.35, 1.80, 1.75 | 1.08, 1.74, 1.70 |
-| 1,024 MB | 2.44, 3.74, 3.61 | 2.53, 2.67, 2.63 |
-| 1,769 MB, loaded machine, 4 workers | 1.40, 1.82, 3.61 | 2.04, 2.19, 1.45 |
-| The same without huge pages | 1.63, 1.37, 1.51 | 1.34, 1.25, 1.47 |
-
-The goal of 1.5 s is met on backed memory from 1,769 MB, and not reliably on other memory at any size. Overlap cannot help a worker that is limited by its CPU share. Faulting in 400 MB takes 0.04 CPU seconds on backed memory and 1.4 to 1.7 on other memory, with 1, 2 or 4 threads. With 0.7 s of imports, the floor on such memory is 1.3 s at 1.7 vCPUs and 2.2 s at one.
-
-On seven idle machines that return free pages to their hypervisor, without a CPU limit, imports and kernels took 0.55 to 0.92 s. The table added 1.1 to 2.0 s of system time, and was ready after 1.4 to 1.7 s with one thread, 0.9 to 1.1 s with two and 0.7 to 0.9 s with four.
-
-A replacement was ready to apply deltas 0.7 and 1.3 s after its handler started, against 1.8 to 2.2 s before (one job each). If it loads a whole version instead, the download starts before the kernels are loaded.
-
-Not built:
-
-- Initializing a row at its first touch. The first batch touches every page, so only the metric would gain.
-- Loading the merge kernels later. That moves about 0.1 s onto the critical path of round 1.
-- A bfloat16 table of 150 MB, with a working copy of each touched row. It would save about 0.9 CPU seconds of faults on memory without backing, but adds a cache miss per feature, and memory that grows with the rows of a round. The undo log was moved into the rows to remove both.
-- `MADV_POPULATE_WRITE`. It needs Linux 5.14, and holds the address space's lock, which the imports need.
 
 ## What grew with the input
 
@@ -104,4 +58,77 @@ With 4M rows in 3 rounds, peak MB and seconds, one run each:
 
 A heap without `mmap` kept freed slices as holes, so the threshold returned. The 400 GB job has no buffer of that size. Downloading slices again is slow, so the final budget subtracts the replica's size, which lets `fm` keep all its slices at 3,008 MB, and shrinks the prefetch buffer when one merge alone exceeds it.
 
-A single shard still exceeds 1,400 MB: `linear` always, and `fm` with large rounds. Its merge holds two float32 copies of the model beside the replica. Avoiding that needs both a merge in place and an upload from several buffers, and neither is built.
+A single shard still exceeded 1,400 MB, because its merge held two float32 copies of the model beside the replica.
+
+## One copy of each payload
+
+Sampling the resident size and `mallinfo2` every 20 ms showed the copies. With one shard and two rounds of 10M rows, which is the largest round that the defaults choose, `fm` took 1,859 MB and `linear` 2,114 MB. The slice has 238 or 381 MB, and the contribution and the delta each have 207 or 87 MB. A narrower `linear` replica saves 191 MB of that.
+
+Each row removes one change from the final code. One run each:
+
+| Variant | `fm` | `linear` | `linear` with a warm start |
+| --- | --- | --- | --- |
+| **Everything** | 1,248 | 1,348 | 1,351 |
+| The merge copies its parent | 1,489 | 1,733 | 1,746 |
+| The object is joined before its upload | 1,478 | 1,731 | 1,735 |
+| Blocks are joined by `bytes.join` | 1,440 | 1,411 | 1,411 |
+| A section is read in one request | 1,244 | 1,347 | 1,807 |
+
+Ranges matter only when a parent is downloaded: obstore returns read-only bytes, which a merge has to copy, and a view of the whole object would keep its delta alive. They also keep a hedge from downloading hundreds of MB twice.
+
+Wrong guesses and failures:
+
+- obstore does not copy in `put`. Its source also shows that a list of buffers goes out as one conditional request.
+- The contribution and the delta were already released before they were downloaded again, and joining a slot with its overflow never set the peak.
+- Blocks were first appended to an `io.BytesIO`, which `realloc` should move with `mremap`. It stayed at the top of the heap instead and grew with it: 1,412 MB for `linear`. Lowering the `mmap` threshold to 9 or 4 MB gave 1,429 and 1,391 MB. Pages mapped for the largest possible size gave 1,374 MB.
+- Sending every object as a list slowed one worker with 300 shards: 140 and 150 s against 136 and 142 s. obstore takes the GIL to release each of the 54 parts. Bodies of up to 8 MiB are joined again.
+
+Not built: reading the parent's parameters from the replica. It needs no mutation, but changes the model interface and leaves the merge's peak as it is.
+
+Times of the commits before and after, alternately:
+
+| Job | Before | After |
+| --- | --- | --- |
+| `fm`, 8 shards, 40M rows, 12 rounds | 26.6, 27.3, 26.4 s and 820 to 825 MB | 26.8, 26.2, 26.3 s and 736 MB |
+| `fm`, 1 shard, 4M rows, 2 rounds | 37.3, 37.9, 36.6 s and 1,357 to 1,364 MB | 37.4, 37.3, 35.4 s and 1,009 to 1,019 MB |
+
+### Why overwriting the parent is safe
+
+- The state leaves the cache before the merge starts, so an interrupted merge leaves no entry, and its repetition downloads the parent.
+- The result enters the cache only after its key exists, and is used only if the manifest has its digest. An attempt of the upload that is still in flight then gets 412.
+- Such an attempt can succeed only after `prune` or garbage collection deleted the key. It may then store mixed bytes, which fail their checksum, and a reader reports the version as pruned.
+
+The simulation's models now overwrite their parent with 0xFF, and its store reads an upload's buffers only when it serves the request. 2,000 random histories had no violation, and the checker catches a parent that stays in the cache.
+
+### The budget
+
+A merge now counts as its slice plus half of that, or plus twice that in float32. With the freed memory, `linear` on two workers gets a prefetch buffer again (2 shards: 110 to 98 s, one run each) and keeps both slices of a worker (4 shards: 122 to 98 s).
+
+One worker with 300 `linear` shards took 1,516 MB before and 1,498 MB after the changes above. It had both the larger buffer of two levels and a full cache, and the last table had been measured before that buffer existed. The buffer's second half now gets only what the slices leave: 1,312 MB. Side by side on a loaded machine, the code before and after all changes took 494 and 496 s for this job, and 507 and 515 s for `fm`.
+
+The planner predicted 19 of these jobs with errors from −14% to +2%, and the four with one shard within 1%. Smaller workers now suffice, so the default shard count moved by one or two steps for some sizes: for `fm`, from 12 to 8 at 60M to 400M rows. It stays 24 for 400 GB.
+
+## Memory that outlived its task
+
+| Cause | Job | Without | With | Fix |
+| --- | --- | --- | --- | --- |
+| The process was frozen during an abandoned merge. That thread kept the old replica alive through the next invocation's garbage collection | `fm`, 2 shards, cancelled and resumed 14 times | 1,199 MB (1,354 before all changes) | 854 MB | Join the old threads first |
+| The previous job's free heap stayed resident, and mapped buffers cannot use it | `linear`, 1 shard, after a job with 64 shards | 1,838 MB | 1,313 MB | `malloc_trim` at the start of a warm invocation |
+| The exception that ends a round formed a cycle with the frames that hold a slice. Python's collector counts objects, not bytes | `linear`, 1 shard, one corrupt contribution | 1,647 MB | 1,260 MB | Collect after an abandoned round |
+| The same, when a successor's upload is overtaken | `fm`, 1 shard, lifetimes of about 100 s | 1,504, 1,717 MB | 1,262 to 1,279 MB in four runs | The same |
+
+The first guess for warm processes, the retained heap, explained only 70 MB between equal jobs. Listing the live replicas and the threads' stacks after the collection found the merge in every case.
+
+## What still grows with the input
+
+Peak MB and seconds of 8 `fm` workers in 12 rounds. The largest input repeats 40 files as hard links.
+
+| Variant | 1 GB | 10 GB | 100 GB |
+| --- | --- | --- | --- |
+| With the copies | 774, 20.0 s | 888, 26.0 s | 864, 167.6 s |
+| **Without them, and with fewer imports** | 640, 19.8 s | 740, 24.6 s | 753, 168.2 s |
+| A prefetch buffer of 21 instead of 156 MB | 621, 20.1 s | 636, 35.3 s | 650, 185.9 s |
+
+The first step is the prefetch buffer: a worker's whole share of 1 GB is smaller than the buffer. A buffer that the small input fills too would make the peak flat within 2.5%, but costs 11% to 34% more time, and was rejected. The remaining 13 to 15 MB per step are larger contributions and free space in the heap.
+
+With one shard, two payloads of a round's touched hash buckets are alive at a time: the undo log and the contribution, or the contribution and the delta. For `fm` they saturate below the limit: 1,327 MB with rounds of 40M rows. For `linear` they do not: 1,449 MB with rounds of 20M rows. Releasing the pages of a section while it is merged would not help alone, because training has the same peak.
