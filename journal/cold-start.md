@@ -80,7 +80,7 @@ Medians of 8 workers in three alternating jobs, before and after all changes, th
 | 1,769 MB | None | 0.72, 0.98, 0.85 | 0.60, 0.63, 0.61 | 0.69 | 1.20, 1.38, 1.27 | 1.09, 1.12, 1.13 | 2.72, 2.89, 3.22 | 2.49, 3.19, 2.80 |
 | 1,024 MB | None | 1.92, 1.73, 1.50 | 1.16, 1.11, 1.21 | 1.35 | 2.36, 2.22, 1.94 | 1.62, 1.62, 1.73 | 5.56, 4.15, 3.88 | 3.76, 5.70, 5.15 |
 
-The goal of 1.5 s is met from 1,769 MB, and missed at 1,024 MB after a pause. Round 1 gains less than the contribution, and at 1,024 MB without a pause it was slower in two of three jobs: the table's page faults now compete with the merge, and their cost varies with the state of the memory.
+The goal of 1.5 s is met from 1,769 MB, and missed at 1,024 MB after a pause. There it is also missed on a busy machine: with 19 busy cores, ten jobs of 2M parameters took 1.53 to 1.77 s. Round 1 gains less than the contribution, and at 1,024 MB without a pause it was slower in two of three jobs: the table's page faults now compete with the merge, and their cost varies with the state of the memory.
 
 Without the table's share, that is with 2M parameters and without the packed table, in five alternating jobs. These runs took the first row when the model received it.
 
@@ -98,7 +98,7 @@ Whole jobs vary by 0.1 s, more than most of these changes. So each was switched 
 | The cache holds an outline in place of the bitcode that Numba parses on load. The bitcode is parsed only to link the kernel into a new one | The parser's kernels, and round 1's | 44 (29–76) and 124 (86–235) | 30 (18–40) and 65 (32–81) | 73 |
 | Environments that the code never references are not stored. Unpickling them imported modules of Numba's compiler | The same | 36 (23–41) and 103 (68–130) | The same | 44 |
 | Numba's runtime is registered, not compiled: each kernel has its own copy of the compiled part | The parser's kernels | 60 (46–102) | 30 (18–40) | 30 |
-| Each source file is read, searched and hashed once, not once per kernel | The kernels' modules | 66 (41–86) | 46 (33–66) | 20 |
+| Each source file is searched and hashed once, not again for each module that imports it | The kernels' modules | 66 (41–86) | 46 (33–66) | 20 |
 | No garbage collection during the handler's imports, or before the first invocation | The handler | 154 (122–231) | 128 (104–160) | 26 |
 | The model's kernels load at their first call, in place of a trial round on a tiny model | Up to the contribution | 64 (45–112) | 39 (19–53) | 25 |
 
@@ -121,7 +121,7 @@ Seconds in alternating jobs with 2M parameters:
 | A small plain-text holdout is split by byte range, unless the training rows are staged anyway | First row at 1,769 MB | 1.90, 1.97, 1.99 | 0.74, 0.75, 0.73 |
 | | Round 1 | 2.81, 3.04, 2.87 | 1.61, 1.62, 1.64 |
 
-The early download helps a worker that waits for its link. One that is limited by its CPU share gains nothing, and was about 0.08 s slower in all five pairs, for a reason that was not found. A worker that finds a later round open, or its index taken, has wasted three requests.
+The early download helps a worker that waits for its link. One that is limited by its CPU share gains nothing. It seemed 0.08 s slower in those five pairs, but ten more in the opposite order gave medians of 2.20 s without and 2.23 s with it. A worker that finds a later round open, or its index taken, has wasted three requests.
 
 Roots used to postpone Numba only until the spec was read, which takes 0.04 s. Then botocore's 0.27 s shared the GIL with it. Postponing Numba by another 0.15 s, until the requests were sent, gained nothing: 0.42, 0.52 and 0.49 s.
 
