@@ -8,6 +8,7 @@ not touched. The first round trains on that, and the table is filled during the 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -15,7 +16,6 @@ from scatterfit.data.interface import RowBatch
 from scatterfit.kernels import kernel
 from scatterfit.models.arrays import Floats, Indices, allocate_rows, view_read_only
 from scatterfit.models.logits import BLOCK_ROW_COUNT, compute_hash_bucket, prefetch_block
-from scatterfit.models.pages import FAULT_THREAD_COUNT
 from scatterfit.models.partition import split_into_blocks
 
 FILLED_BLOCK_SIZE = 16 * 2**20
@@ -33,7 +33,7 @@ class LazyTable:
         self._initialize_rows, self._packed_count = initialize_rows, 0
         self._row_hashes: Indices | None = allocate_rows(shape[0], 1).view(np.uint32)
         """Per hash bucket of a packed table, a hash that selects its row, or 0."""
-        self._writes: list[Future[None]] = []
+        self._writes: list[tuple[Callable[[], None], Future[None]]] = []
 
     @property
     def is_packed(self) -> bool:
@@ -59,20 +59,24 @@ class LazyTable:
         """Write version 0 in the background, unless that has begun. Training must be undone."""
         if not self.is_packed:
             return
-        self._row_hashes, rows, initialize_rows = None, self.rows, self._initialize_rows
-        executor = ThreadPoolExecutor(FAULT_THREAD_COUNT)
-        self._writes = [
-            executor.submit(initialize_rows, rows[block.start : block.stop], block)
-            for block in split_into_blocks(range(len(rows)), FILLED_BLOCK_SIZE // rows.strides[0])
-        ]
+        self._row_hashes, rows = None, self.rows
+        # More threads would use up a worker's CPU share, and delay its merge.
+        executor = ThreadPoolExecutor(1)
+        for block in split_into_blocks(range(len(rows)), FILLED_BLOCK_SIZE // rows.strides[0]):
+            write = partial(self._initialize_rows, rows[block.start : block.stop], block)
+            self._writes.append((write, executor.submit(write)))
         executor.shutdown(wait=False)
 
     def wait_until_filled(self) -> Floats:
-        """Return `rows`, with each hash bucket in the row of its own index."""
+        """Return `rows`, with each hash bucket in the row of its own index. Shares the work."""
         self.start_filling()
-        for write in self._writes:
-            write.result()
-        self._writes = []
+        while self._writes:
+            write, future = self._writes[-1]
+            if future.cancel():
+                write()
+            else:
+                future.result()
+            self._writes.pop()
         return self.rows
 
 
