@@ -9,10 +9,10 @@ from scatterfit.service.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.worker.budget import MemoryBudget
 
 # CPU times on the calibration machine, per value of a hash bucket.
-ENCODING_SECONDS = 9.5e-9
+ENCODING_SECONDS = 5e-9
 DECODING_SECONDS = 1.8e-9
 MERGE_SECONDS = 19e-9
-RESTORE_SECONDS = 33e-9
+RESTORE_SECONDS = 20e-9
 """Per touched hash bucket: to sort it and to undo its change."""
 SECTION_SECONDS = 120e-6
 """To encode, verify or decode one section, whatever its size."""
@@ -29,7 +29,7 @@ def list_exchange_steps(
     apply_seconds = payloads.changed_count * model.value_count * DECODING_SECONDS + section_seconds
     task_seconds = fleet.estimate_cpu_time(payloads.task_row_count * model.train_seconds_per_row)
     return [
-        fleet.estimate_computation("encode contribution", encoding_seconds, thread_count=2),
+        fleet.estimate_computation("encode contribution", encoding_seconds),
         fleet.estimate_write(
             "write contribution", grid.shard_count, payloads.contribution_bytes, task_seconds
         ),

@@ -96,7 +96,7 @@ class _RunModel:
         self._import_seconds += inputs.train.has_parquet_files * PARQUET_IMPORT_SECONDS
         self._launch = self._fleet.estimate_launch(self._import_seconds)
         fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
-        self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 4)
+        self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 2)
         version_size = model.hash_bucket_count * model.stored_value_size
         self._load = self._fleet.estimate_read(
             "load version", worker_count, shard_count, version_size
