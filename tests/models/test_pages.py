@@ -1,3 +1,6 @@
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 
 from scatterfit.models import pages
@@ -17,3 +20,18 @@ def test_released_pages_are_not_returned():
     pages.reserve_pages(SIZE, 2 * SIZE)
     pages.release_reserved_pages()
     assert len(pages.map_pages(SIZE)) == SIZE
+
+
+def test_concurrent_requests_do_not_share_reserved_pages():
+    """The replica, a merge and a large download map their pages on different threads."""
+
+    class SlowSizes:
+        def __contains__(self, size):
+            time.sleep(0.05)
+            return True
+
+    pages.reserve_pages(SIZE, 2 * SIZE)
+    pages._reservations[0] = pages._reservations[0]._replace(sizes=SlowSizes())
+    with ThreadPoolExecutor(2) as executor:
+        mappings = list(executor.map(pages.map_pages, [SIZE, SIZE]))
+    assert sorted(map(len, mappings)) == [SIZE, 2 * SIZE]

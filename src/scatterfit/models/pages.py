@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+import threading
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import NamedTuple
@@ -20,14 +21,14 @@ class _Reservation(NamedTuple):
 
 
 _reservations: list[_Reservation] = []
+"""At most one."""
+_lock = threading.Lock()
 
 
 def map_pages(size: int) -> mmap.mmap:
-    """Return at least `size` bytes of zeros, on huge pages where available."""
-    for reservation in _reservations:
-        if size in reservation.sizes:
-            release_reserved_pages()
-            return reservation.memory
+    """Return at least `size` bytes of zeros, on huge pages where available. Thread-safe."""
+    if (reserved_memory := _take_reserved_pages(size)) is not None:
+        return reserved_memory
     memory = mmap.mmap(-1, max(1, size), flags=mmap.MAP_PRIVATE)
     with suppress(AttributeError, OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
@@ -52,5 +53,14 @@ def reserve_pages(min_size: int, max_size: int) -> None:
 
 def release_reserved_pages() -> None:
     """Wait for the background writes, which would otherwise keep their memory in use."""
-    while _reservations:
-        wait(_reservations.pop().writes)
+    _take_reserved_pages(None)
+
+
+def _take_reserved_pages(size: int | None) -> mmap.mmap | None:
+    """Remove the reservation if it fits `size`, or if `size` is None, and wait for its writes."""
+    with _lock:
+        if not _reservations or (size is not None and size not in _reservations[0].sizes):
+            return None
+        reservation = _reservations.pop()
+    wait(reservation.writes)
+    return reservation.memory
