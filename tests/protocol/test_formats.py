@@ -64,8 +64,21 @@ def test_a_damaged_object_never_decodes_to_other_payloads(sections, data):
         assert [bytes(part.payload) for part in decoded] == buffers
 
 
-def read_stored_section(encoded, slot_sizes, section_index):
-    client, location = StoreClient(MemoryStore(), Random(0)), Location("bucket", "key")
+class CorruptingStore(MemoryStore):
+    """Inverts one bit in every tenth response."""
+
+    get_count = 0
+
+    async def get(self, *arguments, **options):
+        data = bytearray(await super().get(*arguments, **options))
+        self.get_count += 1
+        if self.get_count % 10 == 0:
+            data[Random(self.get_count).randrange(len(data))] ^= 4
+        return data
+
+
+def read_stored_section(encoded, slot_sizes, section_index, store_type=MemoryStore):
+    client, location = StoreClient(store_type(), Random(0)), Location("bucket", "key")
     reader = outputs.RoundOutputs(Mock(client=client), None, 0)
     reader.get_location, reader.get_identity = lambda _: location, lambda _: IDENTITY
     reader.get_slot_sizes = lambda _: slot_sizes
@@ -92,6 +105,15 @@ def test_a_section_that_is_read_in_ranges_is_intact_or_rejected(sections, max_re
             for damaged in (flipped, encoded[:position]):
                 with suppress(CorruptObjectError):
                     assert read_stored_section(damaged, slot_sizes, index) == expected
+
+
+@pytest.mark.parametrize("slot_size", [0, 1000, 5000])
+def test_corruption_in_transit_of_some_ranges_is_not_damage(slot_size):
+    """No pass over all 40 ranges is free of corruption."""
+    expected = Random(0).randbytes(4000)
+    encoded = encode_sections([expected], [slot_size])
+    with patch.object(outputs, "MAX_READ_SIZE", 100):
+        assert read_stored_section(encoded, [slot_size], 0, CorruptingStore) == expected
 
 
 @pytest.mark.parametrize("change", [{"run_id": "other"}, {"generation": 0}, {"parent_digest": "e"}])

@@ -1,5 +1,6 @@
 """Reading and encoding the task outputs of one round."""
 
+from contextlib import suppress
 from itertools import accumulate
 
 from scatterfit.buffers import Buffer
@@ -115,7 +116,11 @@ class RoundOutputs:
     async def _read_large_section(
         self, header: Header, slot: Buffer, remainders: list[range]
     ) -> Section | None:
-        """Return a writable payload: the part in `slot`, then the bytes in `remainders`."""
+        """Return a writable payload: the part in `slot`, then the bytes in `remainders`.
+
+        A checksum does not tell which range was corrupted in transit, and a new pass over many
+        ranges may fail again. So after a mismatch, each range is read until two reads agree.
+        """
         location, offset = self.get_location(header.identity.task), len(slot) - HEADER_SIZE
         payload = memoryview(map_pages(header.payload_size))[: header.payload_size]
         payload[:offset] = memoryview(slot)[HEADER_SIZE:]
@@ -126,18 +131,29 @@ class RoundOutputs:
         ]
         offsets = dict(zip(ranges, accumulate(map(len, ranges), initial=offset), strict=False))
 
-        async def read_range(byte_range: range) -> bool:
+        async def read_range(byte_range: range, must_confirm: bool) -> bool:
             if (data := await self.run.client.get(location, byte_range)) is None:
                 return False
             if len(data) != len(byte_range):
                 raise CorruptObjectError(f"{header.identity.task} is truncated")
-            payload[offsets[byte_range] : offsets[byte_range] + len(data)] = data
+            part = payload[offsets[byte_range] :][: len(data)]
+            is_unconfirmed = must_confirm and bytes(part) != bytes(data)
+            part[:] = data
+            if is_unconfirmed:
+                raise CorruptObjectError(f"reads of {header.identity.task} return different bytes")
             return True
 
-        results = await map_concurrently(
-            lambda part: retry_corrupt_read(lambda: read_range(part)), ranges, RANGE_CONCURRENCY
-        )
-        return verify_section(header, payload) if all(results) else None
+        async def read_ranges(must_confirm: bool) -> Section | None:
+            results = await map_concurrently(
+                lambda part: retry_corrupt_read(lambda: read_range(part, must_confirm)),
+                ranges,
+                RANGE_CONCURRENCY,
+            )
+            return verify_section(header, payload) if all(results) else None
+
+        with suppress(CorruptObjectError):
+            return await read_ranges(must_confirm=False)
+        return await read_ranges(must_confirm=True)
 
 
 def join_digests(digests: list[str]) -> bytes:
