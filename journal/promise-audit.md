@@ -157,3 +157,102 @@ gained assertions, and `test_concurrent_creates_have_one_winner` no longer retri
 
 - `pages.py` has no lock around its reservations. By reading, only the serial thread of an
   invocation maps pages, so a race needs a thread of an earlier invocation at the same instant.
+
+## The third audit
+
+After commit 648c8c9, slices are merged in place, large objects are uploaded without a copy and read
+in ranges, round 1 trains on a packed table, and the kernels, their cache and the start-up changed.
+The third audit found two defects and no wrong model. All figures are measured, once each, after the
+fixes, unless they are labeled otherwise.
+
+### Defect 1: corruption in transit failed a run
+
+A section above 8 MiB is read in ranges, but has one checksum. One corrupt response failed the whole
+pass, and after six passes the error counted as corruption at rest. With many ranges that is likely:
+the run ended as `failed`, which `resume` cannot continue, and called an intact version damaged.
+That broke the promise that recoverable faults only delay a run.
+
+The random histories had missed it, because their sections are a few hundred bytes. Now, after a
+mismatch, each range is read until two reads agree. A read without corruption is unchanged.
+`test_corruption_in_transit_of_some_ranges_is_not_damage` fails without that.
+
+| Check | Before | After |
+| --- | --- | --- |
+| Histories with a violation, with `MAX_READ_SIZE = 24` and seeds from 700,000 (simulated) | 5 of 3,000 | 0 of 10,000 |
+| Runs or readers that failed: one shard of 40M parameters, 10% of slice GETs corrupt | 3 of 4 | 0 of 4 |
+
+A checksum per range would avoid the second pass, but changes the format for a rare event.
+
+### Defect 2: two threads could get the same pages
+
+The second audit left the reservation in `pages.py` without a lock, because one thread mapped pages.
+Now merges and large downloads map them too. Two requests of a matching size at the same instant
+both got the reservation, so a payload could have overwritten the table. By reading, that needs a
+`linear` model and a payload of 12 to 16 bytes per parameter. No job showed it.
+`test_concurrent_requests_do_not_share_reserved_pages` forces the interleaving.
+
+### Why merging in place is safe
+
+- A state enters the cache only when its key exists, and leaves it before a merge writes to it. An
+  abandoned merge therefore owns its buffers, and its repetition downloads the parent.
+- An abandoned upload can send overwritten bytes, but the store accepts them only if `prune` has
+  deleted the key. No reader accepts them: they fail their checksum, and the version has a marker.
+- Ranges from two objects with the same key fail the section's checksum.
+
+### Bits
+
+All comparisons are with commit 648c8c9, and no case differed in a digest, a metric or an error
+message. The first two rows ran on the host's CPU, `generic` and `x86-64-v3`, with separate caches.
+
+| Check | Cases | Covered |
+| --- | --- | --- |
+| `train_reference` on new logs | 39 | `fm` and `linear` with 1, 2, 8 and 64 shards, L2, negative sampling, float32, 500 to 9M hash buckets; 3 `dcn` jobs |
+| The second audit's kernel cases, with new seeds | 2,000 | A packed table whose first task fails, and inaccessible pages around the arrays |
+| A small holdout, staged then and split by byte range now | 800 | Quoted line breaks, three quotings, BOM, CRLF, empty files, malformed rows, more shards than rows. 122 are refused |
+
+20 more such holdouts gave the reference's result or error on real workers.
+
+### The kernel cache
+
+Each of the 44 kernels loads alone in a new process, and all load from 8 threads in random order (20
+processes). A loaded kernel still raises its `AssertionError`, `ValueError` and `MemoryError`. Five
+jobs have the reference digest: workers with an empty cache, with about half of it (twice), with a
+read-only one, and with an empty read-only one. These checks preceded the fix of defect 1.
+
+### Histories
+
+The first row uses new rows with skew 1.5, drift and campaign order, on a copy of the source that
+counted the paths taken. Every run ended with the reference digest and verified. The first two rows
+also passed the checker.
+
+| Scenario | Runs | Faults |
+| --- | --- | --- |
+| Chaos or scripted faults on 1 to 56 shards and up to 50M parameters, most with slices above 8 MiB: kills in round 1, late, reset and paused slice uploads, rounds interrupted by a hook, warm starts (and 2 fault-free bases), 5 one-shard jobs, `dcn` | 23 | 1,452 |
+| `chaos_sweep seeds --first-seed 9000` | 20 | 9,646 |
+| Chaos and continuous `prune`, with three models in the same warm processes | 3 | 376 |
+| 14 cycles of `cancel` and `resume` at 50M parameters: peaks of 716 MB cold and 769 MB warm | 1 | |
+
+The first row has 5,466 writes, 95 version reads and 6,383 status reads. Its workers abandoned 32
+merges and 103 large uploads, read 618 sections in ranges, and took 272 parents from the cache and
+510 from the store. 20 training tasks were interrupted after changing a packed table, and 11 after
+changing a filled one. The same scenarios also passed with other seeds before the fix of defect 1.
+
+10,000 simulated histories have no violation. Input that is overwritten, appended to, deleted or
+replaced still fails the run and exports nothing.
+
+### The changed tests
+
+The old `test_a_persistent_failure_stalls_and_resumes_to_the_reference` was wrong. It required the
+stall to name round 2, but a client that loses the store can name only the round after the last
+commit that it read. At 648c8c9, 11 of 30 seeds named round 1. The new case with rounds of 2 s names
+round 2 on 30 of 30 seeds at both commits, and fails if the named round is off by one in either
+direction. The old scenario remains, with all its other assertions.
+
+The simulation became stricter: its models destroy a writable parent, and its store reads an
+upload's buffers only when it applies the request.
+
+### Left open
+
+- `simulate_faults` never reads a section in ranges. Only scripted tests lower `MAX_READ_SIZE`.
+- The emulator receives a late write before it holds it, so only the simulation sends overwritten
+  bytes.
