@@ -43,10 +43,30 @@ A replacement was ready to apply deltas 0.7 and 1.3 s after its handler started,
 
 Not built:
 
-- Initializing a row at its first touch. The first batch touches every page, so only the metric would gain.
+- Initializing a row at its first touch. The first batch touches every page, so only the metric would gain. Packing the touched rows avoids that; see below.
 - Loading the merge kernels later. That moves about 0.1 s onto the critical path of round 1.
 - A bfloat16 table of 150 MB, with a working copy of each touched row. It would save about 0.9 CPU seconds of faults on memory without backing, but adds a cache miss per feature, and memory that grows with the rows of a round. The undo log was moved into the rows to remove both.
 - `MADV_POPULATE_WRITE`. It needs Linux 5.14, and holds the address space's lock, which the imports need.
+
+## The packed table
+
+The floor above assumed that a hash bucket has its own row from the start. But version 0 is a function of the seed, so round 1 needs only the rows that a shard touches, and they can be anywhere. `models/lazy_table.py` gives each hash bucket the next unused row of the table at its first occurrence. A first batch then touches about 10 MB of the table and an index of 25 MB, in place of 400 MB. The index holds a hash that selects the row, so the training kernel did not change. After the contribution is encoded, the index is freed and the table is filled, during the barriers.
+
+| Option | Why not |
+| --- | --- |
+| Packed rows in every round, beside a bfloat16 table | Memory would grow with the rows of a round. Packing costs 110 to 150 ns per row, and saves only about 50 in training and 70 in restoring |
+| A hash table as the index | It would help `linear`, whose index has 200 MB, but needs resizing and a sort before encoding |
+| Filling the table at the first delta | The faults would only move to round 2 |
+
+The first version filled the table on four threads, which used up the CPU share while the worker had to merge. Seconds until round 1 is committed, at 3,008 MB after a pause, in four alternating jobs:
+
+| Threads | Round 1 | Job |
+| --- | --- | --- |
+| 4 | 3.60, 2.84, 2.88, 3.21 | 6.26, 5.16, 5.20, 5.48 |
+| 2 | 2.09, 2.64, 2.65, 2.64 | 4.22, 4.78, 4.90, 4.97 |
+| **1** | 2.33, 2.27, 2.25, 2.28 | 4.64, 4.57, 4.54, 4.47 |
+
+A caller that needs the table sooner, such as a worker's second shard, writes blocks from the other end. The next section's figures have four threads. Its two tables of whole jobs separate the packed table's gain from the rest: after a pause, the first row at 3,008 MB went from 1.9 to 0.7 s, and the other changes alone gain 0.2 s.
 
 ## The path to the first row
 

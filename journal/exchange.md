@@ -78,7 +78,23 @@ With the faster kernels (`training-kernel.md`), on another set of machines, comp
 to 6.7 s per worker, but the job took 52 s instead of 47. The median worker there got its bundles 0.4
 to 1.6 s after the last one was written, and the commit's small reads from the same store machines
 took up to 1.2 s. Store processes were 12% busy, so the machines' links are the likely cause. The two
-versions did not run on the same machines, so a regression is not excluded.
+versions did not run on the same machines, so a regression was not excluded.
+
+They later ran side by side at a sixth of the size: 50 workers with two levels and 1.34 GB each, on 13
+worker machines and 5 store machines. The newer code also had the changes of `cold-start.md` and the
+last ones of `training-kernel.md`, and its rule has other constants for these 9.6M clicks.
+
+| Code | Job | Median round | CPU seconds per worker | Extra invocations |
+| --- | --- | --- | --- | --- |
+| ed21c62, which had taken 47 s | 70.5, 68.1, 66.2 s | 4.8, 4.7, 5.0 s | 19.8, 19.2, 20.0 | 1, 1, 0 |
+| f87bd26 | 53.8, 55.1, 52.8 s | 4.2, 4.1, 3.7 s | 11.9, 13.3, 13.0 | 5, 3, 2 |
+
+So there is no regression at that size. These machines had one core per worker, which favors the code
+with less CPU time. The full size was not repeated.
+
+The goal of $0.012 of requests a round is below this exchange's floor. Its 920 PUTs and 16,000 GETs
+cost $0.011, and the reads of the logs $0.0016. Six bundles instead of 18 would save a projected
+$0.0014, but each would take longer to build and load a single store machine three times as much.
 
 Not tried: applying bundles and training before the manifest arrives (about 0.1 s a round), and log
 chunks of 16 MB ($0.01). The largest remaining lever is

@@ -129,6 +129,25 @@ The second encoding thread was a wrong guess of the earlier design. With 300 blo
 threads spent a third of their CPU time on passing the GIL back and forth. At 1.7 vCPUs, the second one
 saved at most a projected 15 ms of a round.
 
+The whole path on a Zen 3 whose host was busy, in CPU µs per row, old and new alternately. The new code
+also merges in place and packs its first round.
+
+| | Before | After |
+| --- | --- | --- |
+| Shard, 5M rows | 1.45, 1.37, 1.46 | 1.14, 1.15, 1.12 |
+| Shard, 20M rows | 1.47, 1.33, 1.43 | 1.16, 1.11, 1.08 |
+| Sequential, 5M rows | 1.92, 1.23, 1.04 | 1.31, 1.24, 1.23 |
+| Sequential, 20M rows | 1.42, 1.21, 1.19 | 1.09, 1.09, 1.06 |
+
+The sequential learner gains nothing on 5M rows, which are one round, because packing takes back what
+the kernel gains. On the Zen 5, whose hypervisor takes free memory back, it became slower: 1.47 and 1.25
+against 1.09 and 0.95 on 5M rows, and 1.01 and 0.96 against 0.89 and 0.95 on 20M, side by side. The
+difference is system time. A guess, that reading the zero pages of a new slice before writing them
+doubles their faults, was wrong: that costs 0.01 s for 250 MB, and memory without backing 0.96 s. More
+likely, the old code wrote its table at once, into the pages that the previous run had just freed.
+`reference` has no barrier in which to fill its table, and could skip the packing. That needs another
+method of `Replica`, and is not built.
+
 ## What is left
 
 Over half of a shard's time is training, a quarter parsing, and a fifth restoring and encoding. Summing
