@@ -13,6 +13,7 @@ from scatterfit.kernels import inline_kernel, kernel
 LN_2 = 0.6931471805599453
 SQRT_2 = 1.4142135623730951
 MAX_LOGIT = 20.0
+ZERO, ONE = np.float32(0), np.float32(1)
 
 
 @inline_kernel
@@ -24,9 +25,8 @@ def compute_exp(x: float) -> float:
     r2 = r * r
     low = (1 + r) + r2 * (1 / 2 + r * (1 / 6))
     high = (1 / 24 + r * (1 / 120)) + r2 * ((1 / 720 + r * (1 / 5040)) + r2 * (1 / 40320))
-    return float(
-        (low + r2 * r2 * high) * np.int64(np.int64(biased_exponent) << 52).view(np.float64)
-    )
+    power_of_two = np.int64(np.int64(biased_exponent) << 52).view(np.float64)
+    return float((low + r2 * r2 * high) * power_of_two)
 
 
 @kernel

@@ -5,7 +5,7 @@ import numpy as np
 from scatterfit.data.interface import RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels import borrowing_kernel, inline_kernel, kernel
-from scatterfit.models.arithmetic import prefetch_row
+from scatterfit.models.arithmetic import ZERO, prefetch_row
 from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.shape import LINEAR_SHAPE, RowShape
 from scatterfit.models.vector import (
@@ -21,7 +21,6 @@ BLOCK_ROW_COUNT = 16
 """The rows whose hash buckets are prefetched together."""
 _UNALIGNED_COLUMN_COUNT = LINEAR_SHAPE.min_column_count
 """A row of this size can end in the next cache line."""
-ZERO = np.float32(0)
 
 Index = int | np.uint32
 

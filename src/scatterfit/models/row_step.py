@@ -8,8 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from scatterfit.kernels import borrowing_kernel
+from scatterfit.models.arithmetic import ONE, ZERO
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
-from scatterfit.models.logits import ZERO, combine_sums, load_parameters
+from scatterfit.models.logits import combine_sums, load_parameters
 from scatterfit.models.shape import (
     FACTOR_COUNT,
     FM_VALUE_COUNT,
@@ -30,8 +31,6 @@ from scatterfit.models.vector import (
     store_vector,
     sum_rest,
 )
-
-ONE = np.float32(1)
 
 
 class Fields(NamedTuple):
@@ -171,10 +170,8 @@ def apply_steps(
     fields: Fields,
 ) -> None:
     """`terms` are the row's weighted error, curvature and L2 penalty."""
-    (error, curvature, penalty), (_, gradients, norms, linear_steps, factor_steps, _) = (
-        terms,
-        fields,
-    )
+    error, curvature, penalty = terms
+    _, gradients, norms, linear_steps, factor_steps, _ = fields
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
         column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT

@@ -3,10 +3,11 @@
 import numpy as np
 
 from scatterfit.kernels import kernel
+from scatterfit.models.arithmetic import ONE
 from scatterfit.models.arrays import Floats, Indices
 from scatterfit.models.quantization import MAX_DITHER, TILE_SIZE, compute_dither
 
-MIN_PROBABILITY, ONE = np.float32(1 / 16), np.float32(1)
+MIN_PROBABILITY = np.float32(1 / 16)
 
 
 @kernel

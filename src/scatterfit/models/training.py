@@ -15,12 +15,17 @@ import numpy as np
 from scatterfit.data.interface import RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels import borrowing_kernel, kernel
-from scatterfit.models.arithmetic import compute_loss, compute_probability, mix_bits, prefetch_row
+from scatterfit.models.arithmetic import (
+    ONE,
+    compute_loss,
+    compute_probability,
+    mix_bits,
+    prefetch_row,
+)
 from scatterfit.models.arrays import Floats, Indices, view_read_only
 from scatterfit.models.interface import LOSS_SCALE, Statistics
 from scatterfit.models.logits import BLOCK_ROW_COUNT, prefetch_block
 from scatterfit.models.row_step import (
-    ONE,
     Fields,
     apply_steps,
     create_fields,

@@ -12,9 +12,9 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from scatterfit.kernels import borrowing_kernel, kernel
-from scatterfit.models.arithmetic import prefetch_row
+from scatterfit.models.arithmetic import ZERO, prefetch_row
 from scatterfit.models.arrays import Floats, Indices, allocate_rows
-from scatterfit.models.logits import ZERO, load_parameters, store_parameters
+from scatterfit.models.logits import load_parameters, store_parameters
 from scatterfit.models.shape import (
     FM_SHAPE,
     FM_VALUE_COUNT,
