@@ -90,6 +90,7 @@ def measure_round(arguments: argparse.Namespace) -> dict:
 
     with record_time("create version 0"):
         replica = model.create_replica()
+        assert replica.learner.arrays  # Fills the table, as in every round after the first.
     contributions, training_ends = [], []
     for shard_index in grid.shard_groups[0]:
         rows = range(shard_index * row_count, (shard_index + 1) * row_count)

@@ -54,12 +54,17 @@ def test_both_logs_report_the_same_changes(model_type, seed, bound):
 
 @pytest.mark.parametrize("has_bfloat16_values", [False, True])
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
-def test_table_is_restored_when_encoding_fails_midway(model_type, has_bfloat16_values, monkeypatch):
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_table_is_restored_when_encoding_fails_midway(
+    is_packed, model_type, has_bfloat16_values, monkeypatch
+):
     encoding = EncodingSettings(has_bfloat16_values=has_bfloat16_values)
     model = create_model(*resolve_configs(model_type), SUMMARY, create_grid(3), encoding)
     replica, build_report, calls = model.create_replica(), GaussNewtonRule.build_report, []
     expected_table = replica.learner.arrays[0].tobytes()
     expected = replica.train_shard([BATCH], 0, [])
+    if is_packed:
+        replica = model.create_replica()
 
     def fail_second_block(rule, changes):
         calls.append(changes)
