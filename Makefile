@@ -17,7 +17,7 @@ test: install
 lint: install-torch
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
-	$(BIN)/mypy src
+	$(BIN)/mypy
 	$(BIN)/lint-imports
 
 install: $(INSTALLED)

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 from random import Random
+from typing import Any
 
 from scatterfit.config.job import LimitsConfig
 from simulation.faults import READS, STORE_METHODS, WRITES, Fault
@@ -15,7 +16,7 @@ FAULT_PROBABILITY = 0.25
 """Each history has a random subset of the faults, so that no kind always masks another."""
 
 
-def create_chaos_scenario(seed):
+def create_chaos_scenario(seed: int) -> Scenario:
     random = Random(seed)
     scenario = _draw_job(seed, random)
     is_severe = random.random() < SEVERE_PROBABILITY
@@ -23,12 +24,12 @@ def create_chaos_scenario(seed):
     faults = [fault for fault in candidates if random.random() < FAULT_PROBABILITY]
     faults = faults or [random.choice(candidates)]
 
-    def draw_times(probability):
+    def draw_times(probability: float) -> tuple[float, ...]:
         return tuple(
             random.uniform(1, ACTIVE_SECONDS) for _ in range(2) if random.random() < probability
         )
 
-    is_input_changed = any(fault.kind == "change_input" for fault in faults)
+    is_input_changed = any(fault.kind == "changed_object" for fault in faults)
     return replace(
         scenario,
         faults=tuple(faults),
@@ -44,7 +45,7 @@ def create_chaos_scenario(seed):
     )
 
 
-def _draw_job(seed, random):
+def _draw_job(seed: int, random: Random) -> Scenario:
     shard_count = random.choice([1, 2, 2, 3, 3, 4, 4, 4, 4, 5, 6, 9])
     worker_count = random.choice([shard_count, random.randint(1, shard_count)])
     needs_staging = random.random() < 0.3
@@ -64,60 +65,66 @@ def _draw_job(seed, random):
     )
 
 
-def _list_mild_faults(random):
+def _list_mild_faults(random: Random) -> list[Fault]:
     """Return faults that may delay a run with default limits, but must not stall it."""
 
-    def create_fault(kind, methods, probability, max_seconds=0.0, max_count=math.inf, key="*"):
+    def create_fault(
+        kind: str,
+        methods: tuple[str, ...],
+        probability: float,
+        max_seconds: float = 0.0,
+        **fields: Any,
+    ) -> Fault:
+        fields.setdefault("max_count", math.inf)
         return Fault(
             kind,
-            key,
-            methods,
+            methods=methods,
             probability=probability * random.uniform(0.2, 1),
             seconds=random.uniform(0, max_seconds),
-            max_count=max_count,
+            **fields,
         )
 
-    def create_event(kind, max_seconds=0.0):
+    def create_event(kind: str, max_seconds: float = 0.0) -> Fault:
         seconds, time = random.uniform(0, max_seconds), random.uniform(0, ACTIVE_SECONDS)
         return Fault(kind, seconds=seconds, at_seconds=time)
 
     return [
-        create_fault("kill_before", WRITES, 0.08, max_count=2),
-        create_fault("kill_after", (*WRITES, "delete", "invoke"), 0.08, max_count=2),
+        create_fault("kill", WRITES, 0.08, max_count=2),
+        create_fault("kill", (*WRITES, "delete", "invoke"), 0.08, max_count=2, timing="after"),
         create_event("kill"),
         create_event("pause", 30),
         create_fault("pause", WRITES, 0.08, 30, max_count=2),
         create_fault("pause", WRITES, 0.5, 30, max_count=1, key="manifests/*"),
-        create_fault("delay", (*WRITES, "delete"), 0.08, 30, max_count=4),
+        create_fault("late_write", (*WRITES, "delete"), 0.08, 30, max_count=4),
         create_fault("duplicate", ("invoke",), 1.0, 10),
         create_fault("drop", ("invoke",), 0.4, max_count=2),
         create_fault("throttle", ("invoke",), 0.4, max_count=2),
         create_fault("throttle", STORE_METHODS, 0.2),
         create_fault("conflict", ("create",), 0.3),
-        create_fault("error_after_apply", (*STORE_METHODS, "invoke"), 0.2),
+        create_fault("internal_error", (*STORE_METHODS, "invoke"), 0.2, timing="after"),
         create_fault("drop", STORE_METHODS, 0.02),
-        create_fault("truncate", ("get",), 0.03),
+        create_fault("truncated_body", ("get",), 0.03),
         create_fault("corrupt_body", ("get",), 0.03, key="runs/*"),
         create_fault("corrupt_object", ("create",), 0.1, max_count=2, key="rounds/*"),
-        create_fault("delay_visibility", WRITES, 0.3, 3),
+        create_fault("delayed_visibility", WRITES, 0.3, 3),
         create_event("cut_off", 30),
-        Fault("skew_clock", "*", ("start",), random.uniform(-600, 600), 0.4, max_count=math.inf),
-        create_event(random.choice(["slow_down", "restart_store", "fill_disk"]), 30),
+        Fault("clock_skew", "*", ("start",), random.uniform(-600, 600), 0.4, max_count=math.inf),
+        create_event(random.choice(["slow_down", "store_restart", "full_disk"]), 30),
         create_event("kill_all"),
     ]
 
 
-def _list_severe_faults(random):
+def _list_severe_faults(random: Random) -> list[Fault]:
     """Return faults after which a run may stall, and must succeed when it is resumed."""
     time = random.uniform(0, ACTIVE_SECONDS)
-    outage = random.choice(["slow_down", "restart_store", "fill_disk"])
+    outage = random.choice(["slow_down", "store_restart", "full_disk"])
     return [
-        Fault("kill_before", "contribution-0000", max_count=math.inf, skip_count=1),
-        Fault("kill_after", methods=WRITES, probability=0.2, max_count=math.inf),
+        Fault("kill", "contribution-0000", max_count=math.inf, skip_count=1),
+        Fault("kill", methods=WRITES, probability=0.2, max_count=math.inf, timing="after"),
         Fault("pause", methods=READS, probability=0.005, seconds=100, max_count=3),
         Fault("drop", methods=("invoke",), probability=0.7, max_count=math.inf),
         Fault("corrupt_object", "rounds/*", probability=0.3, max_count=math.inf),
         Fault(outage, seconds=random.uniform(30, 150), at_seconds=time),
         Fault("kill_all", at_seconds=time),
-        Fault("change_input", at_seconds=time),
+        Fault("changed_object", at_seconds=time),
     ]

@@ -1,8 +1,12 @@
 """The clients of a run: its submitter, and others that read, prune, cancel and resume."""
 
+from __future__ import annotations
+
 import asyncio
 import traceback
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import TYPE_CHECKING, TypeVar
 
 import xxhash
 
@@ -12,17 +16,23 @@ from scatterfit.errors import (
     StoreUnavailableError,
     VersionPrunedError,
 )
-from scatterfit.protocol.run import open_run
+from scatterfit.protocol.run import Run, open_run
 from scatterfit.service.follow import follow_run
 from scatterfit.service.lifecycle import cancel_run, resume_run
 from scatterfit.service.pruning import prune_run
 from scatterfit.service.reader import wait_for_version
-from scatterfit.service.status import read_status
+from scatterfit.service.status import RunResult, read_status
 from scatterfit.service.submission import start_run
 from scatterfit.service.verification import verify_run
 from simulation.history import StatusRead, VersionRead
 from simulation.runtime import SimulatedRuntime
 from simulation.spec import create_spec
+
+if TYPE_CHECKING:
+    from simulation.world import World
+
+Result = TypeVar("Result")
+Operation = Callable[[SimulatedRuntime, Run], Awaitable[Result]]
 
 DETACHED_POLL_SECONDS = 10.0
 SUBMISSION_TIMEOUT_SECONDS = 3600.0
@@ -31,21 +41,21 @@ SUBMISSION_TIMEOUT_SECONDS = 3600.0
 class Clients:
     """Each operation has an agent and a `Run` of its own, like a command in a new process."""
 
-    def __init__(self, world):
-        self.agents = []
+    def __init__(self, world: World) -> None:
+        self.agents: list[SimulatedRuntime] = []
         self._world, self._loop = world, world.loop
         self._scenario, self._history = world.scenario, world.history
 
-    def start_all(self):
+    def start_all(self) -> asyncio.Task[None]:
         """Return the submitter's task, which ends after the run."""
         return self._start_client(self._submit_and_follow())
 
-    def _create_agent(self):
+    def _create_agent(self) -> SimulatedRuntime:
         self.agents.append(SimulatedRuntime(self._world, f"client-{len(self.agents)}"))
         return self.agents[-1]
 
-    def _start_client(self, coroutine):
-        async def record_error():
+    def _start_client(self, coroutine: Awaitable[object]) -> asyncio.Task[None]:
+        async def record_error() -> None:
             try:
                 await coroutine
             except Exception as error:
@@ -55,7 +65,9 @@ class Clients:
 
         return self._create_agent().start(record_error())
 
-    async def _run_operation(self, operation, delay_seconds=0.0):
+    async def _run_operation(
+        self, operation: Operation[Result], delay_seconds: float = 0.0
+    ) -> Result:
         """Return `operation(agent, run)`, which is repeated while the store is unavailable."""
         await asyncio.sleep(delay_seconds)
         while True:
@@ -64,7 +76,7 @@ class Clients:
                 run = await open_run(agent.create_client(), agent.buckets, self._history.run_id)
                 return await operation(agent, run)
 
-    async def _submit_and_follow(self):
+    async def _submit_and_follow(self) -> None:
         scenario, history, agent = self._scenario, self._history, self.agents[0]
         client = agent.create_client()
         client.retry_timeout_seconds = SUBMISSION_TIMEOUT_SECONDS
@@ -75,7 +87,7 @@ class Clients:
             if status.state in ("succeeded", "failed") or not remaining_count:
                 break
             if status.state == "stalled":
-                history.stall_reasons.append(status.reason)
+                history.stall_reasons.append(str(status.reason))
             quiet_time = scenario.fault_end_seconds + scenario.get_max_fault_seconds()
             delay = max(0.0, quiet_time - self._loop.now) if remaining_count == 1 else 1.0
             await self._run_operation(resume_run, delay)
@@ -84,7 +96,7 @@ class Clients:
         if status.state == "succeeded" and scenario.model != "sized":
             await self._run_operation(self._verify_run, history.visibility_delay_seconds)
 
-    def _start_concurrent_clients(self):
+    def _start_concurrent_clients(self) -> None:
         scenario = self._scenario
         for operation, times in (
             (prune_run, scenario.prune_times),
@@ -97,7 +109,7 @@ class Clients:
         if scenario.reader_count:
             self._start_client(self._poll_status())
 
-    async def _wait_for_end(self, agent, run):
+    async def _wait_for_end(self, agent: SimulatedRuntime, run: Run) -> RunResult:
         if self._scenario.is_client_attached:
             start_time = self._loop.now
             status = await follow_run(agent, run, lambda _: None)
@@ -108,24 +120,26 @@ class Clients:
             await asyncio.sleep(DETACHED_POLL_SECONDS)
         return status
 
-    async def _read_status(self, agent, run):
+    async def _read_status(self, agent: SimulatedRuntime, run: Run) -> RunResult:
         start_time = self._loop.now
         status = await read_status(run, agent.get_wall_time())
         self._record_status(agent, start_time, status)
         return status
 
-    def _record_status(self, agent, start_time, status):
+    def _record_status(self, agent: SimulatedRuntime, start_time: float, status: RunResult) -> None:
         fields = {name: getattr(status, name) for name in StatusRead.__struct_fields__[3:]}
         self._history.status_reads.append(
             StatusRead(agent=agent.name, start_time=start_time, end_time=self._loop.now, **fields)
         )
 
-    async def _poll_status(self):
+    async def _poll_status(self) -> None:
         random = self._world.create_random("status")
         while True:
             await self._run_operation(self._read_status, random.uniform(0, 2 + self._loop.now / 2))
 
-    async def _follow_versions(self, agent, run, first_version=1):
+    async def _follow_versions(
+        self, agent: SimulatedRuntime, run: Run, first_version: int = 1
+    ) -> None:
         version = first_version
         await asyncio.sleep(agent.random.uniform(0, 5))
         while version <= self._scenario.round_count:
@@ -148,7 +162,7 @@ class Clients:
             version += 1
             await asyncio.sleep(agent.random.expovariate(1.0))
 
-    async def _verify_run(self, agent, run):
+    async def _verify_run(self, agent: SimulatedRuntime, run: Run) -> None:
         verification = await verify_run(run)
         if not verification.is_valid and "failed" not in self._scenario.expected_states:
             self._history.errors.append(f"verify: {verification.problems}")

@@ -1,41 +1,36 @@
 """Seeded faults. The same rule describes a scripted fault and a random one."""
 
+from __future__ import annotations
+
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from fnmatch import fnmatchcase
+from typing import TYPE_CHECKING, Literal
+
+from scatterfit.config.faults import FAULT_METHODS
+
+if TYPE_CHECKING:
+    from simulation.runtime import SimulatedRuntime
+    from simulation.world import World
 
 WRITES = ("create", "put")
 READS = ("get", "head", "list")
 STORE_METHODS = (*WRITES, *READS, "delete")
 
-REQUEST_FAULTS = {
-    "kill_before": "the sender is killed, and the request is not sent",
-    "kill_after": "the sender is killed, and the request is executed",
-    "throttle": "503 SlowDown from the store, or 429 from the function platform",
-    "conflict": "409, and nothing is written",
-    "error_after_apply": "the request is executed and answered with 500 or a reset",
-    "delay": "the request is executed after `seconds`, also if its sender gave up or died",
-    "drop": "the store never answers, or the platform accepts an event and drops it",
-    "duplicate": "the event is delivered again within `seconds`",
-    "truncate": "the body of the response is cut short",
-    "corrupt_body": "one byte of the response is changed",
-    "corrupt_object": "one byte of the object is changed at rest",
-    "delay_visibility": "reads do not see the new object for `seconds`",
-}
-PROCESS_FAULTS = {
-    "kill": "like SIGKILL: requests that were sent are still executed",
-    "pause": "like SIGSTOP for `seconds`. The request that triggers it is sent afterwards",
-    "cut_off": "the process does not reach the store for `seconds`",
-    "skew_clock": "the wall clock of the process jumps by `seconds`",
-}
+FAULT_KINDS = (*FAULT_METHODS, "kill_all")
+"""The emulator's faults, and the death of all invocations. docs/simulation.md has their effects."""
+PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew"}
 PLATFORM_FAULTS = {
-    "kill_all": "all invocations are killed",
-    "slow_down": "the store answers 503 SlowDown for `seconds`",
-    "restart_store": "the store resets all connections and is down for `seconds`",
-    "fill_disk": "writes fail for `seconds`",
-    "change_input": "the input files are overwritten",
+    "kill_all",
+    "slow_down",
+    "outage",
+    "store_restart",
+    "full_disk",
+    "changed_object",
 }
+"""A fault that is in neither set changes only the request that triggers it."""
+ERROR_FAULTS = {"internal_error", "reset"}
 
 
 @dataclass(frozen=True)
@@ -56,19 +51,27 @@ class Fault:
     """A process fault begins at a uniform random time up to this long after its trigger."""
     at_seconds: float | None = None
     """A process fault at a fixed time selects a running worker at random."""
+    timing: Literal["before", "after"] = "before"
+    """Whether a kill or an error precedes or follows the execution of the request."""
 
-    def __post_init__(self):
-        if self.kind not in REQUEST_FAULTS | PROCESS_FAULTS | PLATFORM_FAULTS:
+    def __post_init__(self) -> None:
+        if self.kind not in FAULT_KINDS:
             raise ValueError(f"kind = {self.kind!r} is not a fault")
+
+    @property
+    def is_request_fault(self) -> bool:
+        """Whether the receiver of the triggering request executes the fault."""
+        return self.timing == "after" or self.kind not in PROCESS_FAULTS | PLATFORM_FAULTS
 
 
 class FaultInjector:
-    def __init__(self, world):
-        self.counts = Counter()
+    def __init__(self, world: World) -> None:
+        self.counts: Counter[str] = Counter()
         """The number of injected faults of each kind."""
         self._world, self._random = world, world.create_random("faults")
-        self._match_counts, self._trigger_counts = Counter(), Counter()
-        self._rules = {method: [] for method in (*STORE_METHODS, "invoke", "start")}
+        self._match_counts: Counter[int] = Counter()
+        self._trigger_counts: Counter[int] = Counter()
+        self._rules: dict[str, list[tuple[int, Fault]]] = defaultdict(list)
         for index, fault in enumerate(world.scenario.faults):
             if fault.at_seconds is not None:
                 world.loop.schedule(fault.at_seconds, self._apply_fault, fault, None)
@@ -76,15 +79,14 @@ class FaultInjector:
                 for method in fault.methods:
                     self._rules[method].append((index, fault))
 
-    def trigger_faults(self, agent, method, key):
+    def trigger_faults(self, agent: SimulatedRuntime, method: str, key: str) -> Fault | None:
         """Apply the faults that a request triggers. Return the one that changes it, if any."""
         if self._world.loop.now > self._world.scenario.fault_end_seconds:
             return None
         for index, fault in self._rules[method]:
             if fault.probability < 1 and self._random.random() >= fault.probability:
                 continue
-            is_process_fault = fault.kind in PROCESS_FAULTS or fault.kind.startswith("kill_")
-            if is_process_fault and not agent.is_function:
+            if fault.kind in (*PROCESS_FAULTS, "kill_all") and not agent.is_function:
                 continue
             if self._trigger_counts[index] >= fault.max_count:
                 continue
@@ -94,7 +96,7 @@ class FaultInjector:
             if self._match_counts[index] <= fault.skip_count:
                 continue
             self._trigger_counts[index] += 1
-            if fault.kind in REQUEST_FAULTS:
+            if fault.is_request_fault:
                 self.counts[fault.kind] += 1
                 return fault
             if fault.max_delay_seconds:
@@ -104,13 +106,16 @@ class FaultInjector:
                 self._apply_fault(fault, agent)
         return None
 
-    def _apply_fault(self, fault, agent):
-        world, end_time = self._world, self._world.loop.now + fault.seconds
-        if fault.kind in PROCESS_FAULTS:
-            if agent is None and (workers := world.functions.list_running_workers()):
-                agent = self._random.choice(workers)
-            if agent is None or not agent.is_alive:
-                return
+    def _apply_fault(self, fault: Fault, agent: SimulatedRuntime | None) -> None:
+        if fault.kind in PLATFORM_FAULTS:
+            self._apply_platform_fault(fault)
+            return
+        if agent is None and (workers := self._world.functions.list_running_workers()):
+            agent = self._random.choice(workers)
+        if agent is not None and agent.is_alive:
+            self._apply_process_fault(fault, agent)
+
+    def _apply_process_fault(self, fault: Fault, agent: SimulatedRuntime) -> None:
         self.counts[fault.kind] += 1
         match fault.kind:
             case "kill":
@@ -118,14 +123,20 @@ class FaultInjector:
             case "pause":
                 agent.pause(fault.seconds)
             case "cut_off":
-                agent.cut_off_end_time = end_time
-            case "skew_clock":
+                agent.cut_off_end_time = self._world.loop.now + fault.seconds
+            case "clock_skew":
                 agent.clock_offset_seconds += fault.seconds
+
+    def _apply_platform_fault(self, fault: Fault) -> None:
+        world = self._world
+        self.counts[fault.kind] += 1
+        match fault.kind:
             case "kill_all":
                 for running in list(world.functions.running):
                     running.kill()
-            case "change_input":
+            case "changed_object":
                 world.inputs.write_files(revision=1)
             case _:
                 end_times = world.store.fault_end_times
+                end_time = world.loop.now + fault.seconds
                 end_times[fault.kind] = max(end_times.get(fault.kind, -math.inf), end_time)

@@ -1,50 +1,60 @@
 """The function platform: asynchronous invocations, a quota, lifetimes and the schedule."""
 
+from __future__ import annotations
+
 import asyncio
 import traceback
 from collections import deque
+from functools import partial
+from typing import TYPE_CHECKING
 
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.worker import watchdog, worker
+from scatterfit.worker.runtime import Invocation
 from simulation.runtime import SimulatedRuntime
+
+if TYPE_CHECKING:
+    from simulation.world import World
 
 INVOKE_LATENCY_SECONDS = (0.02, 0.06)
 WATCHDOG_INTERVAL_SECONDS = 60.0
 WATCHDOG_MEMORY_MB = 256
-REJECTIONS = ("throttle", "error_after_apply")
+REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
     """Every start is cold. An event above the quota waits in a queue."""
 
-    def __init__(self, world):
-        self.started = []
-        self.running = []
+    def __init__(self, world: World) -> None:
+        self.started: list[SimulatedRuntime] = []
+        self.running: list[SimulatedRuntime] = []
         self.is_stopped = False
         self._world, self._loop = world, world.loop
         self._random = world.create_random("functions")
-        self._queue = deque()
+        self._queue: deque[Invocation | None] = deque()
+        """None is an event of the watchdog's schedule."""
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
 
-    def list_running_workers(self):
+    def list_running_workers(self) -> list[SimulatedRuntime]:
         return [runtime for runtime in self.running if runtime.invocation and runtime.is_alive]
 
-    def find_started(self, invocation):
+    def find_started(self, invocation: Invocation) -> SimulatedRuntime | None:
         return next((r for r in reversed(self.started) if r.invocation is invocation), None)
 
-    def is_idle(self):
+    def is_idle(self) -> bool:
         return not self.list_running_workers() and not any(self._queue)
 
-    def get_gb_seconds(self):
+    def get_gb_seconds(self) -> float:
         return sum(
             ((runtime.end_time or self._loop.now) - runtime.start_time) * runtime.memory_mb / 1024
             for runtime in self.started
         )
 
-    async def invoke(self, agent, invocation):
+    async def invoke(self, agent: SimulatedRuntime, invocation: Invocation) -> None:
         agent.check_alive()
         fault = self._world.faults.trigger_faults(agent, "invoke", str(invocation.worker_index))
-        kind, latency = fault and fault.kind, self._random.uniform(*INVOKE_LATENCY_SECONDS)
+        kind = fault.kind if fault else None
+        latency = self._random.uniform(*INVOKE_LATENCY_SECONDS)
         if kind in REJECTIONS and not agent.is_function:
             # A rejection here has outlasted the SDK's retries. By design, it stalls a resume and
             # fails a submission, which would leave nothing to check.
@@ -52,28 +62,29 @@ class FunctionPlatform:
                 kind = None
             else:
                 self._world.history.may_stall = True
-        if kind not in ("kill_before", "throttle", "drop") and agent.is_alive:
-            delay = latency + (fault.seconds if kind == "delay" else 0)
+        is_refused = fault and kind in (*REJECTIONS, "drop") and fault.timing == "before"
+        if not is_refused and agent.is_alive:
+            delay = latency + (fault.seconds if fault and kind == "late_write" else 0)
             self._loop.schedule(delay, self._enqueue_event, invocation)
-        if kind == "duplicate":
+        if fault and kind == "duplicate":
             delay = latency + self._random.uniform(0, fault.seconds)
             self._loop.schedule(delay, self._enqueue_event, invocation)
-        if kind in ("kill_before", "kill_after"):
+        if kind == "kill":
             agent.kill()
         await asyncio.sleep(latency)
         if kind in REJECTIONS:
             raise FunctionError(f"cannot invoke worker {invocation.worker_index}: {kind}")
 
-    def _run_schedule(self):
+    def _run_schedule(self) -> None:
         if None not in self._queue:
             self._enqueue_event(None)
         self._loop.schedule(WATCHDOG_INTERVAL_SECONDS, self._run_schedule)
 
-    def _enqueue_event(self, invocation):
+    def _enqueue_event(self, invocation: Invocation | None) -> None:
         self._queue.append(invocation)
         self._start_queued_events()
 
-    def _start_queued_events(self):
+    def _start_queued_events(self) -> None:
         quota = 0 if self.is_stopped else self._world.scenario.concurrency_quota
         while self._queue and len(self.running) < quota:
             invocation = self._queue.popleft()
@@ -88,12 +99,12 @@ class FunctionPlatform:
             self.running.append(runtime)
             self._loop.schedule(runtime.get_remaining_seconds(), runtime.kill)
             runtime.start(self._run_handler(runtime)).add_done_callback(
-                lambda _, runtime=runtime: self._finish_invocation(runtime)
+                partial(self._finish_invocation, runtime)
             )
             if invocation:
                 self._world.faults.trigger_faults(runtime, "start", str(invocation.worker_index))
 
-    async def _run_handler(self, runtime):
+    async def _run_handler(self, runtime: SimulatedRuntime) -> None:
         try:
             await asyncio.sleep(runtime.handler_start_time - self._loop.now)
             if runtime.invocation:
@@ -105,7 +116,7 @@ class FunctionPlatform:
         except Exception:
             self._world.history.errors.append(traceback.format_exc())
 
-    def _finish_invocation(self, runtime):
+    def _finish_invocation(self, runtime: SimulatedRuntime, _task: asyncio.Task[None]) -> None:
         runtime.end_time = self._loop.now
         runtime.kill()
         has_died = runtime.report is None or runtime.report.error is not None

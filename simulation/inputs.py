@@ -1,14 +1,23 @@
 """Input files and the `RowSource` that reads them."""
 
+from __future__ import annotations
+
 import math
 import zlib
+from collections.abc import Callable, Sequence
 from random import Random
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
+from scatterfit.buffers import Buffer
 from scatterfit.data.interface import InputFile
 from scatterfit.errors import ModelError
+from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
 from scatterfit.worker.inputs import read_input_range
+
+if TYPE_CHECKING:
+    from simulation.runtime import SimulatedRuntime
+    from simulation.world import World
 
 
 class Chunk(NamedTuple):
@@ -28,13 +37,13 @@ class Batch(NamedTuple):
 class InputFiles:
     """One file per input bucket. Every chunk reads the start of a file."""
 
-    def __init__(self, world):
+    def __init__(self, world: World) -> None:
         self._world, self._scenario = world, world.scenario
         self._workload = world.scenario.workload
         self._size = math.ceil(self._workload.chunk_bytes / self._workload.byte_scale)
         self.files = self.write_files(revision=0)
 
-    def write_files(self, revision):
+    def write_files(self, revision: int) -> list[InputFile]:
         files = []
         for index in range(self._scenario.input_bucket_count):
             location = Location(f"logs-{index}", "input")
@@ -43,48 +52,48 @@ class InputFiles:
             files.append(InputFile("input", self._size, *location, etag))
         return files
 
-    def list_chunks(self, round_index, shard_index):
+    def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
         workload, is_training = self._workload, round_index <= self._scenario.round_count
         size = workload.input_bytes if is_training else workload.holdout_bytes
         count = math.ceil(size / workload.chunk_bytes)
         labels = ((round_index, shard_index, index) for index in range(count))
         return [Chunk(int(size / count), label) for label in labels]
 
-    def get_stored_size(self, chunk):
+    def get_stored_size(self, chunk: Chunk) -> int:
         return max(1, chunk.size // self._workload.byte_scale)
 
-    def create_batch(self, chunk, data):
+    def create_batch(self, chunk: Chunk, data: Buffer) -> Batch:
         checksum = zlib.crc32(data[:1024], zlib.crc32(repr(chunk.label).encode()))
         return Batch(checksum, chunk.size / self._workload.input_bytes)
 
-    def list_reference_batches(self, round_index, shard_index):
+    def list_reference_batches(self, round_index: int, shard_index: int) -> list[Batch]:
         """Return the rows that a single machine reads from the unchanged input."""
         content = self._create_content(revision=0)
         chunks = self.list_chunks(round_index, shard_index)
         return [self.create_batch(c, content[: self.get_stored_size(c)]) for c in chunks]
 
-    def _create_content(self, revision):
+    def _create_content(self, revision: int) -> bytes:
         return b"\0" + Random(revision).randbytes(self._size - 1)
 
 
 class SimulatedRowSource:
-    def __init__(self, runtime, run):
+    def __init__(self, runtime: SimulatedRuntime, run: Run) -> None:
         self._runtime, self._run = runtime, run
         self._inputs, self._workload = runtime.world.inputs, runtime.world.scenario.workload
 
-    async def stage_shard(self, shard_index, on_progress=None):
+    async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
         await self._runtime.processor.consume(self._workload.stage_seconds)
         return str(shard_index).encode()
 
-    def set_staged(self, staged):
+    def set_staged(self, staged: Sequence[bytes]) -> None:
         shards = range(self._run.spec.shard_count if self._run.spec.needs_staging else 0)
         if [int(output) for output in staged] != list(shards):
             raise ModelError(f"staged = {staged} is not one output per shard")
 
-    def list_chunks(self, round_index, shard_index):
+    def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
         return self._inputs.list_chunks(round_index, shard_index)
 
-    async def read_chunk(self, round_index, chunk):
+    async def read_chunk(self, round_index: int, chunk: Chunk) -> Batch:
         inputs = self._inputs
         file = inputs.files[sum(chunk.label) % len(inputs.files)]
         data = await read_input_range(self._run.client, file, 0, inputs.get_stored_size(chunk))

@@ -1,74 +1,102 @@
 """An event loop on a virtual clock, whose callbacks belong to processes that can be paused."""
 
+from __future__ import annotations
+
 import asyncio
-import contextvars
 import heapq
 import itertools
 from collections import deque
+from collections.abc import Callable, Coroutine, Iterable
+from contextvars import Context, ContextVar, copy_context
+from typing import Any, TypeVar, cast
 
-CURRENT_PROCESS = contextvars.ContextVar("process", default=None)
+Result = TypeVar("Result")
+Callback = Callable[..., object]
+
+CURRENT_PROCESS: ContextVar[Process | None] = ContextVar("process", default=None)
 
 
-class _Handle:
+class Handle:
     __slots__ = ("arguments", "callback", "context")
 
-    def __init__(self, callback, arguments, context):
-        self.callback, self.arguments = callback, arguments
-        self.context = contextvars.copy_context() if context is None else context
+    def __init__(
+        self, callback: Callback, arguments: tuple[Any, ...], context: Context | None
+    ) -> None:
+        self.callback: Callback | None = callback
+        self.arguments = arguments
+        self.context = copy_context() if context is None else context
 
-    def cancel(self):
-        self.callback = self.arguments = None
+    def cancel(self) -> None:
+        self.callback = None
+        self.arguments = ()
 
 
-class VirtualLoop(asyncio.AbstractEventLoop):
-    """Runs callbacks in the order of their time, then of their creation. It performs no I/O."""
+class VirtualLoop:
+    """Runs callbacks in the order of their time, then of their creation. It performs no I/O.
 
-    def __init__(self):
+    It has only those methods of `AbstractEventLoop` that tasks, futures and timers call.
+    """
+
+    def __init__(self) -> None:
         self.now = 0.0
-        self._ready, self._timers = deque(), []
+        self._ready: deque[Handle] = deque()
+        self._timers: list[tuple[float, int, Handle]] = []
         self._sequence = itertools.count()
-        self._root_context = contextvars.Context()
+        self._root_context = Context()
+        self._event_loop = cast(asyncio.AbstractEventLoop, self)
 
-    def time(self):
+    def time(self) -> float:
         return self.now
 
-    def get_debug(self):
+    def get_debug(self) -> bool:
         return False
 
-    def create_future(self):
-        return asyncio.Future(loop=self)
+    def create_future(self) -> asyncio.Future[Any]:
+        return asyncio.Future(loop=self._event_loop)
 
-    def create_task(self, coroutine, *, name=None, context=None):
-        task = asyncio.Task(coroutine, loop=self, context=context)
+    def create_task(
+        self,
+        coroutine: Coroutine[Any, Any, Result],
+        *,
+        name: str | None = None,
+        context: Context | None = None,
+    ) -> asyncio.Task[Result]:
+        task = asyncio.Task(coroutine, loop=self._event_loop, context=context)
         process = CURRENT_PROCESS.get() if context is None else context.get(CURRENT_PROCESS)
         if process is not None:
             process.tasks[task] = None
             task.add_done_callback(process.tasks.pop)
         return task
 
-    def call_soon(self, callback, *arguments, context=None):
-        self._ready.append(handle := _Handle(callback, arguments, context))
+    def call_soon(
+        self, callback: Callback, *arguments: Any, context: Context | None = None
+    ) -> Handle:
+        self._ready.append(handle := Handle(callback, arguments, context))
         return handle
 
-    def call_at(self, when, callback, *arguments, context=None):
-        handle = _Handle(callback, arguments, context)
+    def call_at(
+        self, when: float, callback: Callback, *arguments: Any, context: Context | None = None
+    ) -> Handle:
+        handle = Handle(callback, arguments, context)
         heapq.heappush(self._timers, (when, next(self._sequence), handle))
         return handle
 
-    def call_later(self, delay, callback, *arguments, context=None):
+    def call_later(
+        self, delay: float, callback: Callback, *arguments: Any, context: Context | None = None
+    ) -> Handle:
         return self.call_at(self.now + delay, callback, *arguments, context=context)
 
-    def schedule(self, delay, callback, *arguments):
+    def schedule(self, delay: float, callback: Callback, *arguments: Any) -> Handle:
         """Like `call_later`, outside of any process, so that no pause delays `callback`."""
         return self.call_at(self.now + delay, callback, *arguments, context=self._root_context)
 
-    def call_exception_handler(self, context):
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
         """Ignore it: garbage collection reports unretrieved exceptions at no fixed time."""
 
-    def run_until(self, is_complete, deadline):
+    def run_until(self, is_complete: Callable[[], bool], deadline: float) -> bool:
         """Run until `is_complete()` or the virtual time `deadline`. Return `is_complete()`."""
         ready, timers = self._ready, self._timers
-        asyncio._set_running_loop(self)
+        asyncio._set_running_loop(self._event_loop)
         try:
             while True:
                 while ready:
@@ -90,42 +118,42 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         finally:
             asyncio._set_running_loop(None)
 
-    def release_handles(self, handles):
+    def release_handles(self, handles: Iterable[Handle]) -> None:
         self._ready.extend(handles)
 
 
 class Process:
     """A group of tasks. After `kill`, they unwind, and `check_alive` keeps them from acting."""
 
-    def __init__(self, loop, name):
+    def __init__(self, loop: VirtualLoop, name: str) -> None:
         self.loop, self.name = loop, name
         self.is_alive = True
         self.pause_count = 0
-        self.held_handles = []
-        self.tasks = {}
+        self.held_handles: list[Handle] = []
+        self.tasks: dict[asyncio.Task[Any], None] = {}
 
-    def start(self, coroutine):
-        context = contextvars.Context()
+    def start(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        context = Context()
         context.run(CURRENT_PROCESS.set, self)
         return self.loop.create_task(coroutine, context=context)
 
-    def check_alive(self):
+    def check_alive(self) -> None:
         if not self.is_alive:
             raise asyncio.CancelledError
 
-    def kill(self):
+    def kill(self) -> None:
         self.is_alive, self.pause_count = False, 0
         self._resume()
         for task in list(self.tasks):
             task.cancel()
 
-    def pause(self, seconds):
+    def pause(self, seconds: float) -> None:
         """Freeze the process like SIGSTOP. Its clocks and its requests in flight continue."""
         if self.is_alive:
             self.pause_count += 1
             self.loop.schedule(seconds, self._resume)
 
-    def _resume(self):
+    def _resume(self) -> None:
         self.pause_count = max(0, self.pause_count - 1)
         if not self.pause_count:
             self.loop.release_handles(self.held_handles)

@@ -1,75 +1,109 @@
 """Toy models. Each implements `scatterfit.models.interface.Model` and charges CPU time."""
 
+from __future__ import annotations
+
 import struct
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Sequence
+from typing import TYPE_CHECKING
 
 import xxhash
 
+from scatterfit.buffers import Buffer
+from scatterfit.grid import Grid
 from scatterfit.models.interface import Contribution, Metrics, SliceState, Statistics
+from simulation.inputs import Batch
+from simulation.scenario import Workload
+
+if TYPE_CHECKING:
+    from simulation.runtime import SimulatedRuntime
 
 ENTRY = struct.Struct("<iiiQQ")
 """Round index, shard index, slice index, attempt id and the digest of the parent version."""
 
 
-def hash_values(*values):
+def hash_values(*values: object) -> int:
     return xxhash.xxh3_64_intdigest(repr(values).encode())
 
 
 class AppendingReplica:
     """The parameters of a slice are the concatenation of its deltas."""
 
-    def __init__(self, model):
+    def __init__(self, model: ToyModel) -> None:
         self._model, self._runtime, self._workload = model, model.runtime, model.workload
         self._slices = [b""] * model.grid.shard_count
 
-    def load_slice(self, slice_index, parameters):
+    def load_slice(self, slice_index: int, parameters: Buffer) -> None:
         self._slices[slice_index] = b""
         self.apply_delta(slice_index, parameters)
 
-    def apply_delta(self, slice_index, delta):
+    def apply_delta(self, slice_index: int, delta: Buffer) -> None:
         self._runtime.charge_cpu(self._workload.apply_seconds / len(self._slices))
         self._slices[slice_index] += bytes(delta[: self._model.max_kept_size])
 
-    def train_shard(self, batches, shard_index, history):
+    def train_shard(
+        self, batches: Iterable[Batch], shard_index: int, history: Sequence[Statistics]
+    ) -> Contribution:
         self._runtime.charge_cpu(self._workload.encode_seconds)
         checksums, parent = [batch.checksum for batch in batches], int(self.compute_digest(), 16)
         sections = self._model.create_sections(len(history) + 1, shard_index, parent, checksums)
         return Contribution(sections, Statistics(row_count=len(checksums), positive_count=1))
 
-    def evaluate_shard(self, batches):
+    def evaluate_shard(self, batches: Iterable[Batch]) -> bytes:
         return self.compute_digest().encode()
 
-    def compute_digest(self):
+    def compute_digest(self) -> str:
         return xxhash.xxh3_64_hexdigest(b"".join(self._slices))
 
 
-class ToyModel:
-    max_kept_size = None
+class ToyModel(ABC):
+    max_kept_size: int | None = None
 
-    def __init__(self, grid, workload, runtime):
+    def __init__(self, grid: Grid, workload: Workload, runtime: SimulatedRuntime) -> None:
         self.grid, self.workload, self.runtime = grid, workload, runtime
 
-    def create_replica(self):
+    @abstractmethod
+    def create_sections(
+        self, round_index: int, shard_index: int, parent: int, checksums: list[int]
+    ) -> list[bytes]:
+        """Return a contribution's sections. `parent` is the digest of the replica."""
+
+    @abstractmethod
+    def split_sum(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
+        """Return one partial sum per slice of the group."""
+
+    @abstractmethod
+    def create_delta(self, sections: Sequence[Buffer], optimizer_state: bytes) -> bytes:
+        """Return the bytes that a merge appends to its slice."""
+
+    def create_replica(self) -> AppendingReplica:
         self.runtime.charge_cpu(self.workload.create_replica_seconds)
         return AppendingReplica(self)
 
-    def sum_sections(self, slice_group_index, sections):
+    def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
         self.runtime.charge_cpu(self.workload.sum_seconds)
         return self.split_sum(slice_group_index, sections)
 
-    def merge_slice(self, slice_index, parent, sections, history):
+    def merge_slice(
+        self,
+        slice_index: int,
+        parent: SliceState | None,
+        sections: Sequence[Buffer],
+        history: Sequence[Statistics],
+    ) -> tuple[SliceState, bytes]:
         self.runtime.charge_cpu(self.workload.merge_seconds)
         delta = self.create_delta(sections, bytes(parent.optimizer_state) if parent else b"")
         state = self.create_state(parent, delta)
         for buffer in (parent.parameters, parent.optimizer_state) if parent else ():
             if not memoryview(buffer).readonly:  # A merge may overwrite its parent.
-                buffer[:] = b"\xff" * len(buffer)
+                memoryview(buffer)[:] = b"\xff" * len(buffer)
         return state, delta
 
-    def create_state(self, parent, delta):
+    def create_state(self, parent: SliceState | None, delta: bytes) -> SliceState:
         parameters = (bytes(parent.parameters) if parent else b"") + delta
         return SliceState(bytearray(parameters), bytearray(xxhash.xxh3_64_digest(parameters)))
 
-    def compute_metrics(self, evaluations):
+    def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
         """The log loss is the number of distinct versions that were evaluated."""
         return Metrics(log_loss=float(len(set(map(bytes, evaluations)))))
 
@@ -77,7 +111,9 @@ class ToyModel:
 class TraceModel(ToyModel):
     """Each attempt writes other bytes, and a slice lists every contribution that it includes."""
 
-    def create_sections(self, round_index, shard_index, parent, checksums):
+    def create_sections(
+        self, round_index: int, shard_index: int, parent: int, checksums: list[int]
+    ) -> list[bytes]:
         attempt_id = self.runtime.random.getrandbits(64)
         groups = self.grid.slice_groups
         return [
@@ -85,32 +121,34 @@ class TraceModel(ToyModel):
             for group in groups
         ]
 
-    def split_sum(self, slice_group_index, sections):
+    def split_sum(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
         entries = list(ENTRY.iter_unpack(b"".join(sections)))
         return [
             b"".join(ENTRY.pack(*entry[:2], entry[2] + offset, *entry[3:]) for entry in entries)
             for offset in range(len(self.grid.slice_groups[slice_group_index]))
         ]
 
-    def create_delta(self, sections, optimizer_state):
+    def create_delta(self, sections: Sequence[Buffer], optimizer_state: bytes) -> bytes:
         return b"".join(sections)
 
 
 class SumModel(ToyModel):
     """Deterministic: a delta is a sum of hashes of the rows, the parent and the optimizer state."""
 
-    def create_sections(self, round_index, shard_index, parent, checksums):
+    def create_sections(
+        self, round_index: int, shard_index: int, parent: int, checksums: list[int]
+    ) -> list[bytes]:
         value = hash_values(round_index, shard_index, parent, checksums)
         return [
             b"".join(_encode_word(value * (2 * index + 1)) for index in group)
             for group in self.grid.slice_groups
         ]
 
-    def split_sum(self, slice_group_index, sections):
+    def split_sum(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
         rows = (memoryview(bytes(section)).cast("Q") for section in sections)
         return [_encode_word(sum(column)) for column in zip(*rows, strict=True)]
 
-    def create_delta(self, sections, optimizer_state):
+    def create_delta(self, sections: Sequence[Buffer], optimizer_state: bytes) -> bytes:
         addends = (*sections, optimizer_state)
         return _encode_word(sum(int.from_bytes(addend, "little") for addend in addends))
 
@@ -120,28 +158,32 @@ class SizedModel(ToyModel):
 
     max_kept_size = 0
 
-    def create_sections(self, round_index, shard_index, parent, checksums):
+    def create_sections(
+        self, round_index: int, shard_index: int, parent: int, checksums: list[int]
+    ) -> list[bytes]:
         return self._create_payloads(self.workload.contribution_bytes, len(self.grid.slice_groups))
 
-    def split_sum(self, slice_group_index, sections):
+    def split_sum(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
         slice_count = len(self.grid.slice_groups[slice_group_index])
         return self._create_payloads(self.workload.partial_sum_bytes, slice_count)
 
-    def create_delta(self, sections, optimizer_state):
+    def create_delta(self, sections: Sequence[Buffer], optimizer_state: bytes) -> bytes:
         return self._create_payloads(self.workload.delta_bytes, 1)[0]
 
-    def create_state(self, parent, delta):
+    def create_state(self, parent: SliceState | None, delta: bytes) -> SliceState:
         state_bytes = max(0, self.workload.slice_bytes - self.workload.delta_bytes)
         return SliceState(*self._create_payloads(state_bytes, 2))
 
-    def _create_payloads(self, total_bytes, count):
+    def _create_payloads(self, total_bytes: float, count: int) -> list[bytes]:
         return [bytes(round(total_bytes / count / self.workload.byte_scale))] * count
 
 
-MODEL_TYPES = {"trace": TraceModel, "sum": SumModel, "sized": SizedModel}
+MODEL_TYPES: dict[str, type[ToyModel]] = {"trace": TraceModel, "sum": SumModel, "sized": SizedModel}
 
 
-def compute_reference_digest(shard_count, round_count, list_batches):
+def compute_reference_digest(
+    shard_count: int, round_count: int, list_batches: Callable[[int, int], list[Batch]]
+) -> str:
     """Return the digest of `SumModel` from its formula, with no grid and no replica."""
     slices = [b""] * shard_count
     for round_index in range(1, round_count + 1):
@@ -155,5 +197,5 @@ def compute_reference_digest(shard_count, round_count, list_batches):
     return xxhash.xxh3_64_hexdigest(b"".join(slices))
 
 
-def _encode_word(value):
+def _encode_word(value: int) -> bytes:
     return (value % 2**64).to_bytes(8, "little")

@@ -1,8 +1,11 @@
 """Links, processors and rate limits on the virtual clock."""
 
+import asyncio
 import heapq
 import itertools
 import math
+
+from simulation.loop import Handle, VirtualLoop
 
 MAX_UNMETERED_BYTES = 4096
 
@@ -10,13 +13,15 @@ MAX_UNMETERED_BYTES = 4096
 class SharedResource:
     """Divides `capacity` units per second equally among its users, up to `max_rate` each."""
 
-    def __init__(self, loop, capacity, max_rate=math.inf):
+    def __init__(self, loop: VirtualLoop, capacity: float, max_rate: float = math.inf) -> None:
         self.total_amount = 0.0
         self._loop, self._capacity, self._max_rate = loop, capacity, max_rate
         self._served = self._rate = self._update_time = 0.0
-        self._users, self._sequence, self._timer = [], itertools.count(), None
+        self._users: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._sequence = itertools.count()
+        self._timer: Handle | None = None
 
-    async def consume(self, amount):
+    async def consume(self, amount: float) -> None:
         if amount <= 0:
             return
         self._advance()
@@ -34,11 +39,11 @@ class SharedResource:
                 heapq.heapify(self._users)
                 self._set_timer()
 
-    def _advance(self):
+    def _advance(self) -> None:
         self._served += self._rate * (self._loop.now - self._update_time)
         self._update_time = self._loop.now
 
-    def _set_timer(self):
+    def _set_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         self._rate = 0.0
@@ -47,7 +52,7 @@ class SharedResource:
             delay = max(0.0, self._users[0][0] - self._served) / self._rate
             self._timer = self._loop.schedule(delay, self._finish_first_user)
 
-    def _finish_first_user(self):
+    def _finish_first_user(self) -> None:
         self._advance()
         future = heapq.heappop(self._users)[2]
         if not future.done():
@@ -58,7 +63,7 @@ class SharedResource:
 class Link(SharedResource):
     """One direction of a network link."""
 
-    async def transfer(self, byte_count):
+    async def transfer(self, byte_count: int) -> None:
         if byte_count > MAX_UNMETERED_BYTES:
             await self.consume(byte_count)
 
@@ -66,11 +71,11 @@ class Link(SharedResource):
 class RateLimit:
     """A token bucket that holds the tokens of one second."""
 
-    def __init__(self, requests_per_second):
+    def __init__(self, requests_per_second: float) -> None:
         self._rate = self._token_count = requests_per_second
         self._update_time = 0.0
 
-    def try_acquire(self, now):
+    def try_acquire(self, now: float) -> bool:
         refill = (now - self._update_time) * self._rate
         self._token_count, self._update_time = min(self._rate, self._token_count + refill), now
         if self._token_count < 1:

@@ -1,14 +1,27 @@
 """The `Runtime` of a simulated invocation, which also serves as the `Agent` of a client."""
 
+from __future__ import annotations
+
 import asyncio
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from typing import TYPE_CHECKING, cast
 
 from scatterfit.billing import MEMORY_MB_PER_VCPU, WORKER_BYTES_PER_SECOND
+from scatterfit.data.interface import RowBatch
+from scatterfit.models.interface import Model
+from scatterfit.protocol.reports import InvocationReport
+from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
-from simulation.inputs import SimulatedRowSource
+from scatterfit.storage.interface import Store
+from scatterfit.worker.runtime import Invocation, Result, RowSource
+from simulation.inputs import Batch, SimulatedRowSource
 from simulation.loop import Process
 from simulation.models import MODEL_TYPES
 from simulation.resources import Link, SharedResource
 from simulation.store import EPOCH_SECONDS, StoreConnection
+
+if TYPE_CHECKING:
+    from simulation.world import World
 
 INVOKER_IMPORT_SECONDS = 0.2
 
@@ -16,82 +29,95 @@ INVOKER_IMPORT_SECONDS = 0.2
 class SimulatedRuntime(Process):
     """A model function runs at once, and then the caller waits for the CPU time that it charged."""
 
-    def __init__(self, world, name, invocation=None, *, is_function=False):
+    def __init__(
+        self,
+        world: World,
+        name: str,
+        invocation: Invocation | None = None,
+        *,
+        is_function: bool = False,
+    ) -> None:
         super().__init__(world.loop, name)
         self.world, self.agent_id, self.invocation = world, name, invocation
         self.is_function = is_function
-        self.buckets = world.buckets
+        self.buckets: Sequence[str] = world.buckets
         self.random = world.create_random(name)
-        self.store = StoreConnection(world.store, self)
-        fleet = invocation and invocation.fleet
+        self.store: Store = StoreConnection(world.store, self)
+        fleet = invocation.fleet if invocation else None
         self.memory_mb = fleet.memory_mb if fleet else world.scenario.memory_mb
         self.lifetime_seconds = fleet.lifetime_seconds if fleet else 900
         self.uplink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.downlink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.processor = SharedResource(world.loop, self.memory_mb / MEMORY_MB_PER_VCPU, 1.0)
         self.start_time = self.handler_start_time = world.loop.now
-        self.end_time = self.report = None
-        self.has_died = world.loop.create_future()
+        self.end_time: float | None = None
+        self.report: InvocationReport | None = None
+        self.has_died: asyncio.Future[bool] = world.loop.create_future()
         self.clock_offset_seconds = self.cut_off_end_time = self._charged_seconds = 0.0
         self._serial_lock, self._invoker_lock = asyncio.Lock(), asyncio.Lock()
         self._has_invoker = not is_function
         self.has_kernels = asyncio.Event()
 
-    def create_client(self):
+    def create_client(self) -> StoreClient:
         return StoreClient(self.store, self.random)
 
-    def get_wall_time(self):
+    def get_wall_time(self) -> float:
         return EPOCH_SECONDS + self.loop.now + self.clock_offset_seconds
 
-    def get_remaining_seconds(self):
+    def get_remaining_seconds(self) -> float:
         return self.handler_start_time + self.lifetime_seconds - self.loop.now
 
-    def get_peak_memory_mb(self):
+    def get_peak_memory_mb(self) -> float:
         return 0.0
 
-    def free_unreachable_objects(self):
+    def free_unreachable_objects(self) -> None:
         pass
 
-    def charge_cpu(self, seconds):
+    def charge_cpu(self, seconds: float) -> None:
         self._charged_seconds += seconds
 
-    async def invoke_and_watch(self, invocation):
+    async def invoke_and_watch(self, invocation: Invocation) -> bool:
         """Only an invocation that starts without being queued or delayed reports its death."""
         await self.invoke(invocation)
         child = self.world.functions.find_started(invocation)
         return child is not None and await asyncio.shield(child.has_died)
 
-    async def invoke(self, invocation):
+    async def invoke(self, invocation: Invocation) -> None:
         async with self._invoker_lock:
             if not self._has_invoker:
                 await self.processor.consume(INVOKER_IMPORT_SECONDS)
                 self._has_invoker = True
         await self.world.functions.invoke(self, invocation)
 
-    async def load_model(self, run):
+    async def load_model(self, run: Run) -> Model:
         scenario = self.world.scenario
         await self.run_serially(lambda: self.charge_cpu(scenario.workload.import_seconds))
         self.has_kernels.set()
-        return MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self)
+        # The protocol passes batches through unread, so a toy model takes `Batch` for `RowBatch`.
+        return cast(Model, MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self))
 
-    async def open_rows(self, run):
-        return SimulatedRowSource(self, run)
+    async def open_rows(self, run: Run) -> RowSource:
+        return cast(RowSource, SimulatedRowSource(self, run))
 
-    async def run_blocking(self, function):
+    async def run_blocking(self, function: Callable[[], Result]) -> Result:
         await asyncio.sleep(0)
         self._charged_seconds = 0.0
         result = function()
         await self.processor.consume(self._charged_seconds)
         return result
 
-    async def run_serially(self, function):
+    async def run_serially(self, function: Callable[[], Result]) -> Result:
         async with self._serial_lock:
             return await self.run_blocking(function)
 
-    async def run_on_rows(self, function, batches):
+    async def run_on_rows(
+        self, function: Callable[[Iterable[RowBatch]], Result], batches: AsyncIterator[RowBatch]
+    ) -> Result:
         workload, received = self.world.scenario.workload, []
         async with self._serial_lock:
             async for batch in batches:
-                await self.processor.consume(workload.train_seconds * batch.round_fraction)
+                await self.processor.consume(
+                    workload.train_seconds * cast(Batch, batch).round_fraction
+                )
                 received.append(batch)
             return await self.run_blocking(lambda: function(iter(received)))

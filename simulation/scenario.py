@@ -81,7 +81,7 @@ class Scenario:
     expected_states: tuple[str, ...] = ("succeeded",)
     timeout_seconds: float = 7200.0
 
-    def get_max_fault_seconds(self):
+    def get_max_fault_seconds(self) -> float:
         """Return the longest time from the trigger of a fault to its end."""
-        faults = (fault for fault in self.faults if fault.kind != "skew_clock")
+        faults = (fault for fault in self.faults if fault.kind != "clock_skew")
         return max((fault.seconds + fault.max_delay_seconds for fault in faults), default=0.0)

@@ -1,5 +1,9 @@
 """The spec of a simulated run."""
 
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
 import msgspec
 
 from scatterfit.config.data import DataConfig
@@ -8,8 +12,11 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.models.interface import KERNEL_VERSION
 from scatterfit.protocol.spec import RunSpec
 
+if TYPE_CHECKING:
+    from simulation.world import World
 
-def create_spec(world, submit_time):
+
+def create_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
     job = Job(
         data=DataConfig(train="input"),

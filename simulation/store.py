@@ -1,13 +1,17 @@
 """The object store: latency, rate limits, bandwidth, faults and request counts."""
 
+from __future__ import annotations
+
 import asyncio
 import re
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import lru_cache
-from typing import NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 import xxhash
 
+from scatterfit.buffers import Buffer
 from scatterfit.emulator.store.latency import (
     READ_QUANTILES_MS,
     WRITE_QUANTILES_MS,
@@ -21,10 +25,14 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.protocol.sections import HEADER_SIZE, MAGIC
-from scatterfit.storage.interface import Location, ObjectInfo, list_body_parts
-from simulation.faults import READS, WRITES
-from simulation.history import Request
+from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
+from simulation.faults import ERROR_FAULTS, READS, WRITES, Fault
+from simulation.history import Method, Request
 from simulation.resources import RateLimit
+
+if TYPE_CHECKING:
+    from simulation.runtime import SimulatedRuntime
+    from simulation.world import World
 
 EPOCH_SECONDS = 1_800_000_000.0
 ERRORS = {404: ObjectNotFoundError, 409: ObjectExistsError, 503: StoreThrottledError}
@@ -40,8 +48,17 @@ class StoredObject(NamedTuple):
     visible_time: float
 
 
+class Call(NamedTuple):
+    agent: SimulatedRuntime
+    method: Method
+    location: Location
+    argument: Any
+    """The body of a write, the keys of a deletion, or the range and the ETag of a GET."""
+    fault: Fault | None
+
+
 @lru_cache(maxsize=1 << 16)
-def get_object_kind(key):
+def get_object_kind(key: str) -> str:
     match = OBJECT_KIND.search(key)
     return match[0] if match else "other"
 
@@ -49,24 +66,28 @@ def get_object_kind(key):
 class SimulatedStore:
     """The server. A request is executed halfway through its latency."""
 
-    def __init__(self, world):
+    def __init__(self, world: World) -> None:
         scenario = world.scenario
-        self.objects = {}
-        self.fault_end_times = {}
-        self.request_counts = Counter()
+        self.objects: dict[Location, StoredObject] = {}
+        self.fault_end_times: dict[str, float] = {}
+        self.request_counts: Counter[tuple[str, str, int]] = Counter()
         """By object kind, method and status."""
         self.stored_bytes = 0
         self._world, self._loop, self._random = world, world.loop, world.create_random("store")
         self._scale = scenario.workload.byte_scale
-        self._read_limits = defaultdict(lambda: RateLimit(scenario.reads_per_second))
-        self._write_limits = defaultdict(lambda: RateLimit(scenario.writes_per_second))
+        self._read_limits: dict[str, RateLimit] = defaultdict(
+            lambda: RateLimit(scenario.reads_per_second)
+        )
+        self._write_limits: dict[str, RateLimit] = defaultdict(
+            lambda: RateLimit(scenario.writes_per_second)
+        )
 
-    def write_object(self, location, data, hidden_seconds=0.0):
+    def write_object(self, location: Location, data: bytes, hidden_seconds: float = 0.0) -> None:
         etag, now = f'"{xxhash.xxh3_64_hexdigest(data)}"', self._loop.now
         info = ObjectInfo(location.key, len(data), etag, EPOCH_SECONDS + now)
         self.objects[location] = StoredObject(data, info, now + hidden_seconds)
 
-    def get_simulated_size(self, data, start, end):
+    def get_simulated_size(self, data: bytes, start: int, end: int) -> int:
         """Return the size that `data[start:end]` stands for. Records and headers are unscaled."""
         size = max(0, min(end, len(data)) - start)
         if self._scale == 1 or data.startswith(b"{"):
@@ -74,13 +95,13 @@ class SimulatedStore:
         header_size = data.count(MAGIC, start, end) * HEADER_SIZE if data.startswith(MAGIC) else 0
         return header_size + max(0, size - header_size) * self._scale
 
-    async def send_request(self, agent, method, location, argument=None):
+    async def send_request(
+        self, agent: SimulatedRuntime, method: Method, location: Location, argument: Any = None
+    ) -> Any:
         """Return the result, which for a GET is the body and its simulated size."""
         agent.check_alive()
         fault = self._world.faults.trigger_faults(agent, method, location.key)
         kind = fault and fault.kind
-        if kind == "kill_before":
-            agent.kill()
         if agent.pause_count:
             await asyncio.sleep(0)
         agent.check_alive()
@@ -92,21 +113,21 @@ class SimulatedStore:
         one_way_seconds = interpolate_quantile(quantiles[profile], self._random.random()) / 2000
         response = self._loop.create_future()
         if kind != "drop" and self._loop.now >= agent.cut_off_end_time:
-            delay = one_way_seconds + (fault.seconds if kind == "delay" else 0)
-            request = (agent, method, location, argument, fault)
-            self._loop.schedule(delay, self._serve_request, request, response, one_way_seconds)
+            delay = one_way_seconds + (fault.seconds if fault and kind == "late_write" else 0)
+            call = Call(agent, method, location, argument, fault)
+            self._loop.schedule(delay, self._serve_request, call, response, one_way_seconds)
         else:  # The HTTP client's own timeout.
             self._loop.schedule(900, self._respond, response, StoreUnavailableError("timeout"))
-        if kind == "kill_after":
+        if kind == "kill":
             agent.kill()
         return await response
 
-    def _serve_request(self, request, response, delay):
-        agent, method, location, argument, fault = request
-        kind, result = fault and fault.kind, None
+    def _serve_request(self, call: Call, response: asyncio.Future[Any], delay: float) -> None:
+        agent, method, location, argument, fault = call
+        result: object = None
         if method in WRITES:  # An abandoned upload may read its buffers as late as this.
             argument = b"".join(list_body_parts(argument))
-        status = self._get_refusal(method, location, kind)
+        status = self._get_refusal(method, location, fault)
         if status is None:
             status, result = self._execute_request(method, location, argument, fault)
         self.request_counts[get_object_kind(location.key), method, status] += 1
@@ -123,7 +144,7 @@ class SimulatedStore:
                     body=body,
                 )
             )
-        if kind == "error_after_apply":
+        if fault and fault.kind in ERROR_FAULTS:
             status = 500
         if status != 200:
             precondition_error = ObjectExistsError if method == "create" else ObjectChangedError
@@ -131,18 +152,24 @@ class SimulatedStore:
             result = (error or StoreUnavailableError)(f"{method} {location.key}: status {status}")
         self._loop.schedule(delay, self._respond, response, result)
 
-    def _respond(self, response, result):
+    def _respond(self, response: asyncio.Future[Any], result: object) -> None:
         if response.done():
             return
-        if self._is_active("restart_store"):
+        if self._is_active("store_restart"):
             result = StoreUnavailableError("the connection was reset")
-        (response.set_exception if isinstance(result, Exception) else response.set_result)(result)
+        if isinstance(result, Exception):
+            response.set_exception(result)
+        else:
+            response.set_result(result)
 
-    def _is_active(self, fault_kind):
+    def _is_active(self, fault_kind: str) -> bool:
         return self._loop.now < self.fault_end_times.get(fault_kind, 0.0)
 
-    def _get_refusal(self, method, location, fault_kind):
-        if self._is_active("restart_store") or (method in WRITES and self._is_active("fill_disk")):
+    def _get_refusal(self, method: Method, location: Location, fault: Fault | None) -> int | None:
+        fault_kind = fault.kind if fault and fault.timing == "before" else None
+        is_down = self._is_active("store_restart") or self._is_active("outage")
+        is_full = method in WRITES and self._is_active("full_disk")
+        if is_down or is_full or fault_kind in ERROR_FAULTS:
             return 500
         limits = self._read_limits if method in READS else self._write_limits
         is_throttled = fault_kind == "throttle" or self._is_active("slow_down")
@@ -150,15 +177,17 @@ class SimulatedStore:
             return 503
         return 409 if fault_kind == "conflict" else None
 
-    def _execute_request(self, method, location, argument, fault):
+    def _execute_request(
+        self, method: Method, location: Location, argument: Any, fault: Fault | None
+    ) -> tuple[int, object]:
         kind, stored = fault and fault.kind, self.objects.get(location)
         if method in WRITES:
             if method == "create" and stored is not None:
                 return 412, None
             self.stored_bytes += self.get_simulated_size(argument, 0, len(argument))
-            is_hidden = kind == "delay_visibility" and stored is None
+            is_hidden = kind == "delayed_visibility" and stored is None
             data = self._corrupt_byte(argument) if kind == "corrupt_object" else argument
-            self.write_object(location, data, fault.seconds if is_hidden else 0.0)
+            self.write_object(location, data, fault.seconds if fault and is_hidden else 0.0)
             return 200, None
         if method == "delete":
             for key in argument:
@@ -174,14 +203,14 @@ class SimulatedStore:
         if if_match not in (None, stored.info.etag):
             return 412, None
         start, end = (byte_range.start, byte_range.stop) if byte_range else (0, len(stored.data))
-        body = memoryview(stored.data)[start:end]
-        if kind == "truncate":
+        body: Buffer = memoryview(stored.data)[start:end]
+        if kind == "truncated_body":
             body = body[: int(self._random.random() * len(body))]
         elif kind == "corrupt_body":
             body = self._corrupt_byte(body)
         return 200, (body, self.get_simulated_size(stored.data, start, end))
 
-    def _list_objects(self, prefix):
+    def _list_objects(self, prefix: Location) -> list[ObjectInfo]:
         return sorted(
             stored.info
             for (bucket, key), stored in self.objects.items()
@@ -189,7 +218,7 @@ class SimulatedStore:
             if stored.visible_time <= self._loop.now
         )
 
-    def _corrupt_byte(self, data):
+    def _corrupt_byte(self, data: Buffer) -> bytes:
         """Change a byte other than 0, since padding is zeros and no checksum covers it."""
         changed = bytearray(data)
         if indices := [index for index, value in enumerate(changed) if value]:
@@ -200,25 +229,27 @@ class SimulatedStore:
 class StoreConnection:
     """The `Store` of one agent."""
 
-    def __init__(self, server, agent):
+    def __init__(self, server: SimulatedStore, agent: SimulatedRuntime) -> None:
         self._send, self._agent = server.send_request, agent
 
-    async def get(self, location, byte_range=None, if_match=None):
+    async def get(
+        self, location: Location, byte_range: range | None = None, if_match: str | None = None
+    ) -> Buffer:
         body, size = await self._send(self._agent, "get", location, (byte_range, if_match))
         await self._agent.downlink.transfer(size)
-        return body
+        return cast(Buffer, body)
 
-    async def head(self, location):
-        return await self._send(self._agent, "head", location)
+    async def head(self, location: Location) -> ObjectInfo:
+        return cast(ObjectInfo, await self._send(self._agent, "head", location))
 
-    async def create(self, location, data):
+    async def create(self, location: Location, data: Body) -> None:
         await self._send(self._agent, "create", location, data)
 
-    async def put(self, location, data):
+    async def put(self, location: Location, data: Buffer) -> None:
         await self._send(self._agent, "put", location, data)
 
-    async def list_objects(self, prefix):
-        return await self._send(self._agent, "list", prefix)
+    async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
+        return cast(list[ObjectInfo], await self._send(self._agent, "list", prefix))
 
-    async def delete(self, bucket, keys):
+    async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         await self._send(self._agent, "delete", Location(bucket, keys[0]), list(keys))

@@ -17,6 +17,7 @@ from simulation.history import History, Request
 from simulation.inputs import InputFiles
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
+from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, get_object_kind
 
 RUN_ID = "run"
@@ -36,14 +37,15 @@ class Snapshot(NamedTuple):
 
     time: float
     usage: Usage
-    request_counts: Counter
+    request_counts: Counter[tuple[str, str, int]]
 
 
 class World:
-    def __init__(self, scenario):
-        self.scenario, self.loop = scenario, VirtualLoop()
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.loop = VirtualLoop()
         self.buckets = tuple(f"bucket-{index}" for index in range(scenario.bucket_count))
-        delays = [fault.seconds for fault in scenario.faults if fault.kind == "delay_visibility"]
+        delays = [fault.seconds for fault in scenario.faults if fault.kind == "delayed_visibility"]
         self.history = History(
             run_id=RUN_ID,
             has_trace_model=scenario.model == "trace",
@@ -51,34 +53,34 @@ class World:
             expected_states=scenario.expected_states,
             may_stall=scenario.may_stall,
         )
-        self.commit_snapshots = []
+        self.commit_snapshots: list[Snapshot] = []
         """One for each manifest, from version 0 to the result."""
-        self.store = SimulatedStore(self)
+        self.store: SimulatedStore = SimulatedStore(self)
         for bucket, key, body in scenario.initial_objects:
             self.store.write_object(Location(bucket, key), body)
             write = Request(
                 agent="", method="put", bucket=bucket, key=key, time=0.0, status=200, body=body
             )
             self.record_request(write)
-        self.inputs = InputFiles(self)
-        self.functions = FunctionPlatform(self)
-        self.faults = FaultInjector(self)
+        self.inputs: InputFiles = InputFiles(self)
+        self.functions: FunctionPlatform = FunctionPlatform(self)
+        self.faults: FaultInjector = FaultInjector(self)
         self.clients = Clients(self)
         if scenario.model == "sum":
             self.history.reference_digest = compute_reference_digest(
                 scenario.shard_count, scenario.round_count, self.inputs.list_reference_batches
             )
 
-    def create_random(self, name):
+    def create_random(self, name: str) -> Random:
         return Random(f"{self.scenario.seed}/{name}")
 
-    def record_request(self, request):
+    def record_request(self, request: Request) -> None:
         if self.scenario.model != "sized":
             self.history.requests.append(request)
         if request.body and get_object_kind(request.key) in ("manifest", "result"):
             self.commit_snapshots.append(self.take_snapshot())
 
-    def take_snapshot(self):
+    def take_snapshot(self) -> Snapshot:
         requests = RequestCounts()
         for (_, method, status), count in self.store.request_counts.items():
             name = {"create": "put", "head": "get"}.get(method, method)
@@ -95,7 +97,7 @@ class World:
         )
         return Snapshot(self.loop.now, usage, self.store.request_counts.copy())
 
-    def run_to_end(self):
+    def run_to_end(self) -> None:
         loop, functions, scenario = self.loop, self.functions, self.scenario
         submitter = self.clients.start_all()
         loop.run_until(submitter.done, scenario.timeout_seconds)
@@ -104,7 +106,9 @@ class World:
         fault_seconds = 2 * scenario.get_max_fault_seconds()
         loop.run_until(functions.is_idle, loop.now + fault_seconds + EXIT_TIMEOUT_SECONDS)
         self.history.running_agents = [worker.name for worker in functions.list_running_workers()]
-        late_seconds = max((f.seconds for f in scenario.faults if f.kind == "delay"), default=0)
+        late_seconds = max(
+            (f.seconds for f in scenario.faults if f.kind == "late_write"), default=0
+        )
         loop.run_until(lambda: False, loop.now + late_seconds)
         functions.is_stopped = True
         processes = [*functions.started, *self.clients.agents]
@@ -117,11 +121,11 @@ class World:
                 self.history.errors.append(error)
 
 
-def _is_expected_error(traceback):
+def _is_expected_error(traceback: str) -> bool:
     return traceback.strip().splitlines()[-1].startswith(("scatterfit.errors.", "TimeoutError"))
 
 
-def simulate(scenario):
+def simulate(scenario: Scenario) -> World:
     """Return the `World` after the run has ended and its workers have exited."""
     with ExitStack() as stack:
         stack.callback(gc.set_threshold, *gc.get_threshold())

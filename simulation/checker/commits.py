@@ -1,29 +1,35 @@
 """Checks a manifest against the objects that are stored at the moment of its commit."""
 
+from typing import Any
+
 from simulation.checker.formats import (
+    Output,
+    TraceEntry,
     decode_output,
     decode_record,
     decode_trace,
     get_output_key,
     hash_contribution,
 )
-from simulation.checker.ledger import Commit
+from simulation.checker.ledger import Commit, Ledger
 
 
-def check_commit(ledger, round_index, request):
-    manifest, parent = decode_record(request.body), ledger.commits.get(round_index - 1)
+def check_commit(ledger: Ledger, round_index: int, body: bytes, time: float) -> None:
+    manifest, parent = decode_record(body), ledger.commits.get(round_index - 1)
     name, parameters = f"manifest {round_index}", []
     if ledger.require(round_index == 0 or parent, 2, f"{name} precedes its parent"):
-        parent_digest = parent.manifest.digest if parent else ledger.spec.digest
+        parent_digest = parent.manifest.digest if parent else ledger.get_spec().digest
         ledger.require(manifest.fields["parent_digest"] == parent_digest, 2, f"{name} is unchained")
-        if round_index > ledger.round_count:
+        if parent and round_index > ledger.round_count:
             _check_result(ledger, manifest.fields, parent)
-        elif round_index > 0:
+        elif parent:
             parameters = _check_version(ledger, round_index, manifest.fields, parent)
-    ledger.commits[round_index] = Commit(request.time, manifest, parameters)
+    ledger.commits[round_index] = Commit(time, manifest, parameters)
 
 
-def _read_outputs(ledger, round_index, fields, step, parent):
+def _read_outputs(
+    ledger: Ledger, round_index: int, fields: dict[str, Any], step: str, parent: Commit
+) -> list[Output] | None:
     """Return the output of `step` for every shard, or None if one is missing."""
     outputs = []
     for index in ledger.shards:
@@ -37,7 +43,9 @@ def _read_outputs(ledger, round_index, fields, step, parent):
     return outputs
 
 
-def _check_version(ledger, version, fields, parent):
+def _check_version(
+    ledger: Ledger, version: int, fields: dict[str, Any], parent: Commit
+) -> list[bytes]:
     slices = _read_outputs(ledger, version, fields, "slice", parent)
     contributions = _read_outputs(ledger, version, fields, "contribution", parent)
     if slices is None or contributions is None:
@@ -60,20 +68,27 @@ def _check_version(ledger, version, fields, parent):
     return parameters
 
 
-def _check_trace(ledger, version, parameters, contributions, parent):
+def _check_trace(
+    ledger: Ledger,
+    version: int,
+    parameters: list[bytes],
+    contributions: list[Output],
+    parent: Commit,
+) -> None:
     """Each slice must be its parent plus the stored attempt of each shard, trained on `parent`."""
     attempt_ids = [decode_trace(output.payloads[0])[0].attempt_id for output in contributions]
     fingerprint = parent.compute_fingerprint()
     for index, data in enumerate(parameters):
         expected = decode_trace(parent.parameters[index]) if parent.parameters else []
         expected += [
-            (version, shard, index, attempt_ids[shard], fingerprint) for shard in ledger.shards
+            TraceEntry(version, shard, index, attempt_ids[shard], fingerprint)
+            for shard in ledger.shards
         ]
         message = f"slice {index} of version {version} is not its parent plus each shard once"
         ledger.require(decode_trace(data) == expected, 1, message)
 
 
-def _check_result(ledger, fields, parent):
+def _check_result(ledger: Ledger, fields: dict[str, Any], parent: Commit) -> None:
     _read_outputs(ledger, ledger.round_count + 1, fields, "evaluation", parent)
     evaluation, expected = fields["evaluation"], ledger.history.reference_digest
     if ledger.history.has_trace_model:

@@ -2,7 +2,7 @@
 
 import re
 import struct
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
@@ -20,7 +20,7 @@ class Envelope(msgspec.Struct):
 
 
 class Record(NamedTuple):
-    fields: dict
+    fields: dict[str, Any]
     digest: str
 
 
@@ -30,7 +30,7 @@ class Output(NamedTuple):
     parent_digest: str
     shards: range
     contribution_hash: int
-    statistics: list[int]
+    statistics: dict[str, int]
     payloads: list[bytes]
     digest: str
 
@@ -43,13 +43,13 @@ class TraceEntry(NamedTuple):
     parent_fingerprint: int
 
 
-def decode_record(data):
+def decode_record(data: bytes) -> Record:
     envelope = msgspec.json.decode(data, type=Envelope)
     digest = xxhash.xxh3_128_hexdigest(bytes(envelope.body), envelope.format_version)
     return Record(msgspec.json.decode(envelope.body), digest)
 
 
-def decode_output(data):
+def decode_output(data: bytes) -> Output:
     """Find the slots by their headers, so that no slot size has to be known."""
     offsets, headers = [], []
     for match in re.finditer(b"SCFT", data[: -HEADER_PREFIX.size]):
@@ -63,19 +63,21 @@ def decode_output(data):
         size, overflow_offset = header[5], header[7]
         inline = data[offset + HEADER_SIZE : slot_end][:size]
         payloads.append(inline + data[overflow_offset : overflow_offset + size - len(inline)])
-    identity, (shard_start, shard_end, *coverage) = headers[0][:2]
+    identity, (shard_start, shard_end, contribution_hash, statistics) = headers[0][:2]
     digest = xxhash.xxh3_128_hexdigest(b"".join(map(xxhash.xxh3_128_digest, payloads)))
-    return Output(identity[3], range(shard_start, shard_end), *coverage, payloads, digest)
+    return Output(
+        identity[3], range(shard_start, shard_end), contribution_hash, statistics, payloads, digest
+    )
 
 
-def decode_trace(parameters):
+def decode_trace(parameters: bytes) -> list[TraceEntry]:
     return [TraceEntry(*values) for values in TRACE_ENTRY.iter_unpack(parameters)]
 
 
-def get_output_key(round_index, generation, step, shard_index):
+def get_output_key(round_index: int, generation: int, step: str, shard_index: int) -> str:
     directory = "versions" if step == "slice" else "rounds"
     return f"{directory}/{round_index:04}/{generation}/{step}-{shard_index:04}"
 
 
-def hash_contribution(shard_index, digest):
+def hash_contribution(shard_index: int, digest: str) -> int:
     return xxhash.xxh3_64_intdigest(f"{shard_index}:{digest}".encode())

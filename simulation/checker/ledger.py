@@ -6,6 +6,7 @@ from typing import NamedTuple
 import xxhash
 
 from simulation.checker.formats import Record
+from simulation.history import History
 
 
 class Violation(NamedTuple):
@@ -20,39 +21,43 @@ class Commit(NamedTuple):
     parameters: list[bytes]
     """Of each slice, at the time of the commit. Empty for version 0 and for the result."""
 
-    def compute_fingerprint(self):
+    def compute_fingerprint(self) -> int:
         """Return the digest that a replica of the trace model has at this version."""
         return xxhash.xxh3_64_intdigest(b"".join(self.parameters))
 
 
 class Ledger:
-    def __init__(self, history):
+    def __init__(self, history: History) -> None:
         self.history = history
-        self.violations = []
-        self.objects = {}
+        self.violations: list[Violation] = []
+        self.objects: dict[str, bytes] = {}
         """The stored bytes, by key relative to the run's prefix."""
-        self.spec = None
-        self.commits = {}
+        self.spec: Record | None = None
+        self.commits: dict[int, Commit] = {}
         """By round index. The result has the index `round_count + 1`."""
-        self.prune_times = {}
+        self.prune_times: dict[int, float] = {}
 
     @property
-    def round_count(self):
-        return self.spec.fields["round_count"]
+    def round_count(self) -> int:
+        return int(self.get_spec().fields["round_count"])
 
     @property
-    def shards(self):
-        return range(self.spec.fields["shard_count"])
+    def shards(self) -> range:
+        return range(self.get_spec().fields["shard_count"])
 
-    def require(self, condition, promise, message):
+    def get_spec(self) -> Record:
+        assert self.spec is not None, "the history has a manifest or an output before its spec"
+        return self.spec
+
+    def require(self, condition: object, promise: int, message: str) -> bool:
         """Record a violation unless `condition` holds, and return `condition`."""
         if not condition:
             self.violations.append(Violation(promise, message))
-        return condition
+        return bool(condition)
 
-    def get_commit_time(self, round_index):
+    def get_commit_time(self, round_index: int) -> float:
         return self.commits[round_index].time if round_index in self.commits else math.inf
 
-    def get_latest_version(self, time=math.inf):
+    def get_latest_version(self, time: float = math.inf) -> int:
         versions = (index for index, commit in self.commits.items() if commit.time <= time)
         return min(self.round_count, max(versions, default=0))

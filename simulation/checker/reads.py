@@ -4,9 +4,12 @@ import math
 
 import xxhash
 
+from simulation.checker.ledger import Ledger
+from simulation.history import StatusRead
 
-def check_status_reads(ledger):
-    latest_versions = {}
+
+def check_status_reads(ledger: Ledger) -> None:
+    latest_versions: dict[str, int] = {}
     for read in sorted(ledger.history.status_reads, key=lambda read: read.end_time):
         name = f"{read.agent} read version {read.version} at {read.end_time:.3f}"
         is_committed = read.version <= ledger.get_latest_version(read.end_time)
@@ -18,7 +21,7 @@ def check_status_reads(ledger):
         _check_state(ledger, read, name)
 
 
-def _check_state(ledger, read, name):
+def _check_state(ledger: Ledger, read: StatusRead, name: str) -> None:
     result_index = ledger.round_count + 1
     if read.state != "succeeded":
         ledger.require(read.model_digest is None, 5, f"{name}, {read.state} with a model")
@@ -31,8 +34,8 @@ def _check_state(ledger, read, name):
         ledger.require(is_result, 5, f"{name}, success with another model than the result")
 
 
-def check_version_reads(ledger):
-    latest_versions = {}
+def check_version_reads(ledger: Ledger) -> None:
+    latest_versions: dict[str, int] = {}
     for read in sorted(ledger.history.version_reads, key=lambda read: read.end_time):
         name = f"{read.agent} received version {read.version} at {read.end_time:.3f}"
         is_ordered = read.version >= latest_versions.get(read.agent, 0)
@@ -49,7 +52,7 @@ def check_version_reads(ledger):
             ledger.require(is_whole, 3, f"{name} with other slices than were committed")
 
 
-def check_liveness(ledger):
+def check_liveness(ledger: Ledger) -> None:
     history, state = ledger.history, ledger.history.final_state
     message = f"the run ended as {state}, expected one of {history.expected_states}"
     ledger.require(state in history.expected_states, 5, message)

@@ -5,11 +5,13 @@ import re
 
 from simulation.checker.commits import check_commit
 from simulation.checker.formats import OUTPUT_KEY, decode_record
+from simulation.checker.ledger import Ledger
+from simulation.history import Request
 
 PERMANENT_KEY = re.compile(r"spec\.json|result\.json|(manifests|control|pruned)/.*")
 
 
-def replay_writes(ledger):
+def replay_writes(ledger: Ledger) -> None:
     prefix, first_request_times = f"runs/{ledger.history.run_id}/", {"": -math.inf}
     for request in ledger.history.requests:
         first_time = first_request_times.setdefault(request.agent, request.time)
@@ -20,21 +22,22 @@ def replay_writes(ledger):
             continue
         if request.method in ("create", "put"):
             _check_write(ledger, key, request, first_time)
-            ledger.objects[key] = request.body
         elif request.method == "delete" and ledger.objects.pop(key, None) is not None:
             _check_deletion(ledger, key)
 
 
-def _check_write(ledger, key, request, first_request_time):
+def _check_write(ledger: Ledger, key: str, request: Request, first_request_time: float) -> None:
+    body = request.body or b""
     if key in ledger.objects:
-        is_same = ledger.objects[key] == request.body
+        is_same = ledger.objects[key] == body
         ledger.require(is_same, 4, f"{request.agent} overwrote {key}")
     elif key == "spec.json":
-        ledger.spec = decode_record(request.body)
+        ledger.spec = decode_record(body)
     elif key == "result.json":
-        check_commit(ledger, ledger.round_count + 1, request)
+        check_commit(ledger, ledger.round_count + 1, body, request.time)
     elif key.startswith("manifests/"):
-        check_commit(ledger, int(re.search(r"\d+", key)[0]), request)
+        version = int(key.removeprefix("manifests/").removesuffix(".json"))
+        check_commit(ledger, version, body, request.time)
     elif key.startswith("pruned/"):
         version = int(key.removeprefix("pruned/"))
         ledger.prune_times[version] = request.time
@@ -47,11 +50,13 @@ def _check_write(ledger, key, request, first_request_time):
         visible_time = ledger.get_commit_time(round_index) + ledger.history.visibility_delay_seconds
         message = f"{request.agent} started after round {round_index} was committed and redid it"
         ledger.require(first_request_time <= visible_time, 2, message)
+    ledger.objects[key] = body
 
 
-def _check_deletion(ledger, key):
+def _check_deletion(ledger: Ledger, key: str) -> None:
     match = OUTPUT_KEY.fullmatch(key)
-    if not ledger.require(match, 2, f"{key} was deleted"):
+    if match is None:
+        ledger.require(False, 2, f"{key} was deleted")
         return
     round_index, step = int(match[1]), match[2]
     commit = ledger.commits.get(round_index)
@@ -62,6 +67,6 @@ def _check_deletion(ledger, key):
         ledger.require(round_index in ledger.prune_times, 2, message)
 
 
-def _has_failed(ledger):
+def _has_failed(ledger: Ledger) -> bool:
     keys = [key for key in ledger.objects if key.startswith("control/")]
     return bool(keys) and decode_record(ledger.objects[max(keys)]).fields["state"] == "failed"

@@ -88,7 +88,7 @@ def test_the_watchdog_does_not_restart_a_long_merge_phase():
 
 
 def test_a_new_fleet_does_not_repeat_stored_tasks():
-    fault = Fault("kill_before", "manifests/0002.json")
+    fault = Fault("kill", "manifests/0002.json")
     world = simulate_and_check(WITHOUT_RESUME, fault, worker_count=1)
     writes = list_writes(world, "/0002/0/")
     assert list_writes(world, "control/0001")
@@ -96,20 +96,22 @@ def test_a_new_fleet_does_not_repeat_stored_tasks():
 
 
 def test_restarts_after_new_outputs_do_not_stall_the_run():
-    faults = [Fault("kill_after", f"0002/*/contribution-{index:04}") for index in range(6)]
+    faults = [
+        Fault("kill", f"0002/*/contribution-{index:04}", timing="after") for index in range(6)
+    ]
     world = simulate_and_check(WITHOUT_RESUME, *faults, shard_count=6, worker_count=1)
     assert list_writes(world, "control/0005")
 
 
 def test_restarts_without_new_outputs_stall_the_run():
-    fault = Fault("kill_before", "0002/*/slice-*", max_count=math.inf)
+    fault = Fault("kill", "0002/*/slice-*", max_count=math.inf)
     world = simulate(replace(WITHOUT_RESUME, worker_count=1, faults=(fault,)))
     assert world.history.final_state == "stalled"
     assert len(list_workers(world)) == 4
 
 
 def test_the_cost_limit_stops_a_run_that_commits_during_the_diagnosis():
-    slow_listings = Fault("delay", "reports/", ("list",), seconds=3, max_count=math.inf)
+    slow_listings = Fault("late_write", "reports/", ("list",), seconds=3, max_count=math.inf)
     limits = LimitsConfig(max_cost_usd=0.001)
     scenario = replace(WITHOUT_RESUME, round_count=60, limits=limits, faults=(slow_listings,))
     world = simulate(scenario)
@@ -127,7 +129,7 @@ def test_a_prune_between_the_commit_and_the_update_phase_does_not_stall_the_run(
 
 
 def test_a_reader_outlasts_an_outage_that_the_run_outlasts():
-    outage = Fault("restart_store", "0002/*/contribution-0001", seconds=55)
+    outage = Fault("store_restart", "0002/*/contribution-0001", seconds=55)
     world = World(replace(WITHOUT_RESUME, faults=(outage,)))
     agent = SimulatedRuntime(world, "reader")
 

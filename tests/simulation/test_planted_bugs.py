@@ -98,7 +98,7 @@ def test_commit_before_the_last_slice(expect_violation):
         is_version = task.step is Step.MANIFEST and task.round_index == 2
         return list_inputs(self, task)[: -1 if is_version else None]
 
-    scenario = replace(BASE, faults=(Fault("kill_before", "0002/*/slice-0003"),))
+    scenario = replace(BASE, faults=(Fault("kill", "0002/*/slice-0003"),))
     expect_violation(scenario, [(Topology, "list_inputs", omit_last_slice)], 2, "is missing")
 
 

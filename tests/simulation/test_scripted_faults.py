@@ -30,25 +30,27 @@ def list_writes(world, key_part=""):
     return [request for request in requests if request.method in WRITES and key_part in request.key]
 
 
-@pytest.mark.parametrize("kind", ["kill_before", "kill_after"])
+@pytest.mark.parametrize("timing", ["before", "after"])
 @pytest.mark.parametrize("scenario", [ONE_LEVEL, TWO_LEVELS], ids=["one level", "two levels"])
-def test_a_kill_at_every_write_of_a_run(scenario, kind):
+def test_a_kill_at_every_write_of_a_run(scenario, timing):
     scenario = replace(scenario, round_count=2, needs_staging=True)
     writes = list_writes(simulate_and_check(scenario), "runs/")
     keys = {w.key for w in writes if w.agent.startswith("worker") and "/reports/" not in w.key}
     assert len(keys) > 7 * scenario.shard_count
     for key in sorted(keys):
-        simulate_and_check(scenario, Fault(kind, key, WRITES))
+        simulate_and_check(scenario, Fault("kill", key, WRITES, timing=timing))
 
 
 def test_a_killed_worker_sends_nothing_more_and_its_write_lands():
-    world = simulate_and_check(TWO_LEVELS, Fault("kill_after", "0002/*/contribution-0003"))
+    world = simulate_and_check(
+        TWO_LEVELS, Fault("kill", "0002/*/contribution-0003", timing="after")
+    )
     write = list_writes(world, "0002/0/contribution-0003")[0]
     assert write.status == 200
     assert not [w for w in list_writes(world) if w.agent == write.agent and w.time > write.time]
 
 
-@pytest.mark.parametrize("kind", ["pause", "delay"])
+@pytest.mark.parametrize("kind", ["pause", "late_write"])
 @pytest.mark.parametrize("key", ["0001/0/contribution-0003", "0001/0/slice-0003", "0001.json"])
 def test_a_write_after_later_commits_and_garbage_collection(kind, key):
     fault = Fault(kind, f"manifests/{key}" if key.endswith(".json") else key, seconds=60)
@@ -61,7 +63,7 @@ def test_a_write_after_later_commits_and_garbage_collection(kind, key):
 @pytest.mark.parametrize(("prune_times", "status"), [((), 412), ((12.0,), 200)])
 def test_an_upload_outlives_the_merge_that_overwrites_its_buffers(prune_times, status):
     """The hedge stores the slice. The first attempt can only reopen a pruned key."""
-    fault = Fault("delay", "0001/0/slice-0002", WRITES, seconds=60)
+    fault = Fault("late_write", "0001/0/slice-0002", WRITES, seconds=60)
     world = simulate_and_check(ONE_LEVEL, fault, reader_count=1, prune_times=prune_times)
     hedge, late_write = list_writes(world, "0001/0/slice-0002")
     assert (hedge.agent, hedge.status, late_write.status) == (late_write.agent, 200, status)
@@ -73,8 +75,8 @@ def test_large_sections_are_read_in_ranges_under_faults(scenario, monkeypatch):
     for module in (outputs, versions):
         monkeypatch.setattr(module, "MAX_READ_SIZE", 20)
     faults = (
-        Fault("kill_before", "0003/*/slice-0001", WRITES),
-        Fault("truncate", "*/slice-*", ("get",), probability=0.05, max_count=math.inf),
+        Fault("kill", "0003/*/slice-0001", WRITES),
+        Fault("truncated_body", "*/slice-*", ("get",), probability=0.05, max_count=math.inf),
     )
     simulate_and_check(scenario, *faults, reader_count=1)
 
@@ -89,18 +91,18 @@ def test_only_an_abandoned_round_runs_the_cycle_collector(monkeypatch):
 
 def test_all_workers_and_the_store_die_at_once():
     key = "0002/*/slice-0001"
-    faults = Fault("restart_store", key, seconds=20), Fault("kill_all", key)
+    faults = Fault("store_restart", key, seconds=20), Fault("kill_all", key)
     world = simulate_and_check(TWO_LEVELS, *faults, model="sum")
     assert list_writes(world, "control/0001")[0].agent.startswith("watchdog")
 
 
-OUTAGE = Fault("restart_store", "0002/*/contribution-0001", seconds=400)
+OUTAGE = Fault("store_restart", "0002/*/contribution-0001", seconds=400)
 
 
 @pytest.mark.parametrize(
     ("fault", "workload", "expected_starts"),
     [
-        (Fault("kill_before", OUTAGE.key, max_count=math.inf), Workload(), "round 2"),
+        (Fault("kill", OUTAGE.key, max_count=math.inf), Workload(), "round 2"),
         (OUTAGE, Workload(train_seconds=2), "round 2"),
         (OUTAGE, Workload(), ("round 1", "round 2")),
     ],
@@ -123,13 +125,15 @@ def test_a_corrupt_object_restarts_the_round_in_the_next_generation():
 
 
 def test_changed_input_fails_the_run():
-    fault = Fault("change_input", "manifests/0001.json")
+    fault = Fault("changed_object", "manifests/0001.json")
     simulate_and_check(ONE_LEVEL, fault, round_count=8, expected_states=("failed",))
 
 
 def test_every_event_arrives_twice_and_many_responses_are_lost():
     duplicates = Fault("duplicate", methods=("invoke",), seconds=2, max_count=math.inf)
-    errors = Fault("error_after_apply", "*", STORE_METHODS, probability=0.3, max_count=math.inf)
+    errors = Fault(
+        "internal_error", "*", STORE_METHODS, probability=0.3, max_count=math.inf, timing="after"
+    )
     simulate_and_check(TWO_LEVELS, duplicates, errors)
 
 
@@ -142,7 +146,7 @@ def test_three_generations_of_fewer_workers_than_shards(quota):
 
 
 def test_the_watchdog_does_not_starve_the_fleet_that_it_started():
-    faults = Fault("kill_all", at_seconds=6.4), Fault("restart_store", seconds=28, at_seconds=7)
+    faults = Fault("kill_all", at_seconds=6.4), Fault("store_restart", seconds=28, at_seconds=7)
     for seed in range(8):
         changes = {"seed": seed, "concurrency_quota": 1, "is_client_attached": True}
         simulate_and_check(ONE_LEVEL, *faults, **changes)
@@ -158,7 +162,7 @@ def test_a_fleet_that_is_queued_behind_stale_events_is_not_restarted():
 
 
 def test_a_result_that_is_committed_after_a_cancellation_is_reported():
-    fault = Fault("delay", "result.json", seconds=0.8, max_count=math.inf)
+    fault = Fault("late_write", "result.json", seconds=0.8, max_count=math.inf)
     scenario = replace(ONE_LEVEL, shard_count=1, is_client_attached=True)
     commit_time = simulate_and_check(scenario, fault).commit_snapshots[-1].time
     world = simulate_and_check(scenario, fault, cancel_times=(commit_time - 0.6,))
@@ -173,7 +177,7 @@ def test_a_request_without_a_response_does_not_keep_a_worker_billed(method):
 
 
 def test_prune_deletes_no_slice_before_its_marker_is_visible():
-    fault = Fault("delay_visibility", "pruned/0001", seconds=2)
+    fault = Fault("delayed_visibility", "pruned/0001", seconds=2)
     world = simulate_and_check(ONE_LEVEL, fault, round_count=8, prune_times=(5.0,))
     deletions = (request for request in world.history.requests if request.method == "delete")
     deletion = next(request for request in deletions if "versions/0001/" in request.key)
