@@ -1,15 +1,36 @@
 """Runs in an in-memory store, and an agent that only records its invocations."""
 
+import asyncio
 from random import Random
 
 import msgspec
 
 from scatterfit.config.job import load_job
 from scatterfit.errors import FunctionError
+from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
+from scatterfit.protocol.manifest import Evaluation, Manifest
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.submission import start_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
+
+
+class InterleavingStore(MemoryStore):
+    """Lets other tasks run for a random number of steps around each write."""
+
+    def __init__(self, random):
+        super().__init__()
+        self.random = random
+
+    async def create(self, location, data):
+        await run_other_tasks(self.random.randrange(30))
+        await super().create(location, data)
+        await run_other_tasks(self.random.randrange(30))
+
+
+async def run_other_tasks(step_count):
+    for _ in range(step_count):
+        await asyncio.sleep(0)
 
 
 class RecordingAgent:
@@ -24,6 +45,15 @@ class RecordingAgent:
         if self.is_failing:
             raise FunctionError("the function does not exist")
         self.invocations.append(invocation)
+
+
+async def commit_result(run, log_loss=0.4):
+    """Commit the remaining manifests of an idle run, but no control record."""
+    history = (Statistics(1000, 200, 400 * LOSS_SCALE),)
+    evaluation = Evaluation(run.spec.run_id, Metrics(log_loss, 0.8, 0.75, 1.0))
+    for round_index, fields in ((1, {}), (2, {"evaluation": evaluation})):
+        fields |= {"parent_digest": run.latest.digest, "commit_time": 0.0, "history": history}
+        await run.commit(Manifest(run_id=run.spec.run_id, round_index=round_index, **fields))
 
 
 async def start_idle_run(store=None, run_id="run", **tables):

@@ -161,12 +161,14 @@ def test_a_fleet_that_is_queued_behind_stale_events_is_not_restarted():
     assert not [write for write in list_writes(world, "control/") if b"died" in (write.body or b"")]
 
 
-def test_a_result_that_is_committed_after_a_cancellation_is_reported():
+def test_a_result_that_is_committed_after_a_cancellation_counts_after_a_resume():
     fault = Fault("late_write", "result.json", seconds=0.8, max_count=math.inf)
     scenario = replace(ONE_LEVEL, shard_count=1, is_client_attached=True)
     commit_time = simulate_and_check(scenario, fault).commit_snapshots[-1].time
     world = simulate_and_check(scenario, fault, cancel_times=(commit_time - 0.6,))
     assert list_writes(world, "control/0001")[0].time < world.commit_snapshots[-1].time
+    assert b'"resumed"' in list_writes(world, "control/0002")[0].body
+    assert b'"succeeded"' in list_writes(world, "control/0003")[0].body
 
 
 @pytest.mark.parametrize("method", ["list", "delete"])

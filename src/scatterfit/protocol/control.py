@@ -32,7 +32,10 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     author: str
     """A unique id of the writer, by which it recognizes its own record."""
     time: float
-    state: Literal["running", "stalled", "failed", "cancelled"]
+    state: Literal["running", "stalled", "failed", "cancelled", "succeeded"]
+    """No record follows `succeeded`."""
+    decides_outcome: bool = False
+    """Whether success takes a `succeeded` record. Release 0.1.0 wrote none: its result sufficed."""
     reason: str
     is_invalid_input: bool = False
     fleet: Fleet
@@ -72,7 +75,10 @@ async def find_latest_control(
     async def find_record() -> Control | None:
         return await find_last_record(lambda epoch: read_control(run, epoch), first_epoch) or known
 
-    return await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
+    control = await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
+    if control.state == "succeeded":  # The store may show this record before the result.
+        await run.get_commit(run.topology.result_round_index)
+    return control
 
 
 async def append_control(
@@ -80,5 +86,7 @@ async def append_control(
 ) -> Control:
     """Try to create the epoch after `previous`, and return the record that it holds."""
     epoch = previous.epoch + 1
-    record = msgspec.structs.replace(previous, epoch=epoch, author=author, time=time, **changes)
+    record = msgspec.structs.replace(
+        previous, epoch=epoch, author=author, time=time, decides_outcome=True, **changes
+    )
     return await create_record(run.client, run.keys.get_control(epoch), record)

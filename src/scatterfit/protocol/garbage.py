@@ -47,7 +47,7 @@ async def list_directory(run: Run, directory: str) -> list[Location]:
 
 
 async def sweep_finished_run(run: Run) -> None:
-    """Delete all that a run with a committed result no longer needs."""
+    """Delete all that a run that has succeeded no longer needs."""
     if not run.is_finished():
         raise ValueError(f"run {run.spec.run_id} has no committed result")
     if run.spec.job.registry is not None and not await run.client.head(run.keys.promotion):
@@ -101,6 +101,4 @@ async def prune_versions(run: Run, kept_count: int) -> list[int]:
         if location not in kept_keys
         and int(location.key[version_offset:].partition("/")[0]) <= latest_version
     )
-    if run.is_finished():
-        await sweep_finished_run(run)
     return pruned_versions

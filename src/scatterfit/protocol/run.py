@@ -59,7 +59,7 @@ class Run:
         return 0 if self.latest is None else self.latest.round_index + 1
 
     def is_finished(self) -> bool:
-        """Return whether the result is known to be committed. It outranks any control record."""
+        """Return whether the result is known to be committed. `has_succeeded` says if it counts."""
         return self.get_open_round_index() > self.topology.result_round_index
 
     async def commit(self, manifest: Manifest) -> Commit:

@@ -3,12 +3,16 @@
 import msgspec
 
 from scatterfit.config.job import Job
+from scatterfit.models.interface import LAYOUT_VERSION
 
 
 class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     run_id: str
     submit_time: float
     kernel_version: int
+    """The arithmetic that computes the versions. Only the workers of this run must match it."""
+    layout_version: int = 1
+    """The meaning of the stored slices. Whoever reads the model must match it."""
     buckets: tuple[str, ...]
     job: Job
     """The job with every default filled in."""
@@ -20,3 +24,10 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     needs_staging: bool
     staging_worker_count: int | None = None
     """If set, staging is long, and only this many workers run until version 0 is committed."""
+
+
+def describe_layout_conflict(spec: RunSpec) -> str | None:
+    """Return why this release cannot interpret the slices of a run, or None if it can."""
+    if spec.layout_version == LAYOUT_VERSION:
+        return None
+    return f"it has layout version {spec.layout_version}, and this release reads {LAYOUT_VERSION}"

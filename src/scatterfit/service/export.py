@@ -6,11 +6,13 @@ import msgspec
 
 from scatterfit.config.job import Job
 from scatterfit.data.interface import InputSummary
-from scatterfit.errors import CorruptObjectError, ScatterfitError
+from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
 from scatterfit.models.export import export_model
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface import Metrics, Model, Replica
+from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.service.reader import ModelVersion, read_version
 from scatterfit.worker.inputs import Inputs
 
@@ -32,15 +34,27 @@ def create_replica(version: ModelVersion) -> Replica:
 
 
 async def export_run(run: Run, directory: Path) -> None:
-    """Export the final version, after checking it against the digest that the workers computed."""
-    commit = await run.find_latest_commit()
-    if commit is None or (evaluation := commit.manifest.evaluation) is None:
+    """Export the final version, provided that the run has succeeded."""
+    if not await read_success(run):
         raise ScatterfitError(f"run {run.spec.run_id} has not succeeded, so it has no model")
-    summary = get_input_summary(run)
+    await export_final_version(run, directory)
+
+
+async def export_final_version(run: Run, directory: Path) -> None:
+    """Export a run that is known to have succeeded."""
+    replica = await load_final_replica(run)
+    metrics = (await read_evaluation(run)).metrics
+    write_export(directory, replica, run.spec.job, get_input_summary(run), metrics, run.spec.run_id)
+
+
+async def load_final_replica(run: Run) -> Replica:
+    """Return the model of a run that has a result. It has the digest that the workers computed."""
+    if conflict := describe_layout_conflict(run.spec):
+        raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
     replica = create_replica(await read_version(run, run.spec.round_count))
-    if replica.compute_digest() != evaluation.model_digest:
+    if replica.compute_digest() != (await read_evaluation(run)).model_digest:
         raise CorruptObjectError(f"the slices of run {run.spec.run_id} do not match model_digest")
-    write_export(directory, replica, run.spec.job, summary, evaluation.metrics, run.spec.run_id)
+    return replica
 
 
 def write_export(

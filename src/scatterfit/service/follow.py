@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from scatterfit.concurrency import TaskScope
 from scatterfit.errors import FunctionError, StoreUnavailableError
 from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult, correct_wall_seconds, derive_stall, describe_run
 from scatterfit.worker.runtime import Agent
@@ -27,8 +28,8 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
 
     async def poll_until_end() -> None:
         nonlocal control
-        await run.find_latest_commit()  # The result outranks a record that ends the run.
-        while control.state == "running" and not run.is_finished():
+        await run.find_latest_commit()
+        while control.state == "running" and not has_succeeded(run, control):
             on_progress(describe_run(run, control, agent.get_wall_time()))
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             control = await find_latest_control(run, control)

@@ -8,6 +8,7 @@ from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.table import Table
 from scatterfit.errors import FunctionError
 from scatterfit.protocol.control import Control, Fleet, append_control, find_latest_control
+from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.run import Run
 from scatterfit.worker.launch import relaunch_fleet
 from scatterfit.worker.runtime import Agent
@@ -47,7 +48,7 @@ async def cancel_run(agent: Agent, run: Run) -> Control:
     """Cancel a running or stalled run, and return the last record. Others stay as they are."""
     control = await find_latest_control(run)
     await run.find_latest_commit()
-    while control.state in ("running", "stalled") and not run.is_finished():
+    while control.state in ("running", "stalled") and not has_succeeded(run, control):
         now, reason = agent.get_wall_time(), "cancelled by the user"
         control = await append_control(
             run, control, agent.agent_id, now, state="cancelled", reason=reason
@@ -66,7 +67,10 @@ async def resume_run(
     """
     control = await find_latest_control(run)
     await run.find_latest_commit()
-    while not run.is_finished() and control.state != "failed":
+    while control.state not in ("failed", "succeeded") and not has_succeeded(run, control):
+        if run.is_finished():  # The result arrived after a cancellation, or its worker died.
+            control = await _accept_result(agent, run, control)
+            break
         fleet, limits = changes.apply_to(control, run.spec.shard_count)
         if control.state == "running" and (fleet, limits) == (control.fleet, control.limits):
             if is_fleet_alive is None:
@@ -78,6 +82,17 @@ async def resume_run(
             break
         is_fleet_alive = True  # If the rival's record says running, it has workers.
     return control
+
+
+async def _accept_result(agent: Agent, run: Run, control: Control) -> Control:
+    """Finish a run that needs no workers. The watchdog completes what this leaves undone."""
+    now = agent.get_wall_time()
+    await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
+    if control.state == "cancelled":
+        control = await append_control(
+            run, control, agent.agent_id, now, state="running", reason="resumed"
+        )
+    return await record_success(run, control, agent.agent_id, now)
 
 
 async def _observe_fleet(agent: Agent, run: Run) -> bool:

@@ -51,7 +51,7 @@ def _describe_control(control: Control) -> LogEntry:
 def _describe_commit(manifest: Manifest) -> LogEntry:
     message = f"version {manifest.round_index}"
     if manifest.evaluation is not None:
-        message = f"succeeded with model digest {manifest.evaluation.model_digest}"
+        message = f"result with model digest {manifest.evaluation.model_digest}"
     elif manifest.history:
         message += f": {manifest.history[-1].row_count:,} rows, generation {manifest.generation}"
     return LogEntry(manifest.commit_time, "commit", message)

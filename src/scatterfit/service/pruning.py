@@ -8,8 +8,14 @@ import msgspec
 from scatterfit.concurrency import gather
 from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
-from scatterfit.protocol.garbage import list_directory, prune_versions, remove_active_markers
+from scatterfit.protocol.garbage import (
+    list_directory,
+    prune_versions,
+    remove_active_markers,
+    sweep_finished_run,
+)
 from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -42,11 +48,13 @@ async def prune_run(
         raise InvalidJobError(f"the number of kept versions must be at least 1, got {kept_count}")
     control = await find_latest_control(run)
     await run.find_latest_commit()
-    if abandon and not run.is_finished():
+    if abandon and not has_succeeded(run, control):
         control = await _abandon_run(agent, run, control)
     initial_bytes = await _count_bytes(run)
     pruned_versions = await prune_versions(run, kept_count)
-    if not run.is_finished():
+    if has_succeeded(run, control):
+        await sweep_finished_run(run)
+    else:
         await run.client.delete(await _list_garbage(agent, run, control))
         await remove_active_markers(run, control)
     remaining_bytes = await _count_bytes(run)
@@ -55,7 +63,7 @@ async def prune_run(
         pruned_versions=pruned_versions,
         deleted_bytes=max(0, initial_bytes - remaining_bytes),
         remaining_bytes=remaining_bytes,
-        is_resumable=not run.is_finished() and control.state != "failed",
+        is_resumable=not has_succeeded(run, control) and control.state != "failed",
     )
 
 
@@ -69,8 +77,8 @@ async def delete_uploads(client: StoreClient, keys: KeyLayout) -> None:
 
 
 async def _abandon_run(agent: Agent, run: Run, control: Control) -> Control:
-    """The control log orders this against a concurrent `resume`: only one of them takes effect."""
-    while control.state != "failed":
+    """The control log orders this against `resume` and a late result: only one takes effect."""
+    while control.state not in ("failed", "succeeded"):
         if control.state == "running":
             raise InvalidJobError(f"run {run.spec.run_id} is running: cancel it first")
         now, reason = agent.get_wall_time(), f"abandoned while {control.state}: {control.reason}"

@@ -10,6 +10,7 @@ from scatterfit.config.model import TrainingConfig
 from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
 from scatterfit.models.schedule import sum_first_epoch
 from scatterfit.protocol.control import Control
+from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.run import Run
 from scatterfit.service.nightly.promotion import Promotion, read_promotion
 from scatterfit.worker.watchdog import read_activity, read_write_time
@@ -81,7 +82,7 @@ def summarize_history(
 def describe_run(run: Run, control: Control, now: float) -> RunResult:
     """Return the status that follows from `control` and the latest commit that `run` has seen."""
     manifest = run.latest and run.latest.manifest
-    evaluation = manifest and manifest.evaluation
+    evaluation = manifest.evaluation if manifest and has_succeeded(run, control) else None
     state: State = "succeeded" if evaluation else control.state
     has_ended_early = state not in ("running", "succeeded")
     exit_status = (

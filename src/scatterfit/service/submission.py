@@ -9,7 +9,7 @@ from scatterfit.concurrency import gather
 from scatterfit.config.job import Job
 from scatterfit.errors import FunctionError, StoreError
 from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
-from scatterfit.models.interface import KERNEL_VERSION
+from scatterfit.models.interface import KERNEL_VERSION, LAYOUT_VERSION
 from scatterfit.protocol.control import Control, Fleet, append_control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Manifest
@@ -40,6 +40,7 @@ def create_spec(run_id: str, job: Job, inputs: Inputs, buckets: tuple[str, ...])
         run_id=run_id,
         submit_time=time.time(),
         kernel_version=KERNEL_VERSION,
+        layout_version=LAYOUT_VERSION,
         buckets=buckets,
         job=job,
         shard_count=job.training.shard_count,
@@ -77,6 +78,7 @@ async def activate_run(agent: Agent, run: Run) -> None:
         author=agent.agent_id,
         time=now,
         state="running",
+        decides_outcome=True,
         reason="submitted",
         fleet=Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds),
         limits=spec.job.limits,

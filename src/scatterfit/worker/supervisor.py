@@ -107,6 +107,8 @@ class Supervisor:
     def _accept(self, control: Control) -> None:
         if control.epoch > self.control.epoch:
             self.control = control
+        if self.control.state == "succeeded":
+            raise WorkerExit("the run is complete")
         if self.control.state != "running":
             raise WorkerExit(f"the run is {self.control.state}")
         if self.control.launch_epoch != self._invocation.launch_epoch:

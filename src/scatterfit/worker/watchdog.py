@@ -9,6 +9,7 @@ from scatterfit.errors import ScatterfitError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
 from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
+from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -70,8 +71,8 @@ async def check_run(agent: Agent, run: Run, uses_quota: bool = False) -> None:
     may be queued behind the observer's own invocation.
     """
     activity = await read_activity(run)
-    control = activity.control
-    if run.is_finished():
+    control = await record_success(run, activity.control, agent.agent_id, agent.get_wall_time())
+    if has_succeeded(run, control):
         await sweep_finished_run(run)
         return
     if control.state != "running":

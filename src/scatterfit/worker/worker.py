@@ -19,9 +19,10 @@ from scatterfit.errors import (
 )
 from scatterfit.models.interface import Model
 from scatterfit.protocol.claims import get_worker_shards
-from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.control import Control, find_latest_control
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.records import encode_record, wait_until_visible
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run, read_run
@@ -178,6 +179,8 @@ class _Worker:
             control = await find_latest_control(run, min_epoch=invocation.launch_epoch)
             await commit_search
         if run.is_finished():
+            if invocation.worker_index == 0:
+                await self._conclude_run(run, control)
             raise WorkerExit("the run is complete")
         supervisor = Supervisor(runtime, run, invocation, control, self._progress)
         roster = Roster(
@@ -224,8 +227,15 @@ class _Worker:
             del current
             self._runtime.free_unreachable_objects()
         if 0 in worker.roster.held:
-            await sweep_finished_run(run)
+            await self._conclude_run(run, supervisor.control)
         raise WorkerExit("the run is complete")
+
+    async def _conclude_run(self, run: Run, control: Control) -> None:
+        """Accept the committed result and delete the intermediate objects, unless cancelled."""
+        runtime = self._runtime
+        control = await record_success(run, control, runtime.agent_id, runtime.get_wall_time())
+        if has_succeeded(run, control):
+            await sweep_finished_run(run)
 
     async def _invoke_descendants(self) -> None:
         first_index = self._invocation.worker_index + 1

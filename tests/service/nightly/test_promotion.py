@@ -6,44 +6,27 @@ from random import Random
 
 import pytest
 
-from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
-from scatterfit.protocol.manifest import Evaluation, Manifest
+from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.outcome import record_success
 from scatterfit.service.nightly.attempts import FIRST_RETRY_SECONDS, claim_attempt
 from scatterfit.service.nightly.gate import Comparison
 from scatterfit.service.nightly.promotion import promote_run
 from scatterfit.service.nightly.registry import Registry
 from scatterfit.service.pruning import prune_run
 from scatterfit.storage.memory import MemoryStore
-from tests.service.runs import RecordingAgent, start_idle_run
-
-HISTORY = (Statistics(1000, 200, 400 * LOSS_SCALE),)
-
-
-class InterleavingStore(MemoryStore):
-    """Lets other tasks run for a random number of steps around each write."""
-
-    def __init__(self, random):
-        super().__init__()
-        self.random = random
-
-    async def create(self, location, data):
-        await run_other_tasks(self.random.randrange(30))
-        await super().create(location, data)
-        await run_other_tasks(self.random.randrange(30))
-
-
-async def run_other_tasks(step_count):
-    for _ in range(step_count):
-        await asyncio.sleep(0)
+from tests.service.runs import (
+    InterleavingStore,
+    RecordingAgent,
+    commit_result,
+    run_other_tasks,
+    start_idle_run,
+)
 
 
 async def create_finished_run(store, run_id, day, log_loss):
     run = await start_idle_run(store, run_id, date=f"2024-01-{day:02}", registry={})
-    evaluation = Evaluation(run_id, Metrics(log_loss, 0.8, 0.75, 1.0))
-    for round_index, fields in ((1, {}), (2, {"evaluation": evaluation})):
-        parent_digest = run.latest.digest
-        fields |= {"parent_digest": parent_digest, "commit_time": 0.0, "history": HISTORY}
-        await run.commit(Manifest(run_id=run_id, round_index=round_index, **fields))
+    await commit_result(run, log_loss)
+    await record_success(run, await find_latest_control(run), "worker", 0.0)
     return run
 
 

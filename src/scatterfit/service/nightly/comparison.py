@@ -6,12 +6,11 @@ import msgspec
 
 from scatterfit.concurrency import map_concurrently
 from scatterfit.data.interface import RowBatch
-from scatterfit.models.interface import KERNEL_VERSION, Metrics
+from scatterfit.models.interface import Metrics
 from scatterfit.protocol.run import Run
-from scatterfit.service.export import create_replica, create_run_model
+from scatterfit.service.export import create_run_model, load_final_replica
 from scatterfit.service.nightly.gate import Comparison
 from scatterfit.service.nightly.warm_start import list_feature_differences
-from scatterfit.service.reader import read_version
 from scatterfit.worker.inputs import Inputs
 from scatterfit.worker.rows import StoreRowSource
 
@@ -22,9 +21,7 @@ READ_THREAD_COUNT = 4
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison | None:
     """Return None if the incumbent cannot score the candidate's rows."""
-    if incumbent.spec.kernel_version != KERNEL_VERSION or list_feature_differences(
-        candidate.spec.job, incumbent.spec.job
-    ):
+    if list_feature_differences(candidate.spec.job, incumbent.spec.job):
         return None
     # The divergence check reads the candidate's training rows, which the incumbent need not fit.
     sample = await _read_holdout_sample(candidate)
@@ -51,5 +48,5 @@ async def _read_holdout_sample(run: Run) -> list[RowBatch]:
 
 
 async def _evaluate_run(run: Run, batches: list[RowBatch]) -> Metrics:
-    replica = create_replica(await read_version(run, run.spec.round_count))
+    replica = await load_final_replica(run)
     return create_run_model(run).compute_metrics([replica.evaluate_shard(batches)])

@@ -10,6 +10,7 @@ import msgspec
 from scatterfit.concurrency import gather
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.errors import ScatterfitError
+from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
 from scatterfit.service.nightly.attempts import claim_attempt
@@ -59,7 +60,6 @@ async def handle_service_event(event: ServiceEvent) -> str:
 
         run = await connection.open_run(action.run_id)
         run.client = connection.create_billed_client(action.run_id)
-        await run.get_commit(run.topology.result_round_index)
         return repr(await promote_run(run, compare_runs, time.time()))
     await check_store(connection, time.time())
     return "the watchdog checked all schedules and active runs"
@@ -106,8 +106,7 @@ async def request_promotion(connection: Connection, run_id: str, now: float) -> 
     run = await read_run(connection.client, connection.buckets, run_id)
     if run is None or run.spec.job.registry is None:
         return
-    await run.find_latest_commit()
-    if not run.is_finished() or await read_promotion(run):
+    if not await read_success(run) or await read_promotion(run):
         return
     prefix = run.keys.promotion_attempt_prefix
     if await claim_attempt(run.client, prefix, now, MAX_PROMOTION_RETRY_SECONDS):

@@ -9,9 +9,10 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from scatterfit.errors import CorruptObjectError, InvalidInputError, ModelError
+from scatterfit.errors import CorruptObjectError, InvalidInputError, ModelError, RunEndedError
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.records import create_record, read_record
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.service.nightly.gate import Comparison, list_gate_failures
@@ -46,6 +47,8 @@ async def read_promotion(run: Run) -> Promotion | None:
 
 async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
     """Return the outcome for a run that has succeeded, and delete the inputs that it needed."""
+    if not await read_success(run):
+        raise RunEndedError(f"run {run.spec.run_id} has not succeeded, so it cannot be promoted")
     outcome = await read_promotion(run)
     if outcome is None:
         verdict = await _find_last_verdict(run, compare_runs, now)

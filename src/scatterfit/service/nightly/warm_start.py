@@ -8,8 +8,9 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import Job
 from scatterfit.errors import InvalidJobError
-from scatterfit.models.interface import KERNEL_VERSION
+from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import Run, open_run
+from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.service.nightly.registry import Registry
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.inputs import Inputs
@@ -41,7 +42,8 @@ async def resolve_warm_start(
     if run_id is None:
         return job, inputs
     base = await open_run(client, buckets, run_id)
-    await base.find_latest_commit()
+    if job.warm_start_run is not None and not await read_success(base):
+        raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
     job = _adopt_layout(job, base)
     # A model's constant bias follows from this rate, and is not part of any slice.
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
@@ -69,10 +71,8 @@ def _adopt_layout(job: Job, base: Run) -> Job:
     conflicts = list_feature_differences(job, base_job)
     conflicts += _list_differences("model", job.model, base_job.model, model_keys)
     conflicts += _list_differences("training", job.training, base_job.training, LAYOUT_KEYS)
-    if not base.is_finished():
-        conflicts.append("that run has not succeeded")
-    if base.spec.kernel_version != KERNEL_VERSION:
-        conflicts.append(f"it has kernel version {base.spec.kernel_version}, not {KERNEL_VERSION}")
+    if conflict := describe_layout_conflict(base.spec):
+        conflicts.append(conflict)
     if conflicts:
         raise InvalidJobError(
             f"cannot warm start from run {base.spec.run_id}: {'; '.join(conflicts)}. "

@@ -1,0 +1,40 @@
+"""Whether a run has succeeded.
+
+The write of a result can arrive at any time, so it cannot be ordered against a cancellation. The
+control log decides instead: `succeeded` and `cancelled` compete for the same epoch.
+"""
+
+from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.run import Run
+
+
+def has_succeeded(run: Run, control: Control) -> bool:
+    """Return whether `control` and the commits that `run` has seen prove success. It is final."""
+    return run.is_finished() and (control.state == "succeeded" or not control.decides_outcome)
+
+
+async def read_success(run: Run) -> bool:
+    """Return whether `run` has succeeded. After True, `run.latest` is its result."""
+    control = await find_latest_control(run)
+    await run.find_latest_commit()
+    return has_succeeded(run, control)
+
+
+async def read_evaluation(run: Run) -> Evaluation:
+    """Return the model digest and the metrics of a run that is known to have a result."""
+    evaluation = (await run.get_commit(run.topology.result_round_index)).manifest.evaluation
+    assert evaluation is not None
+    return evaluation
+
+
+async def record_success(run: Run, control: Control, author: str, time: float) -> Control:
+    """Accept the result, if `run` has seen one, and return the last record.
+
+    A run that is cancelled or failed stays so, also if that record is newer than `control`.
+    """
+    while run.is_finished() and control.decides_outcome and control.state in ("running", "stalled"):
+        control = await append_control(
+            run, control, author, time, state="succeeded", reason="the result is committed"
+        )
+    return control
