@@ -232,6 +232,9 @@ class StoreConnection:
     def __init__(self, server: SimulatedStore, agent: SimulatedRuntime) -> None:
         self._send, self._agent = server.send_request, agent
 
+    def needs_confirmation(self, bucket: str) -> bool:
+        return False
+
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None
     ) -> Buffer:

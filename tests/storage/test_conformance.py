@@ -63,13 +63,14 @@ def list_keys(store, prefix):
 
 
 @pytest.mark.parametrize("sizes", [[], [0, 0], [448, 0, 9_000_000, 1, 0], [3] * 9, [5000] * 2000])
-def test_parts_are_created_as_one_object_and_only_once(store, location, sizes):
+def test_parts_are_created_as_one_object_and_only_once(store, connect_store, location, sizes):
     generator, buffer_types = random.Random(0), (bytes, bytearray, memoryview)
     parts = [generator.choice(buffer_types)(generator.randbytes(size)) for size in sizes]
     asyncio.run(store.create(location, parts))
     with pytest.raises(ObjectExistsError):
         asyncio.run(store.create(location, [b"other", *parts]))
-    assert bytes(asyncio.run(store.get(location))) == b"".join(parts)
+    # MinIO may close the connection of a refused write, and a `Store` call has only one attempt.
+    assert bytes(asyncio.run(connect_store().get(location))) == b"".join(parts)
 
 
 @pytest.mark.parametrize("size", [0, 1, 65_537, 12_000_001])

@@ -22,6 +22,7 @@ FAULT_METHODS: dict[str, tuple[Method, ...]] = {
     "late_write": ("PUT",),
     "delayed_visibility": ("PUT",),
     "corrupt_object": ("PUT",),
+    "corrupt_upload": ("PUT", "ANY"),
     "truncated_body": ("GET",),
     "corrupt_body": ("GET",),
     "changed_object": ("GET",),

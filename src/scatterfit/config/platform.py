@@ -20,6 +20,9 @@ class StoreConfig(Table, frozen=True, kw_only=True):
     region: str = "us-east-1"
     """The region of the buckets and the function."""
 
+    def get_endpoint(self, bucket: str) -> str | None:
+        return self.bucket_endpoints.get(bucket, self.endpoint)
+
 
 class FunctionConfig(Table, frozen=True, kw_only=True):
     """The function that runs the worker handler."""

@@ -39,7 +39,7 @@ def get_run_usage(platform: PlatformConfig, run_id: str) -> RunUsage:
     if platform.function.endpoint is None or credentials is None:
         raise EmulatorError("an emulated platform needs function.endpoint and credentials")
     functions = fetch_function_usage(platform.function.endpoint, credentials, run_id)
-    endpoints = {store.bucket_endpoints.get(bucket, store.endpoint) for bucket in store.buckets}
+    endpoints = {store.get_endpoint(bucket) for bucket in store.buckets}
     endpoints |= set(store.bucket_endpoints.values())  # Logs can be in other buckets.
     urls = [url for url in endpoints if url is not None and functions.has_emulated_store]
     with ThreadPoolExecutor(REPORT_CONCURRENCY) as executor:

@@ -7,6 +7,8 @@ from contextlib import suppress
 from random import Random
 from typing import TypeVar
 
+import xxhash
+
 from scatterfit.billing import Usage
 from scatterfit.buffers import Buffer
 from scatterfit.concurrency import gather, get_monotonic_time
@@ -22,6 +24,7 @@ from scatterfit.storage.interface import Body, Location, ObjectInfo, Store, list
 Result = TypeVar("Result")
 
 MAX_BACKOFF_SECONDS = 2.0
+MAX_CONFIRMATION_COUNT = 8
 BATCH_TIMEOUTS_SECONDS = (10, 30, 120)
 
 
@@ -63,6 +66,27 @@ class StoreClient:
 
         size = expected_size if byte_range is None else len(byte_range)
         return await self.retry(lambda: self._downloads.send(send_request, size))
+
+    async def get_confirmed(
+        self, location: Location, byte_range: range, *, if_match: str | None = None
+    ) -> Buffer | None:
+        """Like `get`, for bytes that have no checksum. They are not altered in transit.
+
+        If the store does not protect its responses, two consecutive reads must agree.
+        """
+        data = await self.get(location, byte_range, if_match=if_match)
+        if data is None or not self.store.needs_confirmation(location.bucket):
+            return data
+        for _ in range(MAX_CONFIRMATION_COUNT):
+            digest = xxhash.xxh3_128_digest(data)
+            del data  # Only one copy is in memory at a time.
+            data = await self.get(location, byte_range, if_match=if_match)
+            if data is None or xxhash.xxh3_128_digest(data) == digest:
+                return data
+        raise StoreUnavailableError(
+            f"s3://{location.bucket}/{location.key}: consecutive reads of bytes {byte_range.start} "
+            f"to {byte_range.stop} differ, so they are altered in transit"
+        )
 
     async def head(self, location: Location) -> ObjectInfo | None:
         return await self.retry(lambda: self._head_once(location))
@@ -117,20 +141,27 @@ class StoreClient:
 
         await gather(delete_keys(bucket, keys) for bucket, keys in keys_by_bucket.items())
 
-    async def retry(self, request: Callable[[], Awaitable[Result]]) -> Result:
-        """Repeat the idempotent `request` with jittered exponential backoff."""
+    async def retry(
+        self, request: Callable[[], Awaitable[Result]], min_attempt_count: int = 2
+    ) -> Result:
+        """Repeat the idempotent `request` with jittered exponential backoff.
+
+        The timeout applies only after `min_attempt_count` attempts, because one slow attempt or a
+        pause of this process can exceed it.
+        """
         start_time = get_monotonic_time()
         backoff_seconds = 0.05
+        attempt_count = 0
         while True:
+            attempt_count += 1
             try:
                 return await request()
             except StoreUnavailableError as error:
                 self.usage.requests.throttled += isinstance(error, StoreThrottledError)
                 if backoff_seconds > 1:
                     self.last_outage_time = get_monotonic_time()
-                # The backoff condition keeps a paused process from giving up after one attempt.
                 is_late = get_monotonic_time() - start_time > self.retry_timeout_seconds
-                if is_late and backoff_seconds > 0.05:
+                if is_late and attempt_count >= min_attempt_count:
                     raise
             await asyncio.sleep(backoff_seconds * self.random.uniform(0.5, 1.0))
             backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * backoff_seconds)

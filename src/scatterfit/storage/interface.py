@@ -8,6 +8,9 @@ from scatterfit.buffers import Buffer
 Body = Buffer | list[Buffer]
 """The bytes of an object, or its parts in order. They must not change during a request."""
 
+INTACT_BODY_ATTRIBUTE = "scatterfit-intact-body"
+"""Metadata of a GET response. The emulator sets it to the ETag unless it injects bit errors."""
+
 
 def list_body_parts(body: Body) -> list[memoryview]:
     """Return views of the non-empty parts of `body`."""
@@ -29,7 +32,16 @@ class ObjectInfo(NamedTuple):
 
 
 class Store(Protocol):
-    """Every method may raise `StoreUnavailableError`, or `StoreError` for a permanent refusal."""
+    """Every method may raise `StoreUnavailableError`, or `StoreError` for a permanent refusal.
+
+    A write whose body was altered in transit stores nothing and raises `StoreUnavailableError`.
+    """
+
+    def needs_confirmation(self, bucket: str) -> bool:
+        """Return whether a response from `bucket` can be altered in transit without an error.
+
+        The result is final only after a successful `get` from that bucket.
+        """
 
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None

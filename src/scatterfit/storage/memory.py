@@ -17,6 +17,9 @@ class MemoryStore:
         self.objects: dict[Location, tuple[bytes, ObjectInfo]] = {}
         self._write_numbers = itertools.count()
 
+    def needs_confirmation(self, bucket: str) -> bool:
+        return False
+
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None
     ) -> Buffer:

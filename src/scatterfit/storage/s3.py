@@ -15,10 +15,16 @@ from scatterfit import errors
 from scatterfit.buffers import Buffer
 from scatterfit.config.platform import Credentials, StoreConfig
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
-from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
+from scatterfit.storage.interface import (
+    INTACT_BODY_ATTRIBUTE,
+    Body,
+    Location,
+    ObjectInfo,
+    list_body_parts,
+)
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, ObjectMeta
+    from obstore import GetOptions, GetResult, ObjectMeta
     from obstore.store import ClientConfig, S3Config
 
 MIN_PART_BYTES = 16 * 2**20
@@ -31,6 +37,14 @@ MAX_IDLE_CONNECTION_COUNT = 512
 """Over all buckets. A function has 1,024 file descriptors."""
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
+TRANSIENT_CODES = (
+    "RequestTimeout",
+    "IncompleteBody",
+    "BadDigest",
+    "XAmzContentChecksumMismatch",
+    "XAmzContentSHA256Mismatch",
+)
+"""The codes of status 400 for a request body that arrived late, truncated or altered."""
 _ECHOED_CREDENTIALS = re.compile(
     r"<(AWSAccessKeyId|CanonicalRequest|StringToSign|SignatureProvided|Token-0).*", re.DOTALL
 )
@@ -61,7 +75,8 @@ def _classify_error(error: Exception) -> type[errors.StoreError]:
     status = int(match[1]) if match else None
     if status in (429, 503):
         return errors.StoreThrottledError
-    if status is None or status >= 500 or status == 408 or "RequestTimeout<" in str(error):
+    is_transient = any(f"<Code>{code}</Code>" in str(error) for code in TRANSIENT_CODES)
+    if status is None or status >= 500 or status == 408 or is_transient:
         return errors.StoreUnavailableError
     return _RangeOutsideObjectError if status == 416 else errors.StoreError
 
@@ -113,11 +128,15 @@ class S3Store:
         self._credentials = credentials or read_environment_credentials()
         self._user_agent = "scatterfit" if run_id is None else f"scatterfit-run/{run_id}"
         self._clients: dict[str, obstore.store.S3Store] = {}
+        self._intact_buckets: set[str] = set()
         if self._credentials is None and (config.endpoint or config.bucket_endpoints):
             raise errors.InvalidJobError(
                 f"store endpoint {config.endpoint or config.bucket_endpoints} needs credentials: "
                 "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the [credentials] table"
             )
+
+    def needs_confirmation(self, bucket: str) -> bool:
+        return self._is_plain_http(bucket) and bucket not in self._intact_buckets
 
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None
@@ -130,6 +149,8 @@ class S3Store:
         with contextlib.suppress(_RangeOutsideObjectError), _translate_errors(location):
             client = self._get_client(location.bucket)
             result = await obstore.get_async(client, _validate_key(location.key), options=options)
+            if self._is_plain_http(location.bucket):
+                self._record_protection(location.bucket, result)
             return memoryview(await result.bytes_async())
         return b""
 
@@ -175,6 +196,16 @@ class S3Store:
                 use_multipart=False,
             )
 
+    def _is_plain_http(self, bucket: str) -> bool:
+        return (self._config.get_endpoint(bucket) or "").lower().startswith("http://")
+
+    def _record_protection(self, bucket: str, result: "GetResult") -> None:
+        """The comparison with the ETag ignores metadata that was copied to another store."""
+        if result.attributes.get(INTACT_BODY_ATTRIBUTE, "") == result.meta["e_tag"]:
+            self._intact_buckets.add(bucket)
+        else:
+            self._intact_buckets.discard(bucket)
+
     def _get_client(self, bucket: str) -> obstore.store.S3Store:
         if bucket not in self._clients:
             self._clients[bucket] = self._create_client(bucket)
@@ -182,15 +213,17 @@ class S3Store:
 
     def _create_client(self, bucket: str) -> obstore.store.S3Store:
         config: S3Config = {"region": self._config.region, "unsigned_payload": True}
+        # SHA-256 takes 14 times the CPU: see journal/transfer-integrity.md.
+        config["checksum_algorithm"] = "crc64nvme"
         options: ClientConfig = {"user_agent": self._user_agent, "timeout": REQUEST_TIMEOUT}
         idle_count = MAX_IDLE_CONNECTION_COUNT // (len(self._config.buckets) + 1)
         options["pool_max_idle_per_host"] = str(max(1, idle_count))
-        if endpoint := self._config.bucket_endpoints.get(bucket, self._config.endpoint):
+        if endpoint := self._config.get_endpoint(bucket):
             config["endpoint"] = endpoint
             # Otherwise the variable AWS_ENDPOINT_URL_S3 would take precedence over `endpoint`.
             config["aws_endpoint_url_s3"] = endpoint
             options["allow_http"] = True
-            if endpoint.startswith("http://"):
+            if self._is_plain_http(bucket):
                 # Loading them takes 8 ms for each bucket. obstore's type stubs lack this key.
                 options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
         # A name with a dot does not match the wildcard certificate of virtual-hosted URLs.

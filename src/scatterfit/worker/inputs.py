@@ -29,7 +29,7 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
     async def read_once() -> Buffer:
         location = Location(file.bucket, file.key)
         try:
-            data = await client.get(location, range(start, end), if_match=file.etag)
+            data = await client.get_confirmed(location, range(start, end), if_match=file.etag)
         except ObjectChangedError:
             raise InvalidInputError(f"{file.name}: the file changed during the run") from None
         if data is None:

@@ -38,6 +38,10 @@ class Call:
     records_history: bool
     needs_inline_body: bool = False
     """Whether the body of a response must be `bytes`, whatever its size."""
+    is_body_intact: bool = True
+    """False if a fault rule inverts bits in responses. Clients then confirm their reads."""
+    alter_upload: Callable[[bytes], bytes] | None = None
+    """An injected fault, which is applied to the whole buffered body before its verification."""
     get_hidden_keys: Callable[[], dict[str, float]] = dict
     """Reads do not see the object of such a key if it was written after the given time."""
     write_callbacks: list[Callable[[], None]] = field(default_factory=list)

@@ -13,13 +13,19 @@ CORRUPTION_STRIDE = 64
 def damage_body(response: Response, fault: str, generator: Random) -> Response:
     """Return `response` with a body that ends early, or that has one inverted bit."""
     assert isinstance(response.body, bytes)
-    body = bytearray(response.body)
-    index = generator.randrange(len(body))
     if fault == "truncated_body":
-        del body[index:]
+        body = response.body[: generator.randrange(len(response.body))]
     else:
-        body[index] ^= 1 << generator.randrange(8)
-    return Response(response.status, bytes(body), response.headers, fault == "truncated_body")
+        body = flip_bit(response.body, generator)
+    return Response(response.status, body, response.headers, fault == "truncated_body")
+
+
+def flip_bit(data: bytes, generator: Random) -> bytes:
+    """Return the non-empty `data` with one inverted bit."""
+    changed = bytearray(data)
+    index = generator.randrange(len(changed))
+    changed[index] ^= 1 << generator.randrange(8)
+    return bytes(changed)
 
 
 def corrupt_object(bucket: Bucket, key: str) -> None:

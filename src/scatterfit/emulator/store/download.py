@@ -14,6 +14,7 @@ from scatterfit.emulator.store.call import Call, sleep_until
 from scatterfit.emulator.store.counters import Counter
 from scatterfit.emulator.store.disk import get_etag, is_being_published, sync_directory
 from scatterfit.emulator.store.wire import S3Error
+from scatterfit.storage.interface import INTACT_BODY_ATTRIBUTE
 
 MAX_INLINE_BYTES = 64 * 1024
 CHUNK_BYTES = 1024 * 1024
@@ -94,6 +95,8 @@ def _matches_etag(header: str, etag: str) -> bool:
 def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:
     conditions, etag = call.request.headers, get_etag(status)
     headers = {"ETag": etag, "Last-Modified": format_date_time(status.st_mtime)}
+    if call.is_body_intact:
+        headers[f"x-amz-meta-{INTACT_BODY_ATTRIBUTE}"] = etag
     if "if-match" in conditions and not _matches_etag(conditions["if-match"], etag):
         raise S3Error(412, "PreconditionFailed", f"If-Match does not match the ETag {etag}")
     if "if-none-match" in conditions and _matches_etag(conditions["if-none-match"], etag):

@@ -14,7 +14,7 @@ from scatterfit.emulator.http import AbortConnectionError, Response
 from scatterfit.emulator.link import LinkClient, Signal
 from scatterfit.emulator.store.call import Call
 from scatterfit.emulator.store.counters import Counter
-from scatterfit.emulator.store.damage import change_object, corrupt_object, damage_body
+from scatterfit.emulator.store.damage import change_object, corrupt_object, damage_body, flip_bit
 from scatterfit.emulator.store.routes import Operation
 from scatterfit.emulator.store.wire import S3Error
 
@@ -25,6 +25,7 @@ _RUN_KEY = re.compile("runs/([^/]+)/")
 _BODY_FAULTS = {"truncated_body", "corrupt_body"}
 _TIMINGS = {
     **dict.fromkeys(["conflict", "late_write", "delayed_visibility", "changed_object"], "before"),
+    "corrupt_upload": "before",
     **dict.fromkeys(["corrupt_object", *_BODY_FAULTS], "after"),
 }
 """The faults for which only one timing is meaningful."""
@@ -37,16 +38,20 @@ class StoreFaults:
 
     def __init__(self, plan: FaultPlan, serve: Serve) -> None:
         self._plan, self._serve = plan, serve
+        self._corrupts_bodies = any(rule.fault == "corrupt_body" for rule in plan.rules)
         self._hosts = LinkClient(math.inf)
         self._tasks: set[asyncio.Task[Response]] = set()
 
     async def serve_call(self, operation: Operation, call: Call) -> Response:
         target = _describe_call(operation, call)
+        call.is_body_intact = not self._corrupts_bodies
         if target.method == "PUT":
             call.write_callbacks.append(lambda: self._plan.record_write(target))
         await self._apply_lasting_faults(call, target)
         indices = self._plan.select_rules(target)
         indices = [index for index in indices if self._plan.is_available(index, target.run_id)]
+        if call.request.method != "PUT" or call.request.headers.get("content-length") == "0":
+            indices = [i for i in indices if self._plan.rules[i].fault != "corrupt_upload"]
         if not indices:
             return await self._serve(operation, call)
         # The request survives its connection, so that it can be applied after its client is gone.
@@ -108,6 +113,8 @@ class StoreFaults:
                 raise AbortConnectionError
             case "corrupt_object":
                 corrupt_object(call.bucket, call.key)
+            case "corrupt_upload":
+                call.alter_upload = lambda data: flip_bit(data, self._plan.generator)
             case "changed_object":
                 await asyncio.to_thread(change_object, call.bucket, call.key)
             case "store_restart":

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import json
 import os
 import secrets
 import shutil
@@ -13,10 +14,11 @@ from scatterfit.emulator.http import Response
 from scatterfit.emulator.store.call import Call
 from scatterfit.emulator.store.disk import StagedFile, create_directory, get_etag
 from scatterfit.emulator.store.upload import publish_object, receive_body, receive_xml, stage_file
-from scatterfit.emulator.store.wire import S3Error, build_xml_response, parse_integer
+from scatterfit.emulator.store.wire import Fields, S3Error, build_xml_response, parse_integer
 
 MIN_PART_BYTES = 5 * 2**20
 PART_NUMBERS = range(1, 10_001)
+_IDENTITY_FILE_NAME = "identity.json"
 
 
 def _get_upload_path(call: Call, upload_id: str) -> Path:
@@ -37,7 +39,12 @@ def _build_missing_upload_error() -> S3Error:
 
 async def create_upload(call: Call) -> Response:
     upload_id = secrets.token_hex(16)
-    await asyncio.to_thread(create_directory, _get_upload_path(call, upload_id))
+    path = _get_upload_path(call, upload_id)
+    await asyncio.to_thread(create_directory, path)
+    with stage_file(call) as staged:
+        staged.append([json.dumps([call.bucket.name, call.key, upload_id]).encode()])
+        await asyncio.to_thread(staged.sync)
+        await asyncio.to_thread(staged.publish, path / _IDENTITY_FILE_NAME, is_exclusive=False)
     fields = [("Bucket", call.bucket.name), ("Key", call.key), ("UploadId", upload_id)]
     return build_xml_response("InitiateMultipartUploadResult", fields)
 
@@ -102,3 +109,24 @@ def _append_part(staged: StagedFile, path: Path, etag: str, min_bytes: int) -> N
 async def abort_upload(call: Call) -> Response:
     await asyncio.to_thread(shutil.rmtree, _find_upload(call), ignore_errors=True)
     return Response(204)
+
+
+async def list_uploads(call: Call) -> Response:
+    """Return all incomplete uploads under the prefix in one page."""
+    prefix = call.request.query.get("prefix", "")
+    identities = await asyncio.to_thread(_read_identities, call.bucket.directory / "uploads")
+    uploads: Fields = [
+        ("Upload", [("Key", key), ("UploadId", upload_id)])
+        for bucket_name, key, upload_id in identities
+        if bucket_name == call.bucket.name and key.startswith(prefix)
+    ]
+    fields: Fields = [("Bucket", call.bucket.name), ("IsTruncated", "false"), *uploads]
+    return build_xml_response("ListMultipartUploadsResult", fields)
+
+
+def _read_identities(directory: Path) -> list[list[str]]:
+    identities = []
+    for path in directory.glob(f"*/{_IDENTITY_FILE_NAME}"):
+        with contextlib.suppress(FileNotFoundError):  # The upload has ended meanwhile.
+            identities.append(json.loads(path.read_bytes()))
+    return sorted(identities)

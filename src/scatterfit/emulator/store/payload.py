@@ -3,8 +3,9 @@
 import base64
 import hashlib
 import re
-import zlib
 from collections.abc import Iterable, Iterator
+
+import anycrc
 
 from scatterfit.emulator.store.wire import S3Error
 
@@ -51,22 +52,31 @@ class AwsChunkedDecoder:
             raise S3Error(400, "IncompleteBody", f"aws-chunked header {line[:40]!r} is invalid")
 
 
-class _Crc32:
-    def __init__(self) -> None:
+_CRC_MODELS = {
+    "crc32": (anycrc.Model("CRC32"), 4),
+    "crc64nvme": (anycrc.Model("CRC64-NVME"), 8),
+}
+
+
+class _Crc:
+    def __init__(self, algorithm: str) -> None:
+        self._model, self._size = _CRC_MODELS[algorithm]
         self._value = 0
 
     def update(self, data: bytes) -> None:
-        self._value = zlib.crc32(data, self._value)
+        self._value = self._model.calc(data, self._value)
 
     def digest(self) -> bytes:
-        return self._value.to_bytes(4, "big")
+        return self._value.to_bytes(self._size, "big")
 
 
 _PAYLOAD_HASH = "x-amz-content-sha256"
 _ALGORITHMS = {
     _PAYLOAD_HASH: "sha256",
     "content-md5": "md5",
-    **{f"x-amz-checksum-{name}": name for name in ("crc32", "md5", "sha1", "sha256", "sha512")},
+    **{
+        f"x-amz-checksum-{name}": name for name in (*_CRC_MODELS, "md5", "sha1", "sha256", "sha512")
+    },
 }
 
 
@@ -81,7 +91,7 @@ class Payload:
         if self._decoder is not None or payload_hash == "UNSIGNED-PAYLOAD":
             self._headers.pop(_PAYLOAD_HASH, None)
         self._hashes = {
-            name: _Crc32() if algorithm == "crc32" else hashlib.new(algorithm)
+            name: _Crc(algorithm) if algorithm in _CRC_MODELS else hashlib.new(algorithm)
             for name, algorithm in _ALGORITHMS.items()
             if name in self._headers or name == headers.get("x-amz-trailer")
         }

@@ -70,6 +70,7 @@ _OPERATIONS = {
     ("PUT", True, "partNumber&uploadId"): Operation(multipart.upload_part, Counter.PUT),
     ("POST", True, "uploadId"): Operation(multipart.complete_upload, Counter.PUT),
     ("DELETE", True, "uploadId"): Operation(multipart.abort_upload, Counter.DELETE),
+    ("GET", False, "uploads"): Operation(multipart.list_uploads, Counter.LIST),
     ("GET", False, "list-type"): Operation(list_objects, Counter.LIST),
     ("POST", False, "delete"): Operation(delete_objects, Counter.DELETE),
     ("PUT", False, ""): Operation(create_bucket, Counter.PUT),

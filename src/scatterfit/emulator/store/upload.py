@@ -42,6 +42,8 @@ async def receive_body(call: Call, staged: StagedFile) -> os.stat_result:
     try:
         payload = Payload(headers)
         async for chunks in call.request.iterate_body():
+            if call.alter_upload is not None:
+                chunks = [call.alter_upload(b"".join(chunks))]
             await asyncio.to_thread(staged.append, payload.decode(chunks))
         payload.verify()
         status = await asyncio.to_thread(staged.sync)

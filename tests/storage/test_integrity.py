@@ -1,0 +1,106 @@
+"""Bits that are inverted between the client and the store."""
+
+import asyncio
+from contextlib import ExitStack
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from scatterfit.config.faults import FaultRule
+from scatterfit.config.platform import StoreConfig
+from scatterfit.data.interface import InputFile
+from scatterfit.emulator.auth import generate_credentials
+from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
+from scatterfit.errors import StoreUnavailableError
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+from scatterfit.storage.s3 import S3Store
+from scatterfit.worker.inputs import read_input_range
+from tests.minio import start_minio
+from tests.proxy import flip_bit, start_proxy
+
+LOCATION = Location("main", "object")
+DATA = Random(0).randbytes(100_000)
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with start_minio(tmp_path_factory.mktemp("minio"), ["main"]) as server:
+        yield server
+
+
+@pytest.fixture
+def connect_emulator(tmp_path):
+    def connect(*rules):
+        settings = replace(INSTANT_SETTINGS, fault_rules=rules)
+        server = stack.enter_context(start_store_server(tmp_path, credentials, settings))
+        return create_client(server.endpoint, credentials)
+
+    credentials = generate_credentials()
+    create_bucket(tmp_path, "main")
+    with ExitStack() as stack:
+        yield connect
+
+
+def create_client(endpoint, credentials):
+    config = StoreConfig(buckets=("main",), endpoint=endpoint)
+    return StoreClient(S3Store(config, credentials), Random(0), retry_timeout_seconds=1)
+
+
+async def write_and_read_log(client):
+    await client.store.put(LOCATION, DATA)
+    file = InputFile("log", len(DATA), *LOCATION, (await client.store.head(LOCATION)).etag)
+    return bytes(await read_input_range(client, file, 0, len(DATA)))
+
+
+@pytest.mark.parametrize("method", ["create", "put"])
+def test_minio_rejects_an_altered_upload_and_the_client_repeats_it(minio, method):
+    config, credentials = minio
+    location = Location("main", method)
+    with start_proxy(config.endpoint) as proxy:
+        proxy.alter_request = lambda request, body: body if proxy.requests[1:] else flip_bit(body)
+        client = create_client(proxy.endpoint, credentials)
+        asyncio.run(getattr(client, method)(location, DATA))
+        assert bytes(asyncio.run(client.get(location))) == DATA
+
+
+def test_emulator_rejects_an_altered_upload(connect_emulator):
+    client = connect_emulator(FaultRule(fault="corrupt_upload", count=2))
+    with pytest.raises(StoreUnavailableError, match="BadDigest"):
+        asyncio.run(client.store.create(LOCATION, DATA))
+    assert asyncio.run(client.get(LOCATION)) is None
+    assert asyncio.run(client.create(LOCATION, [DATA[:10], DATA[10:]]))
+    assert bytes(asyncio.run(client.get(LOCATION))) == DATA
+
+
+@pytest.mark.parametrize("altered_numbers", [(1,), (2,), (1, 2, 4)])
+def test_log_is_confirmed_over_plain_http(minio, altered_numbers):
+    def alter_response(request, body):
+        number = proxy.requests.count(request)
+        is_altered = request.method == "GET" and number in altered_numbers
+        return flip_bit(body, number) if is_altered else body
+
+    config, credentials = minio
+    with start_proxy(config.endpoint) as proxy:
+        proxy.alter_response = alter_response
+        assert asyncio.run(write_and_read_log(create_client(proxy.endpoint, credentials))) == DATA
+
+
+def test_log_is_confirmed_if_the_emulator_inverts_bits(connect_emulator):
+    client = connect_emulator(FaultRule(fault="corrupt_body", count=2))
+    assert asyncio.run(write_and_read_log(client)) == DATA
+
+
+def test_reads_that_never_agree_are_a_store_failure(connect_emulator):
+    client = connect_emulator(FaultRule(fault="corrupt_body", count=0))
+    with pytest.raises(StoreUnavailableError, match="altered in transit"):
+        asyncio.run(write_and_read_log(client))
+
+
+def test_emulator_without_bit_errors_and_tls_need_no_confirmation(connect_emulator):
+    client = connect_emulator()
+    assert asyncio.run(write_and_read_log(client)) == DATA
+    assert not client.store.needs_confirmation("main")
+    for endpoint in (None, "https://127.0.0.1:1"):
+        assert not create_client(endpoint, generate_credentials()).store.needs_confirmation("main")
