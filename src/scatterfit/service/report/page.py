@@ -117,7 +117,8 @@ def _create_bill(history: RunHistory, steps: list[StepTotal]) -> list[Element]:
     rows: list[list[Element | str]] = [
         [cause, f"{usd:.6f}", f"{usd / total:.1%}", _create_bar(usd / largest, cause)]
         for cause, usd in sorted(items.items(), key=lambda item: -item[1])
-        if abs(usd) > 1e-12
+        # An emulator reports a total of 0 for a run that was copied from another store.
+        if min(abs(usd), total) > 1e-12
     ]
     rows.append(["Total", f"{total:.6f}", "", ""])
     source = (

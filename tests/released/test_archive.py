@@ -1,0 +1,83 @@
+"""Whatever release 0.1.0 stored still opens, and gives the same results."""
+
+import asyncio
+import datetime
+
+import pytest
+
+import scatterfit
+from scatterfit.service.connection import Connection
+from scatterfit.service.nightly.submission import submit_scheduled_job
+from tests.released.archive import EXPECTED, extract_export, open_released_store
+
+RUNS = EXPECTED["runs"]
+CANCELLED_RUN_NAMES = ["cancelled_staged", "cancelled_direct"]
+NEXT_DATE = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
+
+
+@pytest.fixture
+def platform(tmp_path):
+    with open_released_store(tmp_path / "emulator") as platform:
+        yield platform
+
+
+def check_predictions(export_directory, holdout_path, model_type):
+    predictions = scatterfit.load_model(export_directory).predict(holdout_path).tolist()
+    expected = EXPECTED["predictions"][model_type]
+    # PyTorch's rounding depends on the CPU type.
+    assert predictions == (pytest.approx(expected, abs=1e-5) if model_type == "dcn" else expected)
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear", "dcn"])
+def test_export_and_its_run_give_the_released_predictions(tmp_path, platform, model_type):
+    if model_type == "dcn":
+        pytest.importorskip("torch")
+    extract_export(tmp_path, model_type)
+    check_predictions(tmp_path, tmp_path / "holdout.tsv", model_type)
+    scatterfit.export(RUNS[model_type]["run_id"], tmp_path / "new", platform=platform)
+    check_predictions(tmp_path / "new", tmp_path / "holdout.tsv", model_type)
+
+
+def test_every_run_is_listed_verified_reported_and_pruned(tmp_path, platform):
+    results = {result.run_id: result for result in scatterfit.list_runs(platform=platform)}
+    assert len(results) == len(RUNS)
+    for name, run in RUNS.items():
+        result = results[run["run_id"]]
+        if name in CANCELLED_RUN_NAMES:
+            assert result.state == "cancelled"
+        else:
+            assert (result.state, result.model_digest) == ("succeeded", run["model_digest"])
+        assert scatterfit.get_logs(result.run_id, platform=platform)
+        scatterfit.write_report(result.run_id, tmp_path / "report.html", platform=platform)
+        assert result.run_id in (tmp_path / "report.html").read_text()
+        if name != "dcn":  # Verifying it needs PyTorch.
+            assert not scatterfit.verify(result.run_id, platform=platform).problems
+    assert len(scatterfit.prune_all(platform=platform)) == len(RUNS)
+
+
+@pytest.mark.parametrize("name", CANCELLED_RUN_NAMES)
+def test_cancelled_run_resumes_to_the_released_digest(platform, name):
+    run_id = RUNS[name]["run_id"]
+    status = scatterfit.get_status(run_id, platform=platform)
+    assert 0 < status.version < status.round_count
+    result = scatterfit.resume(run_id, platform=platform)
+    assert (result.state, result.model_digest) == ("succeeded", RUNS[name]["model_digest"])
+
+
+def test_warm_start_from_the_registry_has_the_released_digest(platform):
+    entries = scatterfit.list_models("clicks", platform=platform)
+    assert [entry.run_id for entry in entries] == [
+        RUNS[name]["run_id"] for name in ("first_night", "fm")
+    ]
+    job = scatterfit.load_job(EXPECTED["nightly_job"], NEXT_DATE)
+    result = scatterfit.train_reference(job, platform=platform)
+    assert result.model_digest == EXPECTED["next_night"]["model_digest"]
+
+
+def test_schedule_with_a_key_of_another_model_type_trains_the_next_night(platform):
+    (schedule,) = scatterfit.list_schedules(platform=platform)
+    assert schedule.name == "clicks"
+    run_id = asyncio.run(submit_scheduled_job(Connection(platform), "clicks", NEXT_DATE))
+    result = scatterfit.resume(run_id, platform=platform)
+    assert result.model_digest == EXPECTED["next_night"]["model_digest"]
+    assert (result.promotion.model_number, result.promotion.is_compared) == (3, True)
