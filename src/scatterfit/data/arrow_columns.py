@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from scatterfit.data import column_kernels
 
 _PADDING = np.zeros(8, np.uint8)
-_STRING_TYPES = {
+STRING_TYPES = {
     *(pa.string(), pa.large_string(), pa.string_view()),
     *(pa.binary(), pa.large_binary(), pa.binary_view()),
 }
@@ -22,8 +22,11 @@ def convert_numbers(array: pa.Array) -> tuple[NDArray[np.float64], NDArray[np.bo
     """Return the values, NaN where missing, and for strings whether each is a valid number."""
     kind = array.type
     if pa.types.is_dictionary(kind):
-        return convert_numbers(_get_plain_array(array.dictionary).take(array.indices))
-    if kind in _STRING_TYPES or pa.types.is_decimal(kind):
+        entries, indices = _split_dictionary(array)
+        numbers, is_valid = convert_numbers(entries)
+        numbers = np.append(numbers, np.nan)[indices]
+        return numbers, None if is_valid is None else np.append(is_valid, True)[indices]
+    if kind in STRING_TYPES or pa.types.is_decimal(kind):
         return column_kernels.parse_strings(*_get_strings(array))
     is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind)
     if not (is_number or pa.types.is_boolean(kind) or pa.types.is_null(kind)):
@@ -40,13 +43,10 @@ def hash_categories(field_index: int, array: pa.Array) -> NDArray[np.uint32]:
     if pa.types.is_nested(kind):
         raise ColumnTypeError(f"has the nested type {kind}, expected one value per row")
     if pa.types.is_dictionary(kind):
-        if not 0 < len(array.dictionary) <= len(array):
-            return hash_categories(
-                field_index, _get_plain_array(array.dictionary).take(array.indices)
-            )
-        indices = array.indices.fill_null(0).to_numpy()
-        hashes: NDArray[np.uint32] = hash_categories(field_index, array.dictionary)[indices]
-    elif pa.types.is_integer(kind):
+        entries, indices = _split_dictionary(array)
+        missing_hash = np.uint32(_hash_missing(field_index))
+        return np.append(hash_categories(field_index, entries), missing_hash).take(indices)
+    if pa.types.is_integer(kind):
         integers = (array.fill_null(0) if array.null_count else array).to_numpy()
         hashes = _hash_integers(field_index, integers.astype(np.int64), kind != pa.uint64())
     elif pa.types.is_floating(kind):
@@ -88,6 +88,21 @@ def _hash_missing(field_index: int) -> int:
     return int(column_kernels.hash_strings(field_index, offsets, _PADDING)[0])
 
 
+def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
+    """Return the entries and the index of each row's entry, where a null has the next index.
+
+    No entry is repeated, because that can take far more memory than `array` does.
+    """
+    entries = array.dictionary
+    indices = array.indices
+    if len(entries) > len(array):
+        used = indices.dictionary_encode()
+        entries = _get_plain_array(entries).take(used.dictionary)
+        indices = used.indices
+    indices = indices.cast(pa.int64())
+    return entries, (indices.fill_null(len(entries)) if indices.null_count else indices).to_numpy()
+
+
 def _get_plain_array(array: pa.Array) -> pa.Array:
     """Arrow's `take` has no kernel for view types."""
     is_view = array.type in (pa.string_view(), pa.binary_view())
@@ -97,7 +112,7 @@ def _get_plain_array(array: pa.Array) -> pa.Array:
 def _get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
     """Return the offsets and the padded bytes of the values as text. Null is empty."""
     kind = array.type
-    if kind not in _STRING_TYPES and not pa.types.is_fixed_size_binary(kind):
+    if kind not in STRING_TYPES and not pa.types.is_fixed_size_binary(kind):
         array = array.cast(pa.large_string())
         if pa.types.is_timestamp(kind) or pa.types.is_time(kind):
             # The text must not depend on the unit in which the column is stored.
