@@ -5,12 +5,13 @@ import os
 import re
 import stat
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NoReturn
 
 from scatterfit.data.interface import InputFile
+from scatterfit.data.table_formats import check_outside_tables, list_marker_directories
 from scatterfit.errors import InvalidInputError
 
 _WILDCARD = re.compile(r"[*?\[]")
@@ -27,7 +28,10 @@ def translate_os_errors(name: str) -> Iterator[None]:
 
 
 def list_local_files(pattern: str) -> list[InputFile]:
-    """Return the files that an absolute path, directory or glob selects, in natural order."""
+    """Return the files that an absolute path, directory or glob selects, in natural order.
+
+    Raises `InvalidInputError` if a directory or glob selects files of a table format.
+    """
     path = Path(pattern)
     with translate_os_errors(pattern):
         if path.exists() and not path.is_dir():
@@ -38,7 +42,9 @@ def list_local_files(pattern: str) -> list[InputFile]:
         keys = select_keys(key_pattern, _iterate_candidates(root, key_pattern))
         if not keys:
             raise InvalidInputError(f"{pattern}: no input file matches this path")
-        return [_describe_file(root / key) for key in keys]
+        files = [_describe_file(root / key) for key in keys]
+    _check_local_tables(files)
+    return files
 
 
 def get_listing_prefix(key_pattern: str) -> str:
@@ -97,6 +103,17 @@ def _iterate_candidates(root: Path, key_pattern: str) -> Iterator[str]:
             ):
                 children[:] = [child for child in children if not _is_hidden(child)]
                 yield from (Path(directory, name).relative_to(root).as_posix() for name in names)
+
+
+def _check_local_tables(files: Sequence[InputFile]) -> None:
+    """Refuse files in the directory of a table format, also behind a symbolic link."""
+    parents = {file.name.rpartition("/")[0] + "/" for file in files}
+    directories = [os.path.realpath(parent).rstrip("/") + "/" for parent in parents]
+    listed_names = list(directories)
+    for directory in list_marker_directories(directories):
+        with suppress(OSError), os.scandir(directory) as entries:  # Nearly all do not exist.
+            listed_names += (entry.path for entry in entries)
+    check_outside_tables(directories, listed_names)
 
 
 def _raise_error(error: OSError) -> NoReturn:
