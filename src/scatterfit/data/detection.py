@@ -13,6 +13,7 @@ from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.data.compression import decompress_prefix, detect_compression, iterate_blocks
 from scatterfit.data.dataset import HEADER_READ_SIZE
 from scatterfit.data.reading import FileReader
+from scatterfit.data.repeated_headers import compute_header_signature
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
     MAX_ROW_SIZE,
@@ -24,8 +25,9 @@ from scatterfit.data.schema import (
 from scatterfit.errors import InvalidInputError
 
 _PREFIX_SIZES = (HEADER_READ_SIZE, 256 << 10, 4 << 20)
-_PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]")
-"""A text file may also start with PAR1, but continues with a printable character."""
+_PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]")
+"""PARE means an encrypted footer. A text file may start with either, but continues with printable
+characters, unlike the Thrift header of a page or the 32-bit length of an encrypted one."""
 _BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?[\r\n]*")
 
 
@@ -108,6 +110,7 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
         column_count=len(header.names),
         label=label,
         fields=fields,
+        header_signature=compute_header_signature(header.names),
     )
 
 
@@ -141,7 +144,7 @@ def _parse_header(text: bytes, start: int, delimiter: str, config: DataConfig) -
 
     def iterate_lines() -> Iterator[str]:
         for line in stream:
-            yield line.decode(errors="replace").replace("\r", "")
+            yield line.decode(errors="surrogateescape").replace("\r", "")
 
     rows = csv.reader(
         iterate_lines(),

@@ -16,6 +16,7 @@ from scatterfit.data.text_kernels import (
     INVALID_LABEL,
     INVALID_NUMBER,
     PADDING_SIZE,
+    REPEATED_HEADER,
     STOPPED,
     VALID,
     WRONG_COLUMN_COUNT,
@@ -55,6 +56,10 @@ class Workspace(NamedTuple):
     """One per field and row of a block: the first word of the token, and then its hash."""
     unquoted: NDArray[np.uint8]
     """Space for two rows of the maximum size, and padding."""
+    header_hash_sum: int
+    """See `HeaderSignature`. -1 without one."""
+    is_header_initial: NDArray[np.bool_]
+    """For each byte, whether a token of a repeated header can start with it."""
 
 
 @borrowing_kernel
@@ -102,6 +107,26 @@ def _split_block(
         row, offset = row + (not is_blank), end - base
     row_offsets[row, 0] = row_offsets[row, 1] = offset
     return (VALID if offset < stop and row < capacity else STOPPED), row, 0
+
+
+@borrowing_kernel
+def _find_repeated_header(workspace: Workspace, column_count: int, row_count: int) -> int:
+    """Return the first row of a block that repeats the header, or `row_count`."""
+    separators = workspace.separators
+    first = workspace.first_token_index
+    for row in range(row_count if workspace.header_hash_sum >= 0 else 0):
+        for token_index in range(first, first + column_count):
+            start, end = _get_token(separators, token_index, row)
+            if end > start and not workspace.is_header_initial[uint64(load_byte(start))]:
+                break
+        else:
+            hash_sum = 0
+            for token_index in range(first, first + column_count):
+                start, end = _get_token(separators, token_index, row)
+                hash_sum += int(np.int64(hash_category(0, start, end)))
+            if hash_sum == workspace.header_hash_sum:
+                return row
+    return row_count
 
 
 @borrowing_kernel
@@ -193,6 +218,10 @@ def parse_rows(
         status, row_count, detail = _split_block(
             text, offset, stop, len(labels) - first, is_final, dialect, workspace
         )
+        valid_count = _find_repeated_header(workspace, dialect.column_count, row_count)
+        if valid_count < row_count:
+            status = REPEATED_HEADER
+            row_count = valid_count
         valid_count = _parse_labels(workspace, has_real_labels, labels[first : first + row_count])
         if valid_count < row_count:
             status, row_count = INVALID_LABEL, valid_count

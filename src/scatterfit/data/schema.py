@@ -21,6 +21,14 @@ Source = int | str
 """A column's index in a file, or the value that a partition directory gives to all its rows."""
 
 
+class HeaderSignature(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies a row that has a file's column names as its values, in any order."""
+
+    hash_sum: int
+    initials: bytes
+    """The first bytes of the names, which rule out nearly every row without hashing it."""
+
+
 class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """What inspection learns about a file. The first two attributes apply to every format."""
 
@@ -36,6 +44,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     fields: tuple[Source, ...] = ()
     row_group_sizes: tuple[int, ...] = ()
     """The row count of each row group of a Parquet file that is not compressed as a whole."""
+    header_signature: HeaderSignature | None = None
+    """None if a repeated header cannot be recognized."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

@@ -59,6 +59,9 @@ class TextParser:
             is_constant = isinstance(source, str)
             return constants.index(str(source)) if is_constant else len(tokens) + 1 + int(source)
 
+        signature = schema.header_signature
+        is_header_initial = np.zeros(256, np.bool_)
+        is_header_initial[list(signature.initials) if signature else []] = True
         self.workspace = Workspace(
             separators,
             first_token_index=len(tokens) + 1,
@@ -67,6 +70,8 @@ class TextParser:
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
+            header_hash_sum=signature.hash_sum if signature else -1,
+            is_header_initial=is_header_initial,
         )
 
     def parse_text(
@@ -129,6 +134,8 @@ class TextParser:
             )
         if status == text_kernels.TEXT_AFTER_QUOTE:
             return f"text follows the closing quote in column {detail + 1}; see data.quoting"
+        if status == text_kernels.REPEATED_HEADER:
+            return "repeated header; pass the parts of a concatenated file as separate files"
         if status == text_kernels.WRONG_COLUMN_COUNT:
             count, name = self._schema.column_count, _DELIMITER_NAMES[self._schema.delimiter]
             return f"expected {count} {name}-separated fields, found {detail}"

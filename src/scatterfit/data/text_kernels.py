@@ -45,7 +45,8 @@ A vector has up to 64 delimiters, which are stored in whole groups.
     WRONG_COLUMN_COUNT,
     INVALID_LABEL,
     INVALID_NUMBER,
-) = range(8)
+    REPEATED_HEADER,
+) = range(9)
 _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED = range(6)
 
 _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
