@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.interface import RowOptions
 from scatterfit.data.layout import list_chunks, read_chunk
+from scatterfit.data.order import RowOrder
 from scatterfit.data.parts import concatenate_batches
 from scatterfit.errors import InvalidInputError
 from tests.data import formats
@@ -93,7 +94,8 @@ def test_each_skipped_row_is_counted_once(name):
 @pytest.mark.parametrize("name", ["csv", "parquet"])
 def test_shuffled_order_is_a_seeded_permutation(name):
     storage = MemoryStorage(ENCODERS[name](ROWS))
-    first, again, other = (list_rows([read_all(storage, shuffle_seed=seed)]) for seed in (1, 1, 2))
+    orders = [RowOrder(shuffles_blocks=True, seed=seed) for seed in (1, 1, 2)]
+    first, again, other = (list_rows([read_all(storage, order=order)]) for order in orders)
     assert first == again != other
     assert sorted(first) == sorted(other) == sorted(compute_expected_rows(ROWS))
 

@@ -118,7 +118,7 @@ def test_staging_is_balanced_and_repeatable():
 def test_corrupt_part_is_detected(corrupt):
     storage = MemoryStorage(join_lines(LINES))
     layout = create_layout(storage)
-    name = layout.segments[0].name
+    name = layout.segments[0].part.name
     storage.parts[name] = corrupt(storage.parts[name])
     with pytest.raises(CorruptObjectError, match=name):
         read_intervals(layout, storage)

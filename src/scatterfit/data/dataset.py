@@ -15,6 +15,7 @@ from scatterfit.data.interface import (
     InputSummary,
     RowOptions,
 )
+from scatterfit.data.order import FILE_ORDER, RowOrder
 from scatterfit.data.schema import Schema, check_skipped_row_count
 from scatterfit.errors import InvalidInputError
 
@@ -54,8 +55,9 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     """The estimated bytes of text per row. It weighs counted rows against plain text."""
     is_exact: bool
     """Whether every row was counted."""
+    order: RowOrder = FILE_ORDER
     shuffle_seed: int | None = None
-    """None for the natural order."""
+    """Set only in shuffled runs that were stored without `order`. They resume in their order."""
 
     @property
     def columns(self) -> Columns:
@@ -98,7 +100,7 @@ def inspect_files(
     config: DataConfig,
     storage: InputStorage,
     options: RowOptions = DEFAULT_OPTIONS,
-    shuffle_seed: int | None = None,
+    order: RowOrder = FILE_ORDER,
 ) -> Dataset:
     """Describe `files`, reading all of a small input, and the headers and a sample of a large one.
 
@@ -118,8 +120,9 @@ def inspect_files(
 
     def is_staged(schema: Schema) -> bool:
         row_group_size = max(schema.row_group_sizes, default=0) * columns.record_size
-        max_size = MAX_DIRECT_ROW_GROUP_SIZE if shuffle_seed is None else 0
-        return bool(exact_counts) or schema.is_compressed or row_group_size > max_size
+        max_size = 0 if order.is_mixed else MAX_DIRECT_ROW_GROUP_SIZE
+        is_sequential = schema.is_compressed or row_group_size > max_size
+        return bool(exact_counts) or is_sequential or order.interleaves_labels
 
     indices = {schema: index for index, schema in enumerate(dict.fromkeys(inspection.schemas))}
     return Dataset(
@@ -141,7 +144,7 @@ def inspect_files(
         ),
         row_size=max(1, counts.text_size // counts.row_count),
         is_exact=exact_counts is not None,
-        shuffle_seed=shuffle_seed,
+        order=order,
     )
 
 

@@ -77,6 +77,8 @@ class StagedPart(msgspec.Struct, frozen=True, array_like=True):
     row_count: int
     file_index: int
     """The first file of the sequence that this part belongs to. It orders the parts."""
+    separated_row_count: int = 0
+    """If the order interleaves labels, this many positive rows follow all the negative ones."""
 
 
 class StagedShard(msgspec.Struct, frozen=True):

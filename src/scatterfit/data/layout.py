@@ -8,18 +8,21 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
 import msgspec
 
 from scatterfit.data.dataset import Dataset, create_empty_input_error, describe_files
 from scatterfit.data.interface import FileSource, InputStorage, RowBatch, StagedPart, StagedShard
-from scatterfit.data.reading import FileReader, create_reader
+from scatterfit.data.reading import FileReader, create_reader, map_ahead
 from scatterfit.data.schema import OVERLAP_SIZE, check_skipped_row_count
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 
 CHUNK_SIZE = 8 << 20
+WINDOW_SIZE = 8 << 20
+"""The parsed bytes that a mixed order permutes at a time. Unlike `CHUNK_SIZE`, it affects bits."""
+WINDOW_READ_CONCURRENCY = 8
 
 
 class TextFile(NamedTuple):
@@ -37,13 +40,33 @@ class RowGroups(NamedTuple):
     row_count: int
 
 
-Segment = TextFile | RowGroups | StagedPart
+class PartRows(NamedTuple):
+    """Consecutive rows of a staged part."""
+
+    file_index: int
+    first_row: int
+    row_count: int
+    part: StagedPart
+    is_separated: bool = False
+    """Whether these are the positive rows that staging separated from the others."""
+
+
+Segment = TextFile | RowGroups | PartRows
 """A sequence of units that can be split anywhere: the bytes of a text file, or rows."""
+
+
+class Stream(NamedTuple):
+    """The offsets `start` to `end` of a layout: a whole period, or its rows of one label."""
+
+    start: int
+    end: int
+    block_order: Sequence[int]
+    """Its equal blocks in the order in which they are read. One unless shuffled."""
 
 
 @dataclass(frozen=True)
 class Layout:
-    """The segments of an input in natural order."""
+    """The segments of an input, by period, then by stream, then in file order."""
 
     dataset: Dataset
     segments: tuple[Segment, ...]
@@ -51,8 +74,8 @@ class Layout:
     """The start of each segment and the end of the last, in (estimated) bytes of text."""
     skipped_row_count: int
     """The malformed rows that staging skipped. The first chunk of the input reports them."""
-    block_order: Sequence[int]
-    """Equal blocks of the input in the order in which they are read. One unless shuffled."""
+    periods: tuple[tuple[Stream, ...], ...]
+    """The adjacent streams of each period, which are read side by side."""
 
 
 @dataclass(frozen=True)
@@ -66,45 +89,74 @@ class Chunk:
     """The approximate number of bytes that `read_chunk` reads."""
 
 
+@dataclass(frozen=True)
+class Window:
+    """Chunks whose rows are permuted together.
+
+    The rows and the seed follow from positions alone. So the result does not depend on where
+    staging ended its parts, which varies with the lifetime and with crashes.
+    """
+
+    chunks: tuple[Chunk, ...]
+    seed: int
+
+    @property
+    def size(self) -> int:
+        """The approximate number of bytes that `read_chunk` reads."""
+        return sum(chunk.size for chunk in self.chunks)
+
+
 def build_layout(dataset: Dataset, staged: Sequence[bytes]) -> Layout:
     """Combine the files that are read directly with `staged`, the result of every staging shard."""
+
+    def locate_stream(segment: Segment) -> tuple[int, bool]:
+        is_separated = isinstance(segment, PartRows) and segment.is_separated
+        return dataset.order.get_period_index(segment.file_index), is_separated
+
+    def get_size(segment: Segment) -> int:
+        if isinstance(segment, TextFile):
+            return segment.size
+        return segment.row_count * dataset.row_size
+
     parts, skipped_row_count = _decode_parts(dataset, staged)
-    segments = sorted([*parts, *_iterate_direct_segments(dataset)], key=lambda s: s.file_index)
+    segments = [*_iterate_part_segments(parts), *_iterate_direct_segments(dataset)]
     if not segments:
         raise create_empty_input_error(dataset.files)
-    sizes = (
-        segment.size if isinstance(segment, TextFile) else segment.row_count * dataset.row_size
-        for segment in segments
-    )
-    offsets, block_order = (0, *accumulate(sizes)), [0]
-    if dataset.shuffle_seed is not None:
-        from scatterfit.data.shuffling import shuffle_blocks
+    segments.sort(key=lambda segment: (locate_stream(segment), segment.file_index))
+    offsets = (0, *accumulate(map(get_size, segments)))
+    periods: dict[int, tuple[Stream, ...]] = {}
+    start = 0
+    for (period_index, _), members in groupby(segments, locate_stream):
+        size = sum(map(get_size, members))
+        block_order = _order_blocks(dataset, size, offsets[-1], len(periods))
+        stream = Stream(start, start + size, block_order)
+        periods[period_index] = (*periods.get(period_index, ()), stream)
+        start += size
+    return Layout(dataset, tuple(segments), offsets, skipped_row_count, tuple(periods.values()))
 
-        block_order = shuffle_blocks(offsets[-1], dataset.shuffle_seed)
-    return Layout(dataset, tuple(segments), offsets, skipped_row_count, block_order)
 
-
-def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> list[Chunk]:
+def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> Sequence[Chunk | Window]:
     """Return the chunks of the rows from position `start` up to `end`, in order.
 
-    Adjacent intervals contain each row exactly once. If the whole input is staged and not
-    shuffled, row i of n is at position i / n.
+    Adjacent intervals contain each row exactly once. If the whole input is staged and in file
+    order, row i of n is at position i / n.
     """
-    block_count = len(layout.block_order)
-    chunks: list[Chunk] = []
-    for index in range(math.floor(start * block_count), math.ceil(end * block_count)):
-        shift = Fraction(layout.block_order[index] - index, block_count)
-        first, last = (
-            max(start, Fraction(index, block_count)),
-            min(end, Fraction(index + 1, block_count)),
-        )
-        chunks += _list_consecutive_chunks(layout, first + shift, last + shift)
-    return chunks
+    if not layout.dataset.order.is_mixed:
+        return _list_stream_chunks(layout, layout.periods[0][0], start, end)
+    start_offset = start * layout.offsets[-1]
+    end_offset = end * layout.offsets[-1]
+    windows: list[Window] = []
+    for streams in layout.periods:
+        first = max(start_offset, Fraction(streams[0].start))
+        last = min(end_offset, Fraction(streams[-1].end))
+        if first < last:
+            windows += _iterate_windows(layout, streams, first, last)
+    return windows
 
 
 def read_chunk(
     layout: Layout,
-    chunk: Chunk,
+    chunk: Chunk | Window,
     storage: InputStorage,
     wait_for_kernels: Callable[[], object] | None = None,
 ) -> RowBatch:
@@ -112,6 +164,10 @@ def read_chunk(
 
     `wait_for_kernels` is called before any import, and after the download of unquoted text.
     """
+    if isinstance(chunk, Window):
+        if wait_for_kernels is not None:
+            wait_for_kernels()
+        return _read_window(layout, chunk, storage)
     segment, source = layout.segments[chunk.segment_index], None
     if wait_for_kernels is not None:
         source = _prefetch_text(layout.dataset, segment, chunk, storage)
@@ -124,6 +180,62 @@ def read_chunk(
     from scatterfit.data.shuffling import shuffle_rows
 
     return shuffle_rows(batch, (layout.dataset.shuffle_seed, chunk.segment_index, chunk.start))
+
+
+def _read_window(layout: Layout, window: Window, storage: InputStorage) -> RowBatch:
+    from scatterfit.data.parts import concatenate_batches
+    from scatterfit.data.shuffling import shuffle_rows
+
+    batches = map_ahead(
+        lambda chunk: read_chunk(layout, chunk, storage), window.chunks, WINDOW_READ_CONCURRENCY
+    )
+    batch = concatenate_batches(list(batches), layout.dataset.columns)
+    return shuffle_rows(batch, (layout.dataset.order.seed, window.seed))
+
+
+def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> list[int]:
+    """Return the block order of a stream of `size` bytes. `index` varies the seed."""
+    if not dataset.order.shuffles_blocks and dataset.shuffle_seed is None:
+        return [0]
+    from scatterfit.data.shuffling import shuffle_blocks, shuffle_legacy_blocks
+
+    if dataset.shuffle_seed is not None:
+        return shuffle_legacy_blocks(input_size, dataset.shuffle_seed)
+    return shuffle_blocks(size, input_size, (dataset.order.seed, index))
+
+
+def _iterate_windows(
+    layout: Layout, streams: Sequence[Stream], start_offset: Fraction, end_offset: Fraction
+) -> Iterator[Window]:
+    """Split offsets within one period into equal windows. Each has its share of every stream."""
+    dataset = layout.dataset
+    row_count = (end_offset - start_offset) / dataset.row_size
+    window_count = math.ceil(row_count * dataset.columns.record_size / WINDOW_SIZE)
+    period_size = streams[-1].end - streams[0].start
+    step = (end_offset - start_offset) / window_count
+    for index in range(window_count):
+        offset = start_offset + index * step
+        start = (offset - streams[0].start) / period_size
+        end = start + step / period_size
+        chunks = [c for stream in streams for c in _list_stream_chunks(layout, stream, start, end)]
+        yield Window(tuple(chunks), seed=offset // dataset.row_size)
+
+
+def _list_stream_chunks(
+    layout: Layout, stream: Stream, start: Fraction, end: Fraction
+) -> list[Chunk]:
+    """Return the chunks from `start` to `end`, which are positions from 0 to 1 in `stream`."""
+    block_count = len(stream.block_order)
+    size = stream.end - stream.start
+    chunks: list[Chunk] = []
+    for index in range(math.floor(start * block_count), math.ceil(end * block_count)):
+        shift = Fraction(stream.block_order[index] - index, block_count)
+        first = max(start, Fraction(index, block_count)) + shift
+        last = min(end, Fraction(index + 1, block_count)) + shift
+        chunks += _list_consecutive_chunks(
+            layout, stream.start + first * size, stream.start + last * size
+        )
+    return chunks
 
 
 def _prefetch_text(
@@ -143,8 +255,12 @@ def _read_units(
     from scatterfit.data.ranges import read_text_range
 
     config, columns, start, end = dataset.config, dataset.columns, chunk.start, chunk.end
-    if isinstance(segment, StagedPart):
-        return read_part_rows(segment.name, segment.row_count, columns, start, end, storage)
+    if isinstance(segment, PartRows):
+        part = segment.part
+        first = segment.first_row
+        return read_part_rows(
+            part.name, part.row_count, columns, first + start, first + end, storage
+        )
     file, schema = dataset.files[segment.file_index], dataset.get_schema(segment.file_index)
     if isinstance(segment, TextFile):
         return read_text_range(file, schema, start, end, config, columns, source)
@@ -154,6 +270,15 @@ def _read_units(
     rows = slice(segment.first_row + start, segment.first_row + end)
     batches = iterate_parquet_batches(reader, rows, config, columns, config.max_skipped_row_count)
     return concatenate_batches(list(batches), columns)
+
+
+def _iterate_part_segments(parts: Sequence[StagedPart]) -> Iterator[PartRows]:
+    for part in parts:
+        boundary = part.row_count - part.separated_row_count
+        if boundary:
+            yield PartRows(part.file_index, 0, boundary, part)
+        if part.separated_row_count:
+            yield PartRows(part.file_index, boundary, part.separated_row_count, part, True)
 
 
 def _iterate_direct_segments(dataset: Dataset) -> Iterator[Segment]:
@@ -176,8 +301,9 @@ def _iterate_direct_segments(dataset: Dataset) -> Iterator[Segment]:
             yield RowGroups(index, start, end - start)
 
 
-def _list_consecutive_chunks(layout: Layout, start: Fraction, end: Fraction) -> list[Chunk]:
-    start_offset, end_offset = start * layout.offsets[-1], end * layout.offsets[-1]
+def _list_consecutive_chunks(
+    layout: Layout, start_offset: Fraction, end_offset: Fraction
+) -> list[Chunk]:
     chunks: list[Chunk] = []
     for index in range(bisect_right(layout.offsets, start_offset) - 1, len(layout.segments)):
         segment = layout.segments[index]

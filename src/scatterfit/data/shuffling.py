@@ -1,4 +1,4 @@
-"""The shuffled order: blocks of the input in random order, and the rows of each chunk too.
+"""Seeded permutations of blocks and of rows.
 
 `RandomState` is the generator whose output NumPy guarantees never to change.
 """
@@ -9,20 +9,43 @@ import numpy as np
 
 from scatterfit.data.interface import RowBatch
 
-BLOCK_SIZE = 512 << 10
-"""The bytes of text in a block, which takes one request."""
-MIN_BLOCK_COUNT = 1024
+BLOCK_SIZE = 256 << 10
+"""The bytes of text in a block of a large input, which takes one request."""
+MIN_BLOCK_COUNT = 4096
+"""Of the whole input, so that the contributions of a small one still have several blocks each."""
+STRATUM_ORDER = tuple(int(f"{index:05b}"[::-1], 2) for index in range(32))
+"""Bit reversal, in which any few consecutive strata are far apart."""
+LEGACY_BLOCK_SIZE = 512 << 10
+LEGACY_MIN_BLOCK_COUNT = 1024
 
 
-def shuffle_blocks(text_size: int, seed: int) -> list[int]:
-    """Return a permutation of the equal blocks of an input of `text_size` bytes."""
-    block_count = max(MIN_BLOCK_COUNT, text_size // BLOCK_SIZE)
+def shuffle_blocks(size: int, input_size: int, seeds: Sequence[int]) -> list[int]:
+    """Return a permutation of the equal blocks of `size` out of `input_size` bytes of text.
+
+    The blocks come from consecutive strata in turn, so that every stretch of the permutation is a
+    stratified sample. Within a stratum they are random, which no periodic input can alias with.
+    """
+    block_count = max(size // BLOCK_SIZE, MIN_BLOCK_COUNT * size // input_size)
+    stratum_size = max(1, block_count // len(STRATUM_ORDER))
+    generator = _create_generator(seeds)
+    strata = [index * stratum_size + generator.permutation(stratum_size) for index in STRATUM_ORDER]
+    order: list[int] = np.column_stack(strata).ravel().tolist()
+    return order
+
+
+def shuffle_legacy_blocks(input_size: int, seed: int) -> list[int]:
+    """Return the block permutation of a stored run that has `Dataset.shuffle_seed`."""
+    block_count = max(LEGACY_MIN_BLOCK_COUNT, input_size // LEGACY_BLOCK_SIZE)
     order: list[int] = np.random.RandomState(seed).permutation(block_count).tolist()
     return order
 
 
 def shuffle_rows(batch: RowBatch, seeds: Sequence[int]) -> RowBatch:
     """Return the rows of `batch` in an order that depends only on `seeds` and the row count."""
-    order = np.random.RandomState([seed % 2**32 for seed in seeds]).permutation(len(batch.labels))
+    order = _create_generator(seeds).permutation(len(batch.labels))
     values = None if batch.numeric_values is None else batch.numeric_values[order]
     return RowBatch(batch.labels[order], batch.hashes[order], values, batch.skipped_row_count)
+
+
+def _create_generator(seeds: Sequence[int]) -> np.random.RandomState:
+    return np.random.RandomState([seed % 2**32 for seed in seeds])

@@ -13,6 +13,7 @@ from scatterfit.data.compression import MAGIC_SIZE, detect_compression, iterate_
 from scatterfit.data.dataset import Dataset, StagingUnit
 from scatterfit.data.inflate import RestartPoint, iterate_gzip_blocks
 from scatterfit.data.interface import InputStorage, RowBatch, StagedPart, StagedShard
+from scatterfit.data.order import RowOrder
 from scatterfit.data.parts import concatenate_batches, encode_records, write_part
 from scatterfit.data.reading import FileReader, create_reader, map_ahead
 from scatterfit.data.schema import check_skipped_row_count
@@ -49,7 +50,11 @@ def stage_shard(
     """
     units = _assign_units(dataset, shard_index, shard_count)
     identity = (dataset.options, [(dataset.files[index], rows.start) for index, rows, _ in units])
-    task_name = xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(identity))
+    order = dataset.order
+    # The same file may also be the holdout, whose parts are in file order.
+    task_name = xxhash.xxh3_128_hexdigest(
+        msgspec.msgpack.encode((identity, order) if order.is_mixed else identity)
+    )
     checkpoint = read_latest_checkpoint(task_name, storage) if units else Checkpoint()
     parts, skipped_count = list(checkpoint.parts), checkpoint.skipped_row_count
     size_limit = int(lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
@@ -59,16 +64,21 @@ def stage_shard(
 
     def store_part(pending: _PendingPart) -> tuple[StagedPart, int, Cursor]:
         records = np.concatenate([encode_records(batch) for batch in pending.batches])
+        separated_count = 0
+        if order.interleaves_labels:
+            is_positive = records[:, 0].view(np.float32) > 0
+            records = np.concatenate([records[~is_positive], records[is_positive]])
+            separated_count = int(is_positive.sum())
         name = write_part(records, storage) if len(records) else ""
         part_skipped_count = sum(batch.skipped_row_count for batch in pending.batches)
         return (
-            StagedPart(name, len(records), pending.file_index),
+            StagedPart(name, len(records), pending.file_index, separated_count),
             part_skipped_count,
             pending.cursor,
         )
 
     max_row_count = min(PART_SIZE, size_limit) // dataset.columns.record_size
-    pending_parts = _collect_parts(batches, units, max_row_count)
+    pending_parts = _collect_parts(batches, units, max_row_count, order)
     for part, part_skipped_count, cursor in map_ahead(
         store_part, pending_parts, UPLOAD_CONCURRENCY
     ):
@@ -101,12 +111,17 @@ def _assign_units(dataset: Dataset, shard_index: int, shard_count: int) -> list[
 
 
 def _collect_parts(
-    batches: Iterable[tuple[RowBatch, Cursor]], units: Sequence[StagingUnit], max_row_count: int
+    batches: Iterable[tuple[RowBatch, Cursor]],
+    units: Sequence[StagingUnit],
+    max_row_count: int,
+    order: RowOrder,
 ) -> Iterator[_PendingPart]:
-    """End a part when it is full, and where the next staged file is not the next input file."""
+    """End a part when it is full, at the end of a period, and before a gap in the staged files."""
     first_file_indices: list[int] = []
+    period_starts = set(order.period_starts)
     for index, unit in enumerate(units):
         is_consecutive = index > 0 and units[index - 1].file_index + 1 == unit.file_index
+        is_consecutive &= unit.file_index not in period_starts
         first_file_indices.append(first_file_indices[-1] if is_consecutive else unit.file_index)
     pending: list[RowBatch] = []
     row_count = 0

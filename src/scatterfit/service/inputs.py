@@ -20,6 +20,7 @@ from scatterfit.data.dataset import (
 from scatterfit.data.interface import InputFile
 from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.local import LocalStorage
+from scatterfit.data.order import FILE_ORDER, RowOrder
 from scatterfit.errors import (
     InvalidInputError,
     InvalidJobError,
@@ -91,19 +92,20 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
         listings = await map_concurrently(list_files, list_patterns(patterns), LISTING_CONCURRENCY)
         return _index_files([file for listing in listings for file in listing])
 
-    async def inspect_selection(selection: dict[str, InputFile], seed: int | None) -> Dataset:
+    async def inspect_selection(selection: dict[str, InputFile], order: RowOrder) -> Dataset:
         files = list(selection.values())
         with ThreadBridge() as bridge:
             storage, options = ClientStorage(client, bridge), get_row_options(job.model)
             if sum(file.size for file in files) > SMALL_INPUT_SIZE:
                 await storage.prefetch_headers(files)
-            return await asyncio.to_thread(inspect_files, files, job.data, storage, options, seed)
+            return await asyncio.to_thread(inspect_files, files, job.data, storage, options, order)
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
     _check_holdout(job, [file for name, file in holdout.items() if name in train and file.size])
+    order = RowOrder(shuffles_blocks=job.data.shuffle, seed=job.training.seed)
     inputs = Inputs(
-        await inspect_selection(train, job.training.seed if job.data.shuffle else None),
-        await inspect_selection(holdout, None) if holdout else None,
+        await inspect_selection(train, order),
+        await inspect_selection(holdout, FILE_ORDER) if holdout else None,
     )
     if inputs.holdout is None or inputs.train.needs_staging:
         return inputs

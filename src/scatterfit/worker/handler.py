@@ -114,7 +114,8 @@ class LambdaRuntime(LambdaAgent):
 
     async def open_rows(self, run: Run) -> RowSource:
         inputs = self._decode_inputs(run)
-        if inputs.train.shuffle_seed is not None:  # Only one thread at a time may import NumPy.
+        if inputs.train.order.shuffles_blocks or inputs.train.shuffle_seed is not None:
+            # Only one thread at a time may import NumPy.
             await self._has_kernels.wait()
         return StoreRowSource(run, inputs, self._input_executor, self._has_kernels)
 
