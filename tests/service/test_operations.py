@@ -107,14 +107,14 @@ def test_reader_verify_and_prune_agree_on_the_versions(tmp_path, platform):
 
 
 def test_failed_upload_leaves_no_input_copy(tmp_path, platform, monkeypatch):
-    upload_file = S3Store.upload_file
+    put = S3Store.put
 
-    async def upload_training_file_only(store, location, path):
-        if path.name == "holdout.tsv":
+    async def upload_training_file_only(store, location, data):
+        if "holdout" in location.key:
             raise StoreError("access denied")
-        await upload_file(store, location, path)
+        await put(store, location, data)
 
-    monkeypatch.setattr(S3Store, "upload_file", upload_training_file_only)
+    monkeypatch.setattr(S3Store, "put", upload_training_file_only)
     with pytest.raises(StoreError, match="access denied"):
         scatterfit.submit(write_job(tmp_path), platform=platform)
     client = Connection(platform).client

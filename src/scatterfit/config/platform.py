@@ -23,6 +23,10 @@ class StoreConfig(Table, frozen=True, kw_only=True):
     def get_endpoint(self, bucket: str) -> str | None:
         return self.bucket_endpoints.get(bucket, self.endpoint)
 
+    def is_plain_http(self, bucket: str) -> bool:
+        """Return whether requests to `bucket` are sent without TLS."""
+        return (self.get_endpoint(bucket) or "").lower().startswith("http://")
+
 
 class FunctionConfig(Table, frozen=True, kw_only=True):
     """The function that runs the worker handler."""
@@ -57,6 +61,8 @@ class PlatformConfig(Table, frozen=True, kw_only=True):
     """The default is the AWS credential chain."""
     is_emulated: bool = False
     """Whether the function endpoint is an emulator, which reports the bill of each run."""
+    has_emulated_store: bool = False
+    """Whether the store is an emulator too. Plans then read copies of local files only once."""
 
 
 def get_function_name(function: FunctionConfig, memory_mb: int, lifetime_seconds: int) -> str:

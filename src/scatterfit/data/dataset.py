@@ -16,6 +16,7 @@ from scatterfit.data.interface import (
     RowOptions,
 )
 from scatterfit.data.order import FILE_ORDER, RowOrder
+from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import Schema, check_skipped_row_count
 from scatterfit.errors import InvalidInputError
 
@@ -107,12 +108,20 @@ def inspect_files(
     Raises `InvalidInputError` if there is no row, if a file lacks a column, or if more of the
     rows that it reads are malformed than the job tolerates.
     """
-    from scatterfit.data.statistics import Inspection
+    from scatterfit.data.statistics import Counts, Inspection
 
     columns = get_columns(config, options)
-    inspection = Inspection(files, config, columns, storage, SMALL_INPUT_SIZE)
-    exact_counts = inspection.count_small_input()
-    counts = exact_counts or inspection.estimate_large_input()
+
+    def count_rows(source: RecordingSource) -> tuple[Inspection, Counts | None, Counts]:
+        inspection = Inspection(files, config, columns, source, SMALL_INPUT_SIZE)
+        exact_counts = inspection.count_small_input()
+        counts = exact_counts or inspection.estimate_large_input()
+        if counts.skipped_row_count:
+            source.confirm_reads()
+        return inspection, exact_counts, counts
+
+    may_skip_rows = config.max_skipped_row_count > 0
+    inspection, exact_counts, counts = retry_damaged_reads(count_rows, storage, may_skip_rows)
     if exact_counts:
         check_skipped_row_count(exact_counts.skipped_row_count, config)
     if not counts.row_count:

@@ -16,6 +16,7 @@ import msgspec
 from scatterfit.data.dataset import Dataset, create_empty_input_error, describe_files
 from scatterfit.data.interface import FileSource, InputStorage, RowBatch, StagedPart, StagedShard
 from scatterfit.data.reading import FileReader, create_reader, map_ahead
+from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import OVERLAP_SIZE, check_skipped_row_count
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 
@@ -168,11 +169,20 @@ def read_chunk(
         if wait_for_kernels is not None:
             wait_for_kernels()
         return _read_window(layout, chunk, storage)
-    segment, source = layout.segments[chunk.segment_index], None
-    if wait_for_kernels is not None:
-        source = _prefetch_text(layout.dataset, segment, chunk, storage)
-        wait_for_kernels()
-    batch = _read_units(layout.dataset, segment, chunk, storage, source or storage)
+    dataset = layout.dataset
+    segment = layout.segments[chunk.segment_index]
+
+    def parse_chunk(recording_source: RecordingSource) -> RowBatch:
+        source: FileSource = recording_source
+        if wait_for_kernels is not None:
+            source = _prefetch_text(dataset, segment, chunk, source)
+            wait_for_kernels()
+        batch = _read_units(dataset, segment, chunk, storage, source)
+        if batch.skipped_row_count:
+            recording_source.confirm_reads()
+        return batch
+
+    batch = retry_damaged_reads(parse_chunk, storage, dataset.config.max_skipped_row_count > 0)
     if chunk.segment_index == chunk.start == 0:
         batch = replace(batch, skipped_row_count=batch.skipped_row_count + layout.skipped_row_count)
     if layout.dataset.shuffle_seed is None:
@@ -266,7 +276,7 @@ def _read_units(
         return read_text_range(file, schema, start, end, config, columns, source)
     from scatterfit.data.parquet import MAX_GAP_SIZE, iterate_parquet_batches
 
-    reader = create_reader(file, storage, MAX_GAP_SIZE)
+    reader = create_reader(file, source, MAX_GAP_SIZE)
     rows = slice(segment.first_row + start, segment.first_row + end)
     batches = iterate_parquet_batches(reader, rows, config, columns, config.max_skipped_row_count)
     return concatenate_batches(list(batches), columns)

@@ -16,6 +16,7 @@ from scatterfit.data.interface import InputStorage, RowBatch, StagedPart, Staged
 from scatterfit.data.order import RowOrder
 from scatterfit.data.parts import concatenate_batches, encode_records, write_part
 from scatterfit.data.reading import FileReader, create_reader, map_ahead
+from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import check_skipped_row_count
 from scatterfit.data.stream import StreamParser, iterate_stored_batches
 
@@ -56,9 +57,36 @@ def stage_shard(
         msgspec.msgpack.encode((identity, order) if order.is_mixed else identity)
     )
     checkpoint = read_latest_checkpoint(task_name, storage) if units else Checkpoint()
-    parts, skipped_count = list(checkpoint.parts), checkpoint.skipped_row_count
     size_limit = int(lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
-    batches = _UnitParser(dataset, storage, size_limit, skipped_count).parse_units(
+
+    def store_parts(source: RecordingSource) -> Checkpoint:
+        latest = checkpoint
+        for latest in _iterate_checkpoints(dataset, units, checkpoint, source, storage, size_limit):
+            if latest.cursor.unit_index < len(units) or len(latest.parts) > 1:
+                write_checkpoint(task_name, latest, storage)
+                on_progress()
+        return latest
+
+    final = retry_damaged_reads(store_parts, storage, dataset.config.max_skipped_row_count > 0)
+    parts = [part for part in final.parts if part.row_count]
+    return msgspec.json.encode(
+        StagedShard(shard_index, shard_count, parts, final.skipped_row_count)
+    )
+
+
+def _iterate_checkpoints(
+    dataset: Dataset,
+    units: Sequence[StagingUnit],
+    checkpoint: Checkpoint,
+    source: RecordingSource,
+    storage: InputStorage,
+    size_limit: int,
+) -> Iterator[Checkpoint]:
+    """Store the parts that follow `checkpoint`, and yield the state after each."""
+    order = dataset.order
+    parts = list(checkpoint.parts)
+    skipped_count = checkpoint.skipped_row_count
+    batches = _UnitParser(dataset, source, size_limit, skipped_count).parse_units(
         units, checkpoint.cursor
     )
 
@@ -85,11 +113,7 @@ def stage_shard(
         parts.append(part)
         skipped_count += part_skipped_count
         check_skipped_row_count(skipped_count, dataset.config)
-        if cursor.unit_index < len(units) or len(parts) > 1:
-            write_checkpoint(task_name, Checkpoint(cursor, tuple(parts), skipped_count), storage)
-            on_progress()
-    parts = [part for part in parts if part.row_count]
-    return msgspec.json.encode(StagedShard(shard_index, shard_count, parts, skipped_count))
+        yield Checkpoint(cursor, tuple(parts), skipped_count)
 
 
 def _assign_units(dataset: Dataset, shard_index: int, shard_count: int) -> list[StagingUnit]:
@@ -142,7 +166,7 @@ class _UnitParser:
     """Parses staging units, and tells after each batch from where a successor could continue."""
 
     def __init__(
-        self, dataset: Dataset, storage: InputStorage, max_replay_size: int, skipped_count: int
+        self, dataset: Dataset, storage: RecordingSource, max_replay_size: int, skipped_count: int
     ) -> None:
         self._dataset, self._storage, self._max_replay_size = dataset, storage, max_replay_size
         self._max_skipped_count = dataset.config.max_skipped_row_count - skipped_count
@@ -160,6 +184,8 @@ class _UnitParser:
             is_table = self._dataset.get_schema(unit.file_index).format == "parquet"
             parse_unit = self._parse_table if is_table else self._parse_text
             for batch, next_cursor in parse_unit(unit, reader, cursor):
+                if batch.skipped_row_count:
+                    self._storage.confirm_reads()
                 self._max_skipped_count -= batch.skipped_row_count
                 yield batch, next_cursor
             cursor = Cursor(cursor.unit_index + 1)

@@ -11,7 +11,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.data.columns import Columns
 from scatterfit.data.compression import decompress_prefix, iterate_blocks
 from scatterfit.data.detection import read_schema
-from scatterfit.data.interface import InputFile, InputStorage, RowBatch
+from scatterfit.data.interface import FileSource, InputFile, RowBatch
 from scatterfit.data.ranges import read_text_range
 from scatterfit.data.reading import create_reader, map_ahead
 from scatterfit.data.stream import StreamParser, iterate_stored_batches
@@ -46,7 +46,7 @@ class Inspection:
         files: Sequence[InputFile],
         config: DataConfig,
         columns: Columns,
-        storage: InputStorage,
+        storage: FileSource,
         size_limit: int,
     ) -> None:
         self._config, self._columns, self._size_limit = config, columns, size_limit
@@ -176,4 +176,4 @@ def _scale_counts(counts: Counts, factor: float) -> Counts:
     """Scale the row count and the text size, and keep the mean label."""
     row_count = round(counts.row_count * factor)
     label_sum = counts.label_sum * row_count / max(counts.row_count, 1)
-    return Counts(row_count, label_sum, round(counts.text_size * factor))
+    return Counts(row_count, label_sum, round(counts.text_size * factor), counts.skipped_row_count)

@@ -42,7 +42,11 @@ class ServerState(msgspec.Struct, kw_only=True):
         """Return the platform of an emulator that has a store."""
         assert self.store is not None
         return PlatformConfig(
-            store=self.store, function=self.function, credentials=self.credentials, is_emulated=True
+            store=self.store,
+            function=self.function,
+            credentials=self.credentials,
+            is_emulated=True,
+            has_emulated_store=True,
         )
 
 

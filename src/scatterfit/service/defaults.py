@@ -2,10 +2,13 @@
 
 import asyncio
 import logging
+from functools import partial
 
 from scatterfit.concurrency import ThreadBridge
 from scatterfit.config.job import Job
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.interface import InputFile
+from scatterfit.data.rereading import retry_damaged_reads
 from scatterfit.service.inputs import ClientStorage
 from scatterfit.service.planner.choice import (
     apply_shard_count,
@@ -47,6 +50,14 @@ async def resolve_job(
     job = resolve_computation(job, inputs.train)
     log_unused_workers(job.workers.count, job.training.shard_count)
     with ThreadBridge() as bridge:
-        skew = await asyncio.to_thread(measure_skew, inputs.train, ClientStorage(client, bridge))
-    profile = profile_inputs(inputs, skew)
+        storage = ClientStorage(client, bridge)
+        measure = partial(measure_skew, inputs.train)
+        skew = await asyncio.to_thread(retry_damaged_reads, measure, storage, may_skip_rows=False)
+
+    def needs_confirmation(file: InputFile) -> bool:
+        if client is None or not file.bucket:
+            return environment.confirms_local_files
+        return client.store.needs_confirmation(file.bucket)
+
+    profile = profile_inputs(inputs, skew, needs_confirmation)
     return choose_workers(job, profile, environment), profile

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -28,18 +27,13 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.models.row_options import get_row_options
-from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.records import wait_until_visible
-from scatterfit.service.connection import PLATFORM_VARIABLE, Connection
-from scatterfit.storage.client import StoreClient
+from scatterfit.service.connection import PLATFORM_VARIABLE
+from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.worker.inputs import Inputs, read_input_range
 
 URL_PREFIX = "s3://"
 LISTING_CONCURRENCY = 128
-UPLOAD_CONCURRENCY = 16
-SMALL_UPLOAD_CONCURRENCY = 64
-SMALL_FILE_SIZE = 1 << 20
 
 _logger = logging.getLogger(__name__)
 
@@ -68,7 +62,8 @@ class ClientStorage(LocalStorage):
         await map_concurrently(read_header, (f for f in files if f.size), LISTING_CONCURRENCY)
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        if end <= len(header := self._headers.get(file.name, b"")):
+        # A header is served once, so that a repeated read of a malformed one is a new download.
+        if end <= len(header := self._headers.pop(file.name, b"")):
             return header[start:end]
         if self._client is None or not file.bucket:
             return super().read_file(file, start, end)
@@ -85,7 +80,7 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
 
     async def list_files(pattern: str) -> list[InputFile]:
         if client is not None and pattern.startswith(URL_PREFIX):
-            return await _list_objects(client, pattern)
+            return await _list_confirmed_objects(client, pattern)
         return list_local_files(pattern)
 
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
@@ -139,30 +134,21 @@ def _check_holdout(job: Job, shared_files: list[InputFile]) -> None:
     _logger.warning("note: %s", message)
 
 
-async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs) -> Inputs:
-    """Copy local files to the run's prefix. They are deleted when the run succeeds."""
-    client = connection.client
-
-    async def upload_file(item: tuple[str, InputFile]) -> InputFile:
-        name, file = item
-        if file.bucket or not file.size:
-            return file
-        location = keys.get_uploaded_input(name)
-        await client.retry(lambda: connection.store.upload_file(location, Path(file.name)))
-        info = await wait_until_visible(client, lambda: client.head(location), location.key)
-        if info.size != file.size:
-            raise InvalidInputError(f"{file.name}: the file changed after it was listed")
-        return replace(file, bucket=location.bucket, key=location.key, etag=info.etag)
-
-    async def upload_dataset(role: str, dataset: Dataset) -> Dataset:
-        items = [(f"{role}-{index}", file) for index, file in enumerate(dataset.files)]
-        is_small = all(file.size <= SMALL_FILE_SIZE for file in dataset.files)
-        concurrency = SMALL_UPLOAD_CONCURRENCY if is_small else UPLOAD_CONCURRENCY
-        files = await map_concurrently(upload_file, items, concurrency)
-        return replace(dataset, files=tuple(files))
-
-    train = await upload_dataset("train", inputs.train)
-    return Inputs(train, inputs.holdout and await upload_dataset("holdout", inputs.holdout))
+async def _list_confirmed_objects(client: StoreClient, url: str) -> list[InputFile]:
+    """Like `_list_objects`. An altered key or size would silently drop rows."""
+    files = await _list_objects(client, url)
+    sample = max(files, key=lambda file: file.size)
+    if client.store.needs_confirmation(sample.bucket):
+        # Only the response to a GET tells whether the store is the emulator.
+        await client.get(Location(sample.bucket, sample.key), range(1))
+    if not client.store.needs_confirmation(sample.bucket):
+        return files
+    for _ in range(MAX_CONFIRMATION_COUNT):
+        previous_files = set(files)
+        files = await _list_objects(client, url)
+        if previous_files.issubset(files):  # New files may arrive at any time.
+            return files
+    raise StoreUnavailableError(f"{url}: consecutive listings differ")
 
 
 async def _list_objects(client: StoreClient, url: str) -> list[InputFile]:

@@ -25,7 +25,7 @@ from scatterfit.service.connection import Connection, PlatformSource, open_conne
 from scatterfit.service.defaults import log_unused_workers, resolve_computation, resolve_job
 from scatterfit.service.export import export_run, write_export
 from scatterfit.service.follow import ProgressCallback, follow_run
-from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs, upload_inputs
+from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs
 from scatterfit.service.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.liveness import fetch_fleet_report
 from scatterfit.service.nightly.comparison import compare_runs
@@ -34,9 +34,9 @@ from scatterfit.service.nightly.warm_start import may_warm_start, resolve_warm_s
 from scatterfit.service.operations import operate_on_run, read_billed_status
 from scatterfit.service.planner.environment import describe_environment
 from scatterfit.service.planner.limits import list_refusals
-from scatterfit.service.pruning import delete_uploads
 from scatterfit.service.status import RunResult, add_bill, summarize_history
 from scatterfit.service.submission import create_run_id, create_spec, start_run
+from scatterfit.service.uploads import upload_inputs
 from scatterfit.warmup import compile_kernels
 from scatterfit.worker.warm_start import open_base_version
 
@@ -151,14 +151,10 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     if connection.platform.is_emulated:
         wait_for_compilation(job.model)
         compile_kernels(job)  # Local workers share this machine's kernel cache.
-    run_id = create_run_id(job)
-    keys = KeyLayout(run_id, connection.buckets)
-    try:
-        inputs = await upload_inputs(connection, keys, inputs)
-    except BaseException:
-        await delete_uploads(connection.client, keys)
-        raise
-    return create_spec(run_id, job, inputs, connection.buckets)
+    while True:
+        run_id = create_run_id(job)
+        if copies := await upload_inputs(connection, KeyLayout(run_id, connection.buckets), inputs):
+            return create_spec(run_id, job, copies, connection.buckets)
 
 
 async def finish_run(

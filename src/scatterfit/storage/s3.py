@@ -4,7 +4,6 @@ import contextlib
 import re
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import obstore
@@ -27,8 +26,6 @@ if TYPE_CHECKING:
     from obstore import GetOptions, GetResult, ObjectMeta
     from obstore.store import ClientConfig, S3Config
 
-MIN_PART_BYTES = 16 * 2**20
-MAX_PART_COUNT = 10_000
 MAX_JOINED_BYTES = 8 * 2**20
 """obstore sends a list of buffers without a copy, but takes the GIL to release each one."""
 REQUEST_TIMEOUT = timedelta(minutes=15)
@@ -136,7 +133,7 @@ class S3Store:
             )
 
     def needs_confirmation(self, bucket: str) -> bool:
-        return self._is_plain_http(bucket) and bucket not in self._intact_buckets
+        return self._config.is_plain_http(bucket) and bucket not in self._intact_buckets
 
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None
@@ -149,7 +146,7 @@ class S3Store:
         with contextlib.suppress(_RangeOutsideObjectError), _translate_errors(location):
             client = self._get_client(location.bucket)
             result = await obstore.get_async(client, _validate_key(location.key), options=options)
-            if self._is_plain_http(location.bucket):
+            if self._config.is_plain_http(location.bucket):
                 self._record_protection(location.bucket, result)
             return memoryview(await result.bytes_async())
         return b""
@@ -165,13 +162,6 @@ class S3Store:
     async def put(self, location: Location, data: Buffer) -> None:
         with _translate_conflict():
             await self._write_object(location, data, is_exclusive=False)
-
-    async def upload_file(self, location: Location, path: Path) -> None:
-        """Write the file at `path` unconditionally, as a multipart upload if it is large."""
-        part_bytes = max(MIN_PART_BYTES, path.stat().st_size // MAX_PART_COUNT + 1)
-        with _translate_conflict(), _translate_errors(location):
-            client, key = self._get_client(location.bucket), _validate_key(location.key)
-            await obstore.put_async(client, key, path, chunk_size=part_bytes)
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         with _translate_errors(prefix):
@@ -195,9 +185,6 @@ class S3Store:
                 mode="create" if is_exclusive else "overwrite",
                 use_multipart=False,
             )
-
-    def _is_plain_http(self, bucket: str) -> bool:
-        return (self._config.get_endpoint(bucket) or "").lower().startswith("http://")
 
     def _record_protection(self, bucket: str, result: "GetResult") -> None:
         """The comparison with the ETag ignores metadata that was copied to another store."""
@@ -223,7 +210,7 @@ class S3Store:
             # Otherwise the variable AWS_ENDPOINT_URL_S3 would take precedence over `endpoint`.
             config["aws_endpoint_url_s3"] = endpoint
             options["allow_http"] = True
-            if self._is_plain_http(bucket):
+            if self._config.is_plain_http(bucket):
                 # Loading them takes 8 ms for each bucket. obstore's type stubs lack this key.
                 options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
         # A name with a dot does not match the wildcard certificate of virtual-hosted URLs.

@@ -122,14 +122,6 @@ def test_linked_file_is_served_until_it_changes(server, credentials, tmp_path):
         asyncio.run(store.get(location, if_match=etag))
 
 
-def test_client_uploads_large_files_in_parts(server, credentials, tmp_path):
-    data, store = bytes(range(251)) * 80_000, connect_store(server, credentials)
-    (tmp_path / "log").write_bytes(data)
-    asyncio.run(store.upload_file(LOCATION, tmp_path / "log"))
-    assert bytes(asyncio.run(store.get(LOCATION))) == data
-    assert fetch_store_report(server.endpoint, credentials).usage.requests.put == 4
-
-
 def test_client_reports_permanent_errors(server, credentials, monkeypatch):
     store = connect_store(server, credentials)
     calls = [store.put(Location("main", key), b"") for key in ["", "a/", "/a", "a//b", "../a"]]

@@ -8,6 +8,7 @@ import json
 import os
 import secrets
 import shutil
+from datetime import UTC, datetime
 from pathlib import Path
 
 from scatterfit.emulator.http import Response
@@ -41,8 +42,9 @@ async def create_upload(call: Call) -> Response:
     upload_id = secrets.token_hex(16)
     path = _get_upload_path(call, upload_id)
     await asyncio.to_thread(create_directory, path)
+    identity = [call.bucket.name, call.key, upload_id, datetime.now(UTC).isoformat()]
     with stage_file(call) as staged:
-        staged.append([json.dumps([call.bucket.name, call.key, upload_id]).encode()])
+        staged.append([json.dumps(identity).encode()])
         await asyncio.to_thread(staged.sync)
         await asyncio.to_thread(staged.publish, path / _IDENTITY_FILE_NAME, is_exclusive=False)
     fields = [("Bucket", call.bucket.name), ("Key", call.key), ("UploadId", upload_id)]
@@ -116,8 +118,8 @@ async def list_uploads(call: Call) -> Response:
     prefix = call.request.query.get("prefix", "")
     identities = await asyncio.to_thread(_read_identities, call.bucket.directory / "uploads")
     uploads: Fields = [
-        ("Upload", [("Key", key), ("UploadId", upload_id)])
-        for bucket_name, key, upload_id in identities
+        ("Upload", [("Key", key), ("UploadId", upload_id), ("Initiated", start_time)])
+        for bucket_name, key, upload_id, start_time in identities
         if bucket_name == call.bucket.name and key.startswith(prefix)
     ]
     fields: Fields = [("Bucket", call.bucket.name), ("IsTruncated", "false"), *uploads]

@@ -39,6 +39,8 @@ class Environment:
     """The memory that all workers share, if they run on this machine."""
     has_cuda_libraries: bool = False
     """Whether PyTorch is a CUDA build, which is larger and slower to import."""
+    confirms_local_files: bool = False
+    """Whether the copies of local input files are read twice, because the store is plain HTTP."""
 
     @property
     def bytes_per_second(self) -> float:
@@ -84,12 +86,25 @@ def describe_environment(platform: PlatformConfig | None, config: EmulatorConfig
     if platform is None:
         return local
     function, bucket_count = platform.function, len(platform.store.buckets)
+    is_plain_http = any(map(platform.store.is_plain_http, platform.store.buckets))
+    confirms = is_plain_http and not platform.has_emulated_store
     is_started_locally = platform.store.endpoint is not None and function.endpoint is None
     if not (platform.is_emulated or is_started_locally):
         config = EmulatorConfig(bucket_count=bucket_count)
-        return Environment(config, LAMBDA_CPU_TIME_FACTOR, None, function.memory_sizes_mb)
+        return Environment(
+            config,
+            LAMBDA_CPU_TIME_FACTOR,
+            None,
+            function.memory_sizes_mb,
+            confirms_local_files=confirms,
+        )
     config = replace(config, bucket_count=bucket_count)
-    local = dataclasses.replace(local, config=config, memory_sizes_mb=function.memory_sizes_mb)
+    local = dataclasses.replace(
+        local,
+        config=config,
+        memory_sizes_mb=function.memory_sizes_mb,
+        confirms_local_files=confirms,
+    )
     endpoints = [function.endpoint, *platform.store.bucket_endpoints.values()]
     if all(urlsplit(url).hostname in LOOPBACK_HOSTS for url in endpoints if url):
         return local

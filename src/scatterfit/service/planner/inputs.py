@@ -1,10 +1,11 @@
 """The bytes and CPU time that it takes to read an input."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.interface import InputSummary
+from scatterfit.data.interface import InputFile, InputSummary
 from scatterfit.data.layout import CHUNK_SIZE
 from scatterfit.data.schema import Schema
 from scatterfit.service.planner.skew import Skew, assume_skew
@@ -45,6 +46,14 @@ class DatasetProfile:
     staging_unit_count: int = 0
     max_unit_fraction: float = 0.0
     """The fraction of the staging pass that its largest indivisible unit takes."""
+    download_count: int = 1
+    """How often each byte of a file is downloaded. Parts have checksums, and are read once."""
+
+    @property
+    def download_factor(self) -> float:
+        """The bytes that the rounds transfer for each of `read_bytes`."""
+        file_fraction = 1 - self.part_bytes / self.read_bytes if self.read_bytes else 0.0
+        return 1 + (self.download_count - 1) * file_fraction
 
 
 @dataclass(frozen=True)
@@ -55,11 +64,20 @@ class InputProfile:
     holdout: DatasetProfile
 
 
-def profile_inputs(inputs: Inputs, skew: Skew | None = None) -> InputProfile:
+def profile_inputs(
+    inputs: Inputs,
+    skew: Skew | None = None,
+    needs_confirmation: Callable[[InputFile], bool] = lambda file: False,
+) -> InputProfile:
     """Describe `inputs` without reading them. The default `skew` is that of Criteo-like logs."""
+
+    def create_profile(dataset: Dataset) -> DatasetProfile:
+        is_confirmed = any(needs_confirmation(file) for file in dataset.files if file.size)
+        return replace(profile_dataset(dataset), download_count=1 + is_confirmed)
+
     train = inputs.train
-    holdout = profile_dataset(inputs.holdout) if inputs.holdout else DatasetProfile()
-    return InputProfile(train.summary, skew or assume_skew(train), profile_dataset(train), holdout)
+    holdout = create_profile(inputs.holdout) if inputs.holdout else DatasetProfile()
+    return InputProfile(train.summary, skew or assume_skew(train), create_profile(train), holdout)
 
 
 def profile_dataset(dataset: Dataset) -> DatasetProfile:

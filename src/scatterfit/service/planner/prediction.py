@@ -199,7 +199,7 @@ class _RunModel:
         share = self._max_fraction / fleet.shard_count
         row_seconds = max(
             fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),
-            fleet.estimate_transfer_time(share * train.read_bytes),
+            fleet.estimate_transfer_time(share * train.read_bytes * train.download_factor),
         )
         return max(
             row_seconds + fleet.estimate_transfer_time(payloads.contribution_bytes),

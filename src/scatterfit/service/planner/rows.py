@@ -31,10 +31,13 @@ def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
     worker_task_count = math.ceil(task_count / fleet.fleet.worker_count)
     unit_count = math.ceil(dataset.staging_unit_count / task_count) * worker_task_count
     fraction = min(1.0, max(unit_count / dataset.staging_unit_count, dataset.max_unit_fraction))
-    read_bytes, written_bytes = fraction * dataset.staged_file_bytes, fraction * dataset.part_bytes
+    download_count = dataset.download_count
+    read_bytes = download_count * fraction * dataset.staged_file_bytes
+    written_bytes = fraction * dataset.part_bytes
     cpu_seconds = fraction * dataset.staging_seconds
     blocked_seconds = fleet.estimate_transfer_time(fraction * dataset.blocking_bytes)
     blocked_seconds += fraction * dataset.blocking_get_count * environment.estimate_read_seconds()
+    blocked_seconds *= download_count
     seconds = max(
         fleet.estimate_cpu_time(cpu_seconds) + blocked_seconds,
         fleet.estimate_cpu_time(cpu_seconds + (read_bytes + written_bytes) * fleet.byte_seconds, 2),
@@ -45,9 +48,10 @@ def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
     edge_bytes += min(written_bytes, worker_task_count * PART_SIZE)
     latency = 3 * environment.estimate_read_seconds() + 2 * environment.estimate_write_seconds()
     seconds += fleet.estimate_transfer_time(edge_bytes) + worker_task_count * latency
-    get_count = dataset.staged_file_bytes / CHUNK_SIZE + dataset.staging_unit_count + task_count
+    get_count = dataset.staged_file_bytes / CHUNK_SIZE + dataset.staging_unit_count
+    get_count = download_count * (get_count + dataset.blocking_get_count) + task_count
     put_count = task_count + 2 * math.floor(dataset.part_bytes / PART_SIZE)  # With checkpoints.
-    get_count += dataset.blocking_get_count + _count_polls(fleet, seconds)
+    get_count += _count_polls(fleet, seconds)
     return Step("stage", seconds, 0, 0, get_count, put_count, dataset.part_bytes)
 
 
@@ -82,10 +86,14 @@ class RowPipeline:
         serial_seconds += count * self._task_overhead_seconds
         get_count = fraction * dataset.segment_count
         get_count += math.ceil(size / count / CHUNK_SIZE) * fleet.shard_count
+        # From here on, sizes count transferred bytes. A confirmed range is buffered only once.
+        size *= dataset.download_factor
+        get_count *= dataset.download_factor
+        capacity = self._capacity * dataset.download_factor
         read_seconds = (share + SKIPPED_ROW_GROUP_FRACTION * overlap_share) * dataset.parse_seconds
         read_seconds += size * fleet.byte_seconds
         read_seconds += get_count * count / fleet.shard_count * REQUEST_SECONDS
-        self._target_bytes = min(self._capacity, PREFETCHED_ROUND_COUNT * size)
+        self._target_bytes = min(capacity, PREFETCHED_ROUND_COUNT * size)
         available_bytes = min(self._buffered_bytes, self._target_bytes)
         missing_bytes = max(0.0, size - available_bytes)
         missing_seconds = max(

@@ -1,0 +1,99 @@
+"""Deletes what interrupted submissions left in the store. uploads.py describes the lease."""
+
+import asyncio
+import re
+import time
+from collections import defaultdict
+
+from scatterfit.concurrency import gather, map_concurrently
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.service.connection import Connection
+from scatterfit.service.pruning import PruneResult
+from scatterfit.service.uploads import (
+    COMPLETION_NAME,
+    HEARTBEAT_INTERVAL_SECONDS,
+    HEARTBEAT_NAME,
+    LEASE_NAME,
+    create_uploader,
+    list_incomplete_uploads,
+)
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location, ObjectInfo
+from scatterfit.storage.multipart import IncompleteUpload
+
+MISSED_HEARTBEAT_COUNT = 7
+UNLEASED_TIMEOUT_SECONDS = 24 * 3600
+"""Applies between an upload and its spec, and to the uploads of version 0.1.0, with no lease."""
+
+_RUN_KEY = re.compile(r"runs/([A-Za-z0-9][A-Za-z0-9_.-]{0,79})/(.+)")
+_SUBMISSION_KEY = re.compile(r"runs/[^/]+/(inputs/[^/]+|rounds/write-probe)")
+"""All that a submission writes before its spec."""
+
+Objects = dict[Location, ObjectInfo]
+
+
+async def prune_orphans(connection: Connection) -> list[PruneResult]:
+    """Delete the objects and incomplete uploads of every submission that ended without a spec."""
+    client = connection.client
+    uploader = create_uploader(connection)
+    # Listed first, so that the lease of each of these uploads is among the objects.
+    uploads = await list_incomplete_uploads(uploader, connection.buckets)
+    objects_by_run = await _list_objects_by_run(client, connection.buckets)
+    uploads_by_run = defaultdict(list)
+    for upload in uploads:
+        if _SUBMISSION_KEY.fullmatch(key := upload.location.key) and (match := _RUN_KEY.match(key)):
+            uploads_by_run[match[1]].append(upload)
+
+    async def prune_orphan(run_id: str) -> PruneResult | None:
+        objects = objects_by_run[run_id]
+        run_uploads = uploads_by_run[run_id]
+        has_started = not all(_SUBMISSION_KEY.fullmatch(location.key) for location in objects)
+        keys = KeyLayout(run_id, connection.buckets)
+        if not has_started and not await _revoke_submission(client, keys, objects, run_uploads):
+            return None
+        # A run that has started can own a second upload, whose creation lost its response.
+        await map_concurrently(uploader.abort_upload, run_uploads)
+        if has_started:
+            return None
+        await client.delete(objects)
+        return PruneResult(
+            run_id=run_id,
+            pruned_versions=[],
+            deleted_bytes=sum(info.size for info in objects.values()),
+            remaining_bytes=0,
+            is_resumable=False,
+        )
+
+    results = await map_concurrently(prune_orphan, sorted({*objects_by_run, *uploads_by_run}))
+    return [result for result in results if result is not None]
+
+
+async def _list_objects_by_run(client: StoreClient, buckets: tuple[str, ...]) -> dict[str, Objects]:
+    listings = await gather(client.list_objects(Location(bucket, "runs/")) for bucket in buckets)
+    objects_by_run: dict[str, Objects] = defaultdict(dict)
+    for bucket, listing in zip(buckets, listings, strict=True):
+        for info in listing:
+            if match := _RUN_KEY.match(info.key):
+                objects_by_run[match[1]][Location(bucket, info.key)] = info
+    return objects_by_run
+
+
+async def _revoke_submission(
+    client: StoreClient, keys: KeyLayout, objects: Objects, uploads: list[IncompleteUpload]
+) -> bool:
+    """Return whether the submission that wrote `objects` can no longer start a run."""
+    lease = keys.get_uploaded_input(LEASE_NAME)
+    completion = keys.get_uploaded_input(COMPLETION_NAME)
+    if lease not in objects or completion in objects:
+        write_times = [info.modified_time for info in objects.values()]
+        write_times += (upload.start_time for upload in uploads)
+        return time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS
+    # Watching the heartbeat needs no agreement between this clock and the store's.
+    heartbeat = keys.get_uploaded_input(HEARTBEAT_NAME)
+    first_heartbeat = await client.head(heartbeat)
+    for _ in range(MISSED_HEARTBEAT_COUNT):
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+        if await client.head(heartbeat) != first_heartbeat or await client.head(completion):
+            return False
+    await client.delete([lease])
+    return await client.head(completion) is None and await client.head(keys.spec) is None

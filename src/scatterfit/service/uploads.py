@@ -1,0 +1,128 @@
+"""Copies local input files to the store, under a lease that `prune --all` can revoke.
+
+The client creates the lease, renews a heartbeat while it uploads, creates the completion marker,
+and then checks the lease. `prune` deletes the lease, and then checks the completion marker. So at
+least one of them sees the other, and no run starts on copies that `prune` deletes.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+from msgspec.structs import replace
+
+from scatterfit.concurrency import TaskScope, gather, map_concurrently
+from scatterfit.data.dataset import Dataset
+from scatterfit.data.interface import InputFile
+from scatterfit.data.local import LocalStorage
+from scatterfit.errors import StoreError, StoreUnavailableError
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.records import wait_until_visible
+from scatterfit.service.connection import Connection
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+from scatterfit.storage.multipart import IncompleteUpload, Uploader
+from scatterfit.worker.inputs import Inputs
+
+UPLOAD_CONCURRENCY = 16
+SMALL_UPLOAD_CONCURRENCY = 64
+SMALL_FILE_SIZE = 1 << 20
+HEARTBEAT_INTERVAL_SECONDS = 2.0
+CLEANUP_TIMEOUT_SECONDS = 10
+LEASE_NAME = "lease"
+HEARTBEAT_NAME = "heartbeat"
+COMPLETION_NAME = "complete"
+
+
+def create_uploader(connection: Connection) -> Uploader:
+    return Uploader(connection.client, connection.platform.store, connection.platform.credentials)
+
+
+async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs) -> Inputs | None:
+    """Copy local files to the run's prefix. They are deleted when the run succeeds.
+
+    Returns None if `prune` revoked the lease, for example while this process was suspended. The
+    caller must then start again with another run id.
+    """
+    if not any(_is_local(file) for dataset in inputs.list_datasets() for file in dataset.files):
+        return inputs
+    client = connection.client
+    uploader = create_uploader(connection)
+    lease = keys.get_uploaded_input(LEASE_NAME)
+    await client.create(lease, b"")
+    try:
+        await wait_until_visible(client, lambda: client.head(lease), lease.key)
+        try:
+            copies = await _upload_datasets(client, uploader, keys, inputs)
+        except StoreError:
+            if await client.head(lease) is not None:
+                raise
+        else:
+            await client.create(keys.get_uploaded_input(COMPLETION_NAME), b"")
+            if await client.head(lease) is not None:
+                return copies
+    except BaseException:
+        await _try_delete_uploads(client, uploader, keys)
+        raise
+    await _try_delete_uploads(client, uploader, keys)
+    return None
+
+
+async def list_incomplete_uploads(
+    uploader: Uploader, buckets: Sequence[str]
+) -> list[IncompleteUpload]:
+    listings = await gather(uploader.list_incomplete_uploads(bucket) for bucket in buckets)
+    return [upload for listing in listings for upload in listing]
+
+
+async def _upload_datasets(
+    client: StoreClient, uploader: Uploader, keys: KeyLayout, inputs: Inputs
+) -> Inputs:
+    storage = LocalStorage("")
+
+    async def upload_file(item: tuple[str, InputFile]) -> InputFile:
+        name, file = item
+        if not _is_local(file):
+            return file
+        location = keys.get_uploaded_input(name)
+        await uploader.upload_object(location, file.size, partial(storage.read_file, file))
+        info = await wait_until_visible(client, lambda: client.head(location), location.key)
+        return replace(file, bucket=location.bucket, key=location.key, etag=info.etag)
+
+    async def upload_dataset(role: str, dataset: Dataset) -> Dataset:
+        items = [(f"{role}-{index}", file) for index, file in enumerate(dataset.files)]
+        is_small = all(file.size <= SMALL_FILE_SIZE for file in dataset.files)
+        concurrency = SMALL_UPLOAD_CONCURRENCY if is_small else UPLOAD_CONCURRENCY
+        files = await map_concurrently(upload_file, items, concurrency)
+        return replace(dataset, files=tuple(files))
+
+    async with TaskScope() as scope:
+        scope.start(_send_heartbeats(client, keys.get_uploaded_input(HEARTBEAT_NAME)))
+        train = await upload_dataset("train", inputs.train)
+        return Inputs(train, inputs.holdout and await upload_dataset("holdout", inputs.holdout))
+
+
+def _is_local(file: InputFile) -> bool:
+    return not file.bucket and file.size > 0
+
+
+async def _send_heartbeats(client: StoreClient, location: Location) -> None:
+    """Each heartbeat has a different body, and so a different ETag."""
+    for number in itertools.count():
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+        with suppress(StoreUnavailableError):
+            await client.put(location, str(number).encode())
+
+
+async def _try_delete_uploads(client: StoreClient, uploader: Uploader, keys: KeyLayout) -> None:
+    """Undo an incomplete submission. If that fails, `prune --all` finds what remains."""
+    with suppress(StoreError, TimeoutError):
+        async with asyncio.timeout(CLEANUP_TIMEOUT_SECONDS):
+            for prefix in keys.list_striped_prefixes("inputs"):
+                listing = await client.list_objects(prefix)
+                await client.delete(Location(prefix.bucket, info.key) for info in listing)
+            for upload in await list_incomplete_uploads(uploader, keys.buckets):
+                if upload.location.key.startswith(keys.prefix):
+                    await uploader.abort_upload(upload)
