@@ -5,15 +5,21 @@ memory addresses.
 """
 
 import asyncio
+import atexit
 import concurrent.futures
 import os
+import sys
 import threading
+import time
+import traceback
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from types import TracebackType
 from typing import Any, Self, TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+NATIVE_THREAD_TIMEOUT_SECONDS = 5.0
 
 
 class TaskScope:
@@ -27,7 +33,7 @@ class TaskScope:
         return self
 
     async def __aexit__(
-        self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
+        self, kind: type | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
         if not self._failure.cancel():
             self._failure.exception()
@@ -122,6 +128,28 @@ def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
         with concurrent.futures.ThreadPoolExecutor(1) as executor:
             return executor.submit(asyncio.run, coroutine).result()
     return asyncio.run(coroutine)
+
+
+@atexit.register
+def _wait_for_native_threads() -> None:
+    """Delay the interpreter's shutdown while a thread of a native library is in Python code.
+
+    obstore's threads deliver results with `call_soon_threadsafe`, which releases the GIL, so the
+    program can end before that call returns. CPython then ends the thread with `pthread_exit`,
+    and unwinding its Rust frames aborts the process. See journal/exit-abort.md.
+    """
+    deadline = time.monotonic() + NATIVE_THREAD_TIMEOUT_SECONDS
+    while _has_native_thread_in_python() and time.monotonic() < deadline:
+        time.sleep(0.001)
+
+
+def _has_native_thread_in_python() -> bool:
+    for thread_id, frame in sys._current_frames().items():
+        *_, (root_frame, _) = traceback.walk_stack(frame)
+        is_python_thread = root_frame.f_globals is vars(threading)
+        if not is_python_thread and thread_id != threading.get_ident():
+            return True
+    return False
 
 
 def get_monotonic_time() -> float:
