@@ -2,10 +2,13 @@
 
 import sys
 
+from scatterfit.cli.escaping import escape_stream
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS, ScatterfitError
 
 
 def main() -> None:
+    sys.stdout = escape_stream(sys.stdout)
+    sys.stderr = escape_stream(sys.stderr)
     try:
         from scatterfit.cli.commands import app  # Slow, so Ctrl-C often arrives here.
 

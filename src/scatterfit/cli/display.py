@@ -4,7 +4,7 @@ import os
 import shlex
 import sys
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, redirect_stderr, suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -14,6 +14,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
 from scatterfit.billing import Cost, RequestCounts
+from scatterfit.cli.escaping import escape_stream
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.service.connection import LOCAL_DIRECTORY
 from scatterfit.service.follow import ProgressCallback
@@ -25,7 +26,10 @@ DISK_USAGE_NOTE_BYTES = 10**9
 @contextmanager
 def display_progress() -> Iterator[ProgressCallback]:
     """Print one line per round to standard error, and a progress bar if that is a terminal."""
-    console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
+    # The bar needs escape sequences, so it bypasses `escape_stream`. It shows no user's text.
+    console = Console(
+        file=sys.__stderr__, stderr=True, markup=False, highlight=False, soft_wrap=True
+    )
     columns = SpinnerColumn(), TextColumn("{task.description}"), BarColumn(), TimeElapsedColumn()
     printed_version: int | None = None
 
@@ -43,9 +47,9 @@ def display_progress() -> Iterator[ProgressCallback]:
             task, description=description, completed=status.version, total=status.round_count
         )
 
-    with Progress(
-        *columns, console=console, transient=True, disable=not console.is_terminal
-    ) as bar:
+    bar = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+    # While the bar runs, Rich replaces `sys.stderr` with a stream that writes to `console`.
+    with bar, redirect_stderr(escape_stream(sys.stderr)):
         task = bar.add_task("preparing", total=None)
         yield show_status
 

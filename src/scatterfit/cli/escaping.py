@@ -1,0 +1,32 @@
+"""Keeps control characters in file names, rows and stored records away from the terminal."""
+
+from itertools import chain
+from typing import Any, TextIO, cast
+
+_CONTROL_CODES = chain(
+    range(0x09),  # C0, except for tab and line feed.
+    range(0x0B, 0x20),
+    range(0x7F, 0xA0),  # DEL and C1.
+    range(0x202A, 0x202F),  # Bidirectional overrides and isolates, which reorder a line.
+    range(0x2066, 0x206A),
+    range(0xDC80, 0xDCA0),  # The C1 bytes of a file name that is not UTF-8.
+)
+# In this notation, the output of `--json` decodes to the original text.
+_ESCAPES = {code: f"\\u{code:04x}" for code in _CONTROL_CODES}
+
+
+class _EscapingStream:
+    def __init__(self, stream: TextIO) -> None:
+        self._stream = stream
+
+    def write(self, text: str) -> int:
+        self._stream.write(text.translate(_ESCAPES))
+        return len(text)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+
+def escape_stream(stream: TextIO) -> TextIO:
+    """Return a view of `stream` whose `write` escapes all control characters but tab and LF."""
+    return stream and cast(TextIO, _EscapingStream(stream))  # A closed descriptor gives None.
