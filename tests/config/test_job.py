@@ -22,6 +22,7 @@ DATA = '[data]\ntrain = "logs"\n'
         (DATA + "format = 'json'", "'json'; the valid values are 'criteo', 'csv', "),
         (DATA + "[model]\nparameter_count = 5e6", "`model.parameter_count`: Expected `int`, got"),
         (DATA + "[training]\nshard_count = 0", "`training.shard_count`: Expected `int` >= 1"),
+        pytest.param("name = " + "1" * 5000, "not valid UTF-8 TOML", id="long integer"),
         ("data = 1", "`data`: Expected `table`"),
         ("[data]", "missing key `data.train`"),
         ("[data]\ntrain = 'gs://logs'", "gs://logs: input must be a local path or an s3:// URL"),
@@ -32,6 +33,50 @@ def test_error_names_the_key_and_the_alternatives(tmp_path, text, expected):
     with pytest.raises(InvalidJobError) as error:
         load_job(tmp_path / "job.toml")
     assert expected in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "key", "value"),
+    [
+        ("fm", "batch_size", 64),
+        ("fm", "dense_learning_rate", 0.1),
+        ("linear", "embedding_learning_rate", 0.1),
+        ("linear", "factor_learning_rate", 0.1),
+        ("dcn", "linear_learning_rate", 0.1),
+        ("dcn", "factor_learning_rate", 0.1),
+        ("dcn", "l2_regularization", 0.1),
+        ("dcn", "negative_sampling_rate", 0.1),
+        ("dcn", "divergence_check_fraction", 0.0),
+    ],
+)
+def test_key_of_another_model_type_is_refused(model_type, key, value):
+    job = {"data": {"train": "logs"}, "model": {"type": model_type}, "training": {key: value}}
+    with pytest.raises(InvalidJobError, match=f"training.{key} requires .* is '{model_type}'"):
+        load_job(job)
+
+
+@pytest.mark.parametrize("depth", [100, 2000])
+@pytest.mark.parametrize(
+    "format_value",
+    [
+        lambda depth: "a = " + "[" * depth + "]" * depth,
+        lambda depth: "a = " + "{a = " * depth + "1" + "}" * depth,
+        lambda depth: "a." * depth + "a = 1",
+    ],
+    ids=["lists", "inline tables", "dotted keys"],
+)
+def test_deeply_nested_file_is_refused(tmp_path, format_value, depth):
+    text = DATA + "[model]\ntype = 'dcn'\n[model.arguments]\n" + format_value(depth)
+    (tmp_path / "job.toml").write_text(text)
+    with pytest.raises(InvalidJobError, match="nested more than 64 levels"):
+        load_job(tmp_path / "job.toml")
+
+
+def test_cyclic_arguments_are_refused():
+    arguments = {}
+    arguments["a"] = [arguments]
+    with pytest.raises(InvalidJobError, match="nested more than 64 levels"):
+        load_job({"data": {"train": "logs"}, "model": {"type": "dcn", "arguments": arguments}})
 
 
 def test_byte_order_mark_and_crlf_are_accepted(tmp_path):

@@ -42,7 +42,6 @@ def test_one_shard_commits_a_large_table_less_often(row_count, parameter_count, 
         ({"parameter_count": 7}, "parameter_count is 7"),
         ({"parameter_count": 10**12}, "parameter_count is 1000000000000"),
         ({"epoch_count": 3, "round_count": 2}, "epoch_count is 3"),
-        ({"model_type": "dcn", "l2_regularization": 0.1}, "l2_regularization requires"),
     ],
 )
 def test_invalid_settings_are_rejected(settings, message):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.model import MODEL_TYPES_BY_KEY, ModelConfig, TrainingConfig
 from scatterfit.config.nightly import (
     RegistryConfig,
     ScheduleConfig,
@@ -29,6 +29,8 @@ TableType = TypeVar("TableType", bound=Table)
 
 NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
 OTHER_URL = re.compile(r"(?!s3://)[A-Za-z][A-Za-z0-9]*://")
+MAX_NESTING_DEPTH = 64
+"""Far below the recursion limit, so that every later step can encode `model.arguments`."""
 
 
 class WorkersConfig(Table, frozen=True, kw_only=True):
@@ -86,6 +88,23 @@ def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
     return (patterns,) if isinstance(patterns, str) else patterns
 
 
+def _check_nesting_depth(value: object, source: str, depth: int = 0) -> None:
+    if isinstance(value, msgspec.Struct):
+        value = msgspec.structs.asdict(value)
+    if not isinstance(value, dict | list | tuple):
+        return
+    if depth == MAX_NESTING_DEPTH:
+        raise _create_nesting_error(source)
+    for item in value.values() if isinstance(value, dict) else value:
+        _check_nesting_depth(item, source, depth + 1)
+
+
+def _create_nesting_error(source: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"{source}: tables and lists are nested more than {MAX_NESTING_DEPTH} levels deep"
+    )
+
+
 def convert_table(values: dict[str, Any], table_type: type[TableType], source: str) -> TableType:
     """Validate `values`. An error names `source` and the key."""
     try:
@@ -100,8 +119,11 @@ def load_table(path: Path, table_type: type[TableType]) -> TableType:
         values = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise InvalidJobError(f"{path}: {error.strerror}") from None
-    except (UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
+    except ValueError as error:  # Also an integer with more digits than Python converts.
         raise InvalidJobError(f"{path}: not valid UTF-8 TOML: {error}") from None
+    except RecursionError:
+        raise _create_nesting_error(str(path)) from None
+    _check_nesting_depth(values, str(path))
     return convert_table(values, table_type, str(path))
 
 
@@ -127,6 +149,16 @@ def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
     return replace(job, date=date, data=data)
 
 
+def _check_training_keys(job: Job) -> None:
+    """This is not part of `Job`, because stored specs and schedules can have unused keys."""
+    problems = [
+        f"training.{key} requires model.type {' or '.join(map(repr, MODEL_TYPES_BY_KEY[key]))}"
+        for key in job.training.list_unused_keys(job.model.type)
+    ]
+    if problems:
+        raise InvalidJobError(f"{'; '.join(problems)}, but model.type is {job.model.type!r}")
+
+
 def load_job_template(source: JobSource) -> Job:
     """Return a validated job whose input paths are absolute.
 
@@ -135,8 +167,10 @@ def load_job_template(source: JobSource) -> Job:
     if isinstance(source, Path | str):
         job, directory = load_table(Path(source), Job), Path(source).absolute().parent
     else:
+        _check_nesting_depth(source, "job")
         job = convert_table(msgspec.to_builtins(source, enc_hook=str), Job, "job")
         directory = Path.cwd()
+    _check_training_keys(job)
 
     def resolve_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
         if "" in list_patterns(patterns):

@@ -9,7 +9,19 @@ from scatterfit.config.table import PositiveInt, Seed, Table
 LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
 
+HASHED_TYPES = ("fm", "linear")
 TORCH_TYPES = ("dcn", "torch")
+MODEL_TYPES_BY_KEY = {
+    "linear_learning_rate": HASHED_TYPES,
+    "factor_learning_rate": ("fm",),
+    "l2_regularization": HASHED_TYPES,
+    "negative_sampling_rate": HASHED_TYPES,
+    "divergence_check_fraction": HASHED_TYPES,
+    "batch_size": TORCH_TYPES,
+    "dense_learning_rate": TORCH_TYPES,
+    "embedding_learning_rate": TORCH_TYPES,
+}
+"""The keys of `[training]` that only some model types use."""
 
 
 class ModelConfig(Table, frozen=True, kw_only=True):
@@ -47,9 +59,9 @@ class TrainingConfig(Table, frozen=True, kw_only=True):
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     """The number of merges."""
     linear_learning_rate: LearningRate | None = None
-    """AdaGrad's step size for the linear weights."""
+    """For types `fm` and `linear`: AdaGrad's step size for the linear weights."""
     factor_learning_rate: LearningRate | None = None
-    """AdaGrad's step size for the factors. A linear model ignores it."""
+    """For type `fm`: AdaGrad's step size for the factors."""
     epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
     """The number of passes over the input. They share the `round_count` rounds."""
     l2_regularization: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
@@ -71,3 +83,12 @@ class TrainingConfig(Table, frozen=True, kw_only=True):
     """How updates are exchanged. `float32` is exact and moves about ten times the bytes."""
     seed: Seed = 0
     """The seed of the initial parameters."""
+
+    def list_unused_keys(self, model_type: str) -> list[str]:
+        """Return the keys that differ from their default, but that `model_type` does not use."""
+        defaults = TrainingConfig()
+        return [
+            key
+            for key, model_types in MODEL_TYPES_BY_KEY.items()
+            if model_type not in model_types and getattr(self, key) != getattr(defaults, key)
+        ]

@@ -33,7 +33,6 @@ def resolve_model(
     Raises `InvalidJobError` for a setting that is out of range for `model.type`.
     """
     if model.type in TORCH_TYPES:
-        _reject_hashed_settings(model, training)
         model, training = resolve_torch_model(model, training, summary)
     else:
         parameter_count = _resolve_parameter_count(model, summary)
@@ -78,14 +77,6 @@ def _choose_round_count(
         count = next(count for minimum, count in ROUND_COUNTS if row_count >= minimum)
         count = min(count, max(row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
     return min(count * training.epoch_count, MAX_ROUND_COUNT)
-
-
-def _reject_hashed_settings(model: ModelConfig, training: TrainingConfig) -> None:
-    for key in ("l2_regularization", "negative_sampling_rate", "divergence_check_fraction"):
-        if getattr(training, key) != getattr(TrainingConfig(), key):
-            raise InvalidJobError(
-                f"training.{key} requires model.type 'fm' or 'linear', got {model.type!r}"
-            )
 
 
 def _resolve_parameter_count(model: ModelConfig, summary: InputSummary) -> int:

@@ -2,7 +2,9 @@
 
 import datetime
 
-from scatterfit.config.job import load_job
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job, load_job
 from scatterfit.errors import InvalidJobError, ScatterfitError
 from scatterfit.protocol.garbage import list_directory
 from scatterfit.protocol.records import (
@@ -41,6 +43,13 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
     return run_id
 
 
+def _remove_ignored_keys(job: Job) -> Job:
+    """Release 0.1.0 accepted the learning rates and batch size of other model types."""
+    unused_keys = job.training.list_unused_keys(job.model.type)
+    keys = [key for key in unused_keys if key.endswith("_learning_rate") or key == "batch_size"]
+    return replace(job, training=replace(job.training, **dict.fromkeys(keys)))
+
+
 async def _store_submission(
     connection: Connection, keys: SubmissionKeys, name: str, date: datetime.date
 ) -> Submission:
@@ -49,7 +58,7 @@ async def _store_submission(
     schedule = await read_schedule(client, connection.buckets[0], name)
     if schedule is None:
         raise InvalidJobError(f"job {name} has no schedule")
-    spec = await prepare_spec(connection, load_job(schedule.job, date))
+    spec = await prepare_spec(connection, load_job(_remove_ignored_keys(schedule.job), date))
     run = await store_run(connection.create_billed_client(spec.run_id), spec)
     submission = await create_record(client, keys.submission, Submission(spec.run_id))
     if submission.run_id != spec.run_id:
