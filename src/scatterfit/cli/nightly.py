@@ -16,6 +16,7 @@ from scatterfit.cli.application import (
 )
 from scatterfit.cli.display import print_json, print_table
 from scatterfit.service.nightly.history import DateStatus, ScheduleStatus
+from scatterfit.service.nightly.registry import DamagedEntry, RegistryEntry
 
 NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The `name` of the job.")]
 
@@ -55,11 +56,7 @@ def list_models(
     if is_json:
         print_json({"name": name, "models": entries})
         return
-    rows = [
-        (entry.number, entry.date, f"{entry.metrics.log_loss:.5f}", entry.run_id)
-        for entry in entries
-    ]
-    print_table([("MODEL", "DATE", "LOG LOSS", "RUN"), *rows])
+    print_table([("MODEL", "DATE", "LOG LOSS", "RUN"), *map(_describe_entry, entries)])
 
 
 @registry_app.command("export")
@@ -78,11 +75,20 @@ def export_model(
         print(f"exported model {entry.number} of {entry.date} to {directory}")
 
 
+def _describe_entry(entry: RegistryEntry | DamagedEntry) -> tuple[object, ...]:
+    if isinstance(entry, DamagedEntry):
+        return entry.number, None, None, f"damaged: {entry.error}"
+    return entry.number, entry.date, f"{entry.metrics.log_loss:.5f}", entry.run_id
+
+
 def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:
     if is_json:
         print_json({"schedules": statuses})
         return
     for status in statuses:
+        if status.error is not None:
+            print(f"{status.name}: damaged: {status.error}; to repair it: scatterfit schedule JOB")
+            continue
         print(f"{status.name}: every day at {status.time} UTC from {status.first_date}")
         rows = [(day.date, day.state, day.run_id, _describe_outcome(day)) for day in status.dates]
         if rows:
@@ -93,7 +99,7 @@ def _describe_outcome(day: DateStatus) -> str | None:
     if day.promotion is not None:
         return day.promotion.format_outcome()
     remedy = None
-    if day.state in ("missed", "failed"):
+    if day.state in ("missed", "failed", "damaged"):
         remedy = f"to repeat it: scatterfit train JOB --date {day.date}"
     elif day.state in ("stalled", "cancelled"):
         remedy = f"to continue it: scatterfit resume {day.run_id}"

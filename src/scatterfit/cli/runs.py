@@ -20,6 +20,7 @@ from scatterfit.cli.display import (
 )
 from scatterfit.errors import InvalidJobError
 from scatterfit.service.logs import LogEntry
+from scatterfit.service.status import RunResult
 
 
 @app.command("status")
@@ -37,11 +38,13 @@ def list_runs(is_json: JsonOption = False, platform: PlatformOption = None) -> N
     if is_json:
         print_json({"runs": [run.get_fields() for run in runs]})
         return
-    rows = [
-        (run.run_id, run.state, f"{run.version}/{run.round_count}", f"{run.row_count:,}")
-        for run in runs
-    ]
-    print_table([("RUN", "STATE", "VERSION", "ROWS"), *rows])
+    print_table([("RUN", "STATE", "VERSION", "ROWS"), *map(_describe_run, runs)])
+
+
+def _describe_run(run: RunResult) -> tuple[object, ...]:
+    if run.state == "damaged":
+        return run.run_id, run.state, None, f"- ({run.reason})"
+    return run.run_id, run.state, f"{run.version}/{run.round_count}", f"{run.row_count:,}"
 
 
 @app.command("cancel")
@@ -123,6 +126,9 @@ def prune_runs(
         print_json({"runs": results} if is_all else results[0])
         return
     for result in results:
+        if result.error is not None:
+            print(f"{result.run_id}: skipped, because it is damaged: {result.error}")
+            continue
         print(
             f"{result.run_id}: pruned {len(result.pruned_versions)} versions, "
             f"{result.deleted_bytes:,} bytes deleted, {result.remaining_bytes:,} remain"

@@ -31,6 +31,9 @@ class RegistryConfig(Table, frozen=True, kw_only=True):
 
     warm_start: bool = True
     """Whether to continue from the last promoted model of an earlier date."""
+    require_comparison: bool = True
+    """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
+    such a model only has to meet the other bounds. A comparison that is possible always counts."""
     max_normalized_entropy: PositiveFloat = 0.99
     """The bound on the holdout, and on the last third of the training rows. A constant has 1."""
     max_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.25

@@ -2,21 +2,24 @@
 
 import os
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from scatterfit.concurrency import map_concurrently, run_coroutine
+from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
-from scatterfit.protocol.run import Run
+from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.bill import read_usage, wait_for_workers
 from scatterfit.service.connection import Connection, PlatformSource, open_connection
 from scatterfit.service.lifecycle import cancel_run
 from scatterfit.service.liveness import fetch_fleet_report
 from scatterfit.service.logs import LogEntry, read_logs
-from scatterfit.service.pruning import PruneResult, prune_run
+from scatterfit.service.pruning import PruneResult, describe_skipped_run, prune_run
 from scatterfit.service.reader import ModelVersion, list_version_numbers, wait_for_version
-from scatterfit.service.status import RunResult, add_bill, read_status
+from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
 from scatterfit.service.verification import Verification, verify_run
 from scatterfit.storage.interface import Location
 
@@ -37,16 +40,36 @@ def operate_on_run(
 
 
 def _operate_on_all_runs(
-    platform: PlatformSource, operation: Callable[[Connection, Run], Awaitable[Result]]
+    platform: PlatformSource,
+    operation: Callable[[Connection, Run], Awaitable[Result]],
+    describe_damage: Callable[[str, str], Result],
 ) -> list[Result]:
     async def list_and_operate(connection: Connection) -> list[Result]:
-        async def open_and_operate(run_id: str) -> Result:
-            return await operation(connection, await connection.open_run(run_id))
-
-        return await map_concurrently(open_and_operate, await list_run_ids(connection))
+        run_ids = await list_run_ids(connection)
+        return await map_runs(connection, run_ids, operation, describe_damage)
 
     with open_connection(platform) as connection:
         return run_coroutine(list_and_operate(connection))
+
+
+async def map_runs(
+    connection: Connection,
+    run_ids: Iterable[str],
+    operation: Callable[[Connection, Run], Awaitable[Result]],
+    describe_damage: Callable[[str, str], Result],
+) -> list[Result]:
+    """Apply `operation` to listed runs. A damaged one gives `describe_damage(run_id, reason)`."""
+
+    async def open_and_operate(run_id: str) -> Result:
+        try:
+            run = await read_run(connection.client, connection.buckets, run_id)
+            if run is None:
+                return describe_damage(run_id, f"the spec of run {run_id} is missing")
+            return await operation(connection, run)
+        except CorruptObjectError as error:
+            return describe_damage(run_id, str(error))
+
+    return await map_concurrently(open_and_operate, run_ids)
 
 
 async def list_run_ids(connection: Connection, min_submit_time: float = 0.0) -> list[str]:
@@ -65,7 +88,7 @@ def get_status(run_id: str, *, platform: PlatformSource = None) -> RunResult:
 
 def list_runs(*, platform: PlatformSource = None) -> list[RunResult]:
     """Return the status of every run in the store, without bills, oldest first."""
-    return _operate_on_all_runs(platform, read_current_status)
+    return _operate_on_all_runs(platform, read_listed_status, describe_damaged_run)
 
 
 def cancel(run_id: str, *, platform: PlatformSource = None) -> RunResult:
@@ -104,9 +127,11 @@ def prune(
 
 
 def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[PruneResult]:
-    """Like `prune`, for every run in the store, oldest first."""
+    """Like `prune`, for every run in the store, oldest first. A damaged run has an `error`."""
     return _operate_on_all_runs(
-        platform, lambda connection, run: prune_run(connection.create_agent(), run, kept_count)
+        platform,
+        lambda connection, run: prune_run(connection.create_agent(), run, kept_count),
+        describe_skipped_run,
     )
 
 
@@ -136,6 +161,14 @@ def iterate_versions(
 async def read_billed_status(connection: Connection, run: Run) -> RunResult:
     status = await read_current_status(connection, run)
     return add_bill(status, await read_usage(connection.platform, run))
+
+
+async def read_listed_status(connection: Connection, run: Run) -> RunResult:
+    """Like `read_current_status`, but a damaged record gives the state `damaged`."""
+    try:
+        return await read_current_status(connection, run)
+    except CorruptObjectError as error:
+        return replace(describe_damaged_run(run.spec.run_id, str(error)), date=run.spec.job.date)
 
 
 async def read_current_status(connection: Connection, run: Run) -> RunResult:

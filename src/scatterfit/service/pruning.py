@@ -34,6 +34,19 @@ class PruneResult(msgspec.Struct, frozen=True, kw_only=True):
     remaining_bytes: int
     is_resumable: bool
     """Whether the run keeps its input copies and its open round, which `resume` needs."""
+    error: str | None = None
+    """The damaged record at which `prune_all` left this run. The counts are then unknown, and 0."""
+
+
+def describe_skipped_run(run_id: str, error: str) -> PruneResult:
+    return PruneResult(
+        run_id=run_id,
+        pruned_versions=[],
+        deleted_bytes=0,
+        remaining_bytes=0,
+        is_resumable=False,
+        error=error,
+    )
 
 
 async def prune_run(

@@ -15,7 +15,8 @@ from scatterfit.protocol.run import Run
 from scatterfit.service.nightly.promotion import Promotion, read_promotion
 from scatterfit.worker.watchdog import read_activity, read_write_time
 
-State = Literal["running", "succeeded", "stalled", "failed", "cancelled"]
+State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
+"""Only listings use `damaged`, for a run whose records cannot be read."""
 
 
 class RunResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -103,6 +104,21 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         wall_seconds=round(
             (control.time if has_ended_early else end_time) - run.spec.submit_time, 3
         ),
+    )
+
+
+def describe_damaged_run(run_id: str, reason: str) -> RunResult:
+    """Return the status of a run whose records cannot be read. Its counts are unknown, and 0."""
+    return RunResult(
+        run_id=run_id,
+        state="damaged",
+        reason=reason,
+        version=0,
+        is_version_lower_bound=True,
+        round_count=0,
+        row_count=0,
+        positive_count=0,
+        exit_status=1,
     )
 
 

@@ -5,15 +5,20 @@ from contextlib import suppress
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from scatterfit.errors import InvalidJobError, StoreUnavailableError
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import record_success
 from scatterfit.service.nightly.attempts import FIRST_RETRY_SECONDS, claim_attempt
 from scatterfit.service.nightly.gate import Comparison
 from scatterfit.service.nightly.promotion import promote_run
-from scatterfit.service.nightly.registry import Registry
+from scatterfit.service.nightly.registry import DamagedEntry, Registry
+from scatterfit.service.nightly.warm_start import resolve_warm_start
 from scatterfit.service.pruning import prune_run
+from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
+from tests.service.damage import DAMAGE_ACTIONS, damage_object
 from tests.service.runs import (
     InterleavingStore,
     RecordingAgent,
@@ -23,8 +28,8 @@ from tests.service.runs import (
 )
 
 
-async def create_finished_run(store, run_id, day, log_loss):
-    run = await start_idle_run(store, run_id, date=f"2024-01-{day:02}", registry={})
+async def create_finished_run(store, run_id, day, log_loss, **registry):
+    run = await start_idle_run(store, run_id, date=f"2024-01-{day:02}", registry=registry)
     await commit_result(run, log_loss)
     await record_success(run, await find_latest_control(run), "worker", 0.0)
     return run
@@ -67,6 +72,74 @@ def test_racing_and_crashing_promotions_keep_the_registry_ordered(seed):
     assert losses == sorted(losses, reverse=True)
     promoted = [(o.model_number, f"run-{i}") for i, o in enumerate(outcomes[:6]) if o.is_promoted]
     assert sorted(promoted) == [(entry.number, entry.run_id) for entry in entries]
+
+
+async def promote_night(store, day, **registry):
+    run = await create_finished_run(store, f"night-{day}", day, 0.4, **registry)
+    return run, await promote_run(run, compare_stored_metrics, 0.0)
+
+
+@pytest.mark.parametrize("action", DAMAGE_ACTIONS)
+@pytest.mark.parametrize("number", [1, 2, 4])
+@pytest.mark.parametrize("prefix", ["registry", "backups/registry"])
+def test_damage_to_one_copy_of_an_entry_changes_nothing(action, number, prefix):
+    async def damage_and_promote():
+        store = MemoryStore()
+        for day in (1, 2, 3, 4):
+            run, _ = await promote_night(store, day)
+        registry = Registry(run.client, "bucket", "job")
+        entries = await registry.list_entries()
+        await damage_object(
+            run.client, Location("bucket", f"{prefix}/job/{number:06}.json"), action
+        )
+        assert await registry.list_entries() == entries
+        # A caller with an old verdict still holds this number.
+        stale_entry = replace(entries[number - 1], run_id="stale")
+        assert await registry.create_entry(stale_entry) == entries[number - 1]
+        _, promotion = await promote_night(store, 5)
+        assert (promotion.model_number, promotion.is_compared) == (5, True)
+
+    asyncio.run(damage_and_promote())
+
+
+@pytest.mark.parametrize("action", DAMAGE_ACTIONS)
+def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(action):
+    async def damage_and_promote():
+        store = MemoryStore()
+        for day in (2, 3):
+            run, _ = await promote_night(store, day)
+        await damage_object(run.client, Location("bucket", "registry/job/000002.json"), "corrupt")
+        await damage_object(
+            run.client, Location("bucket", "backups/registry/job/000002.json"), action
+        )
+        entries = await Registry(run.client, "bucket", "job").list_entries()
+        assert [isinstance(entry, DamagedEntry) for entry in entries] == [False, True]
+        run, refusal = await promote_night(store, 4)
+        assert "registry.require_comparison = false" in refusal.failures[0]
+        with pytest.raises(InvalidJobError, match=r"model 2.*registry\.warm_start = false"):
+            await resolve_warm_start(run.client, ["bucket"], run.spec.job, None)
+        _, backfill = await promote_night(store, 1, require_comparison=False)
+        assert "later than" in backfill.failures[0]
+        _, override = await promote_night(store, 5, require_comparison=False)
+        assert override.format_outcome().startswith("promoted as model 3 without a comparison")
+        _, promotion = await promote_night(store, 6)
+        assert (promotion.model_number, promotion.is_compared) == (4, True)
+
+    asyncio.run(damage_and_promote())
+
+
+def test_caller_that_loses_the_holdout_to_a_rival_returns_the_outcome():
+    async def compare_after_rival(run, incumbent):
+        await promote_run(run, compare_stored_metrics, 0.0)
+        raise StoreUnavailableError("the staged part is missing")
+
+    async def promote_second_night():
+        store = MemoryStore()
+        await promote_night(store, 1)
+        run = await create_finished_run(store, "second", 2, 0.4)
+        return await promote_run(run, compare_after_rival, 0.0)
+
+    assert asyncio.run(promote_second_night()).model_number == 2
 
 
 def test_prune_keeps_the_holdout_until_the_gate_has_read_it():

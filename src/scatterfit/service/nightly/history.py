@@ -6,11 +6,13 @@ from typing import Literal
 import msgspec
 
 from scatterfit.concurrency import map_concurrently
+from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.records import read_record
+from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.nightly.promotion import Promotion
 from scatterfit.service.nightly.schedules import Schedule, SubmissionError, SubmissionKeys
-from scatterfit.service.operations import list_run_ids, read_current_status
+from scatterfit.service.operations import list_run_ids, map_runs, read_listed_status
 from scatterfit.service.status import RunResult, State
 
 HISTORY_DATE_COUNT = 14
@@ -31,10 +33,12 @@ class DateStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
     name: str
-    time: str
-    first_date: datetime.date
-    dates: list[DateStatus]
+    time: str | None = None
+    first_date: datetime.date | None = None
+    dates: list[DateStatus] = []
     """The last `HISTORY_DATE_COUNT` due dates, newest first."""
+    error: str | None = None
+    """Why the stored schedule cannot be read. It then submits nothing, and has only its name."""
 
 
 async def describe_schedule(connection: Connection, stored: Schedule, now: float) -> ScheduleStatus:
@@ -57,7 +61,10 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
                 promotion=run.promotion,
             )
         keys = SubmissionKeys(connection.buckets[0], job.name, date)
-        error = await read_record(connection.client, keys.error, SubmissionError)
+        try:
+            error = await read_record(connection.client, keys.error, SubmissionError)
+        except CorruptObjectError as damage:
+            error = SubmissionError(str(damage))
         return DateStatus(
             date=date,
             state="pending" if date == due_date else "missed",
@@ -75,14 +82,14 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
 async def _read_job_runs(
     connection: Connection, name: str, min_submit_time: float
 ) -> list[RunResult]:
-    async def read_job_run(run_id: str) -> RunResult | None:
-        run = await connection.open_run(run_id)
-        return await read_current_status(connection, run) if run.spec.job.name == name else None
+    async def read_job_run(connection: Connection, run: Run) -> RunResult | None:
+        return await read_listed_status(connection, run) if run.spec.job.name == name else None
 
     run_ids = [
         id_ for id_ in await list_run_ids(connection, min_submit_time) if id_.startswith(name)
     ]
-    return list(filter(None, await map_concurrently(read_job_run, run_ids)))
+    # A run without a readable spec has no date. Only `list` shows it.
+    return list(filter(None, await map_runs(connection, run_ids, read_job_run, lambda *_: None)))
 
 
 def _rank_run(run: RunResult) -> tuple[bool, bool, bool]:

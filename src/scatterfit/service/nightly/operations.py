@@ -4,14 +4,15 @@ import datetime
 import logging
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
-from scatterfit.concurrency import map_concurrently, run_coroutine
+from scatterfit.concurrency import run_coroutine
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.service.connection import Connection, PlatformSource, find_platform, open_connection
 from scatterfit.service.nightly.history import ScheduleStatus, describe_schedule
-from scatterfit.service.nightly.registry import Registry, RegistryEntry
+from scatterfit.service.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.service.nightly.schedules import (
     Schedule,
     get_schedule_location,
@@ -42,7 +43,9 @@ def schedule(
         if local_paths and not connection.platform.is_emulated:
             raise InvalidJobError(f"a scheduled job needs s3:// input, got {local_paths[0]}")
         client, bucket = connection.client, connection.buckets[0]
-        previous = await read_schedule(client, bucket, template.name)
+        previous = None
+        with suppress(CorruptObjectError):  # Storing the schedule again is the repair.
+            previous = await read_schedule(client, bucket, template.name)
         stored = Schedule(template, first_date or (previous.first_date if previous else next_date))
         await write_schedule(client, bucket, stored)
         return await describe_schedule(connection, stored, time.time())
@@ -71,19 +74,22 @@ def list_schedules(*, platform: PlatformSource = None) -> list[ScheduleStatus]:
 
     async def describe_schedules(connection: Connection) -> list[ScheduleStatus]:
         client, bucket = connection.client, connection.buckets[0]
-        names = await list_schedule_names(client, bucket)
-        schedules = await map_concurrently(lambda name: read_schedule(client, bucket, name), names)
-        return [
-            await describe_schedule(connection, stored, time.time())
-            for stored in schedules
-            if stored
-        ]
+        statuses = []
+        for name in await list_schedule_names(client, bucket):
+            try:
+                if stored := await read_schedule(client, bucket, name):
+                    statuses.append(await describe_schedule(connection, stored, time.time()))
+            except CorruptObjectError as error:
+                statuses.append(ScheduleStatus(name=name, error=str(error)))
+        return statuses
 
     with open_connection(platform) as connection:
         return run_coroutine(describe_schedules(connection))
 
 
-def list_models(name: str, *, platform: PlatformSource = None) -> list[RegistryEntry]:
+def list_models(
+    name: str, *, platform: PlatformSource = None
+) -> list[RegistryEntry | DamagedEntry]:
     """Return the promoted models of the job `name`, in order of their numbers."""
     with open_connection(platform) as connection:
         return run_coroutine(_open_registry(connection, name).list_entries())
@@ -97,15 +103,17 @@ def export_promoted(
     platform: PlatformSource = None,
 ) -> RegistryEntry:
     """Write a promoted model of the job `name`, by default the latest, and return its entry."""
-    from scatterfit.service.export import export_run  # The other operations need no kernel.
+    from scatterfit.service.export import export_final_version  # Only this needs kernels.
 
     async def export_entry(connection: Connection) -> RegistryEntry:
         registry = _open_registry(connection, name)
-        entry = await (registry.find_latest() if number is None else registry.read_entry(number))
-        if entry is None:
+        last_number = await registry.find_last_number()
+        selected_number = last_number if number is None else number
+        if not 1 <= selected_number <= last_number:
             suffix = "" if number is None else f" {number}"
             raise InvalidJobError(f"the registry of job {name} has no model{suffix}")
-        await export_run(await connection.open_run(entry.run_id), Path(output_directory))
+        entry = await registry.get_intact_entry(selected_number)
+        await export_final_version(await connection.open_run(entry.run_id), Path(output_directory))
         return entry
 
     with open_connection(platform) as connection:

@@ -9,16 +9,27 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from scatterfit.errors import CorruptObjectError, InvalidInputError, ModelError, RunEndedError
+from scatterfit.concurrency import map_concurrently
+from scatterfit.errors import (
+    CorruptObjectError,
+    InvalidInputError,
+    InvalidJobError,
+    ModelError,
+    RunEndedError,
+    StoreUnavailableError,
+)
 from scatterfit.protocol.garbage import sweep_finished_run
-from scatterfit.protocol.manifest import Evaluation
-from scatterfit.protocol.outcome import read_success
+from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.records import create_record, read_record
 from scatterfit.protocol.run import Run, open_run
+from scatterfit.protocol.versions import open_version
 from scatterfit.service.nightly.gate import Comparison, list_gate_failures
 from scatterfit.service.nightly.registry import Registry, RegistryEntry
 
-CompareRuns = Callable[[Run, Run], Awaitable[Comparison | None]]
+CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
+
+COMPARISON_ERRORS = (CorruptObjectError, InvalidInputError, InvalidJobError, ModelError)
+"""These lead to a verdict. After any other error, such as an outage, the gate runs again."""
 
 
 class Promotion(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,11 +41,14 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     failures: tuple[str, ...] = ()
     is_compared: bool = False
     """Whether the incumbent was scored on this run's holdout."""
+    comparison_error: str | None = None
+    """Why the incumbent could not be scored."""
     time: float
 
     def format_outcome(self) -> str:
         if self.is_promoted:
-            return f"promoted as model {self.model_number}"
+            note = self.comparison_error and f" without a comparison: {self.comparison_error}"
+            return f"promoted as model {self.model_number}{note or ''}"
         return f"not promoted: {'; '.join(self.failures)}"
 
 
@@ -51,60 +65,102 @@ async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promot
         raise RunEndedError(f"run {run.spec.run_id} has not succeeded, so it cannot be promoted")
     outcome = await read_promotion(run)
     if outcome is None:
-        verdict = await _find_last_verdict(run, compare_runs, now)
-        outcome = await create_record(run.client, run.keys.promotion, verdict)
+        try:
+            verdict = await _find_last_verdict(run, compare_runs, now)
+            outcome = await create_record(run.client, run.keys.promotion, verdict)
+        except StoreUnavailableError:
+            # A rival that decides first deletes the staged holdout during this comparison.
+            outcome = await read_promotion(run)
+            if outcome is None:
+                raise
     await sweep_finished_run(run)
     return outcome
 
 
 async def _find_last_verdict(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
-    job, incumbent = run.spec.job, None
-    registry = Registry(run.client, run.spec.buckets[0], job.name)
+    registry = Registry(run.client, run.spec.buckets[0], run.spec.job.name)
     for index in itertools.count():
         location = run.keys.get_verdict(index)
         verdict = await read_record(run.client, location, Promotion)
         if verdict is None:
-            first_number = incumbent.number + 1 if incumbent else 1
-            incumbent = await registry.find_latest(first_number) or incumbent
-            verdict = await _evaluate_gate(run, incumbent, compare_runs, now)
+            verdict = await _evaluate_gate(run, registry, compare_runs, now)
             verdict = await create_record(run.client, location, verdict)
         if verdict.model_number is None:
             break
-        incumbent = await registry.create_entry(_describe_model(run, verdict.model_number))
-        if incumbent.run_id == run.spec.run_id:
+        entry = await registry.create_entry(await _describe_model(run, verdict.model_number))
+        if isinstance(entry, RegistryEntry) and entry.run_id == run.spec.run_id:
             break
     assert verdict is not None
     return verdict
 
 
 async def _evaluate_gate(
-    run: Run, incumbent: RegistryEntry | None, compare_runs: CompareRuns, now: float
+    run: Run, registry: Registry, compare_runs: CompareRuns, now: float
 ) -> Promotion:
-    job, comparison, failures = run.spec.job, None, []
-    assert job.registry and job.date and run.latest
-    if incumbent is not None and incumbent.date > job.date:
-        failures.append(f"model {incumbent.number} is for {incumbent.date}, later than {job.date}")
-    elif incumbent is not None:
+    """Judge `run` against the registry's last number, whether or not that model is readable."""
+    config = run.spec.job.registry
+    assert config and run.latest
+    last_number = await registry.find_last_number()
+    failures = await _list_date_failures(run, registry, last_number)
+    comparison = None
+    comparison_error = None
+    if last_number and not failures:
         try:
-            incumbent_run = await open_run(run.client, run.spec.buckets, incumbent.run_id)
-            comparison = await compare_runs(run, incumbent_run)
-        except (InvalidInputError, CorruptObjectError, ModelError) as error:
-            failures.append(f"the comparison with model {incumbent.number} failed: {error}")
-    metrics, history = _get_evaluation(run).metrics, run.latest.manifest.history
-    failures = failures or list_gate_failures(job.registry, metrics, history, comparison)
+            comparison = await compare_runs(run, await _open_model(run, registry, last_number))
+        except COMPARISON_ERRORS as error:
+            comparison_error = str(error)
+    if comparison_error is not None and config.require_comparison:
+        failures.append(
+            f"the comparison with model {last_number} failed: {comparison_error}. To promote "
+            "without a comparison, train this date again with registry.require_comparison = false"
+        )
+    metrics = (await read_evaluation(run)).metrics
+    history = run.latest.manifest.history
+    failures = failures or list_gate_failures(config, metrics, history, comparison)
+    failures = failures or await _list_storage_failures(run)
     return Promotion(
         is_promoted=not failures,
-        model_number=None if failures else incumbent.number + 1 if incumbent else 1,
-        incumbent_number=incumbent.number if incumbent else None,
+        model_number=None if failures else last_number + 1,
+        incumbent_number=last_number or None,
         failures=tuple(failures),
         is_compared=comparison is not None,
+        comparison_error=comparison_error,
         time=now,
     )
 
 
-def _describe_model(run: Run, number: int) -> RegistryEntry:
-    job, evaluation = run.spec.job, _get_evaluation(run)
+async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
+    date = run.spec.job.date
+    assert date
+    latest = await registry.find_latest(last_number, lambda entry: isinstance(entry, RegistryEntry))
+    if isinstance(latest, RegistryEntry) and latest.date > date:
+        return [f"model {latest.number} is for {latest.date}, later than {date}"]
+    return []
+
+
+async def _open_model(run: Run, registry: Registry, number: int) -> Run:
+    entry = await registry.get_intact_entry(number)
+    return await open_run(run.client, run.spec.buckets, entry.run_id)
+
+
+async def _list_storage_failures(run: Run) -> list[str]:
+    """Read the whole last version. The workers evaluated their replicas, not the stored slices."""
+
+    async def check_slice(index: int) -> None:
+        await version.read_state(index)
+
+    try:
+        version = await open_version(run, run.spec.round_count)
+        await map_concurrently(check_slice, range(len(version.manifest.slice_digests)))
+    except CorruptObjectError as error:
+        return [f"the model cannot be read: {error}"]
+    return []
+
+
+async def _describe_model(run: Run, number: int) -> RegistryEntry:
+    job = run.spec.job
     assert job.date
+    evaluation = await read_evaluation(run)
     return RegistryEntry(
         number=number,
         date=job.date,
@@ -113,8 +169,3 @@ def _describe_model(run: Run, number: int) -> RegistryEntry:
         model_digest=evaluation.model_digest,
         metrics=evaluation.metrics,
     )
-
-
-def _get_evaluation(run: Run) -> Evaluation:
-    assert run.latest and run.latest.manifest.evaluation
-    return run.latest.manifest.evaluation

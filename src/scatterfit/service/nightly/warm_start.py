@@ -1,5 +1,6 @@
 """Chooses the run that a job continues from, and adopts the settings that fix its layout."""
 
+import datetime
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.protocol.spec import describe_layout_conflict
-from scatterfit.service.nightly.registry import Registry
+from scatterfit.service.nightly.registry import DamagedEntry, Registry
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.inputs import Inputs
 
@@ -37,8 +38,7 @@ async def resolve_warm_start(
     """
     run_id = job.warm_start_run
     if run_id is None and may_warm_start(job) and job.date is not None:
-        entry = await Registry(client, buckets[0], job.name).find_latest_before(job.date)
-        run_id = entry.run_id if entry else None
+        run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
     if run_id is None:
         return job, inputs
     base = await open_run(client, buckets, run_id)
@@ -53,6 +53,20 @@ async def resolve_warm_start(
 
 def list_feature_differences(job: Job, other: Job) -> list[str]:
     return _list_differences("data", job.data, other.data, FEATURE_KEYS)
+
+
+async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | None:
+    """Return the run of the last model before `date`. A damaged entry may be that model."""
+    entry = await registry.find_latest(
+        await registry.find_last_number(),
+        lambda entry: isinstance(entry, DamagedEntry) or entry.date < date,
+    )
+    if isinstance(entry, DamagedEntry):
+        raise InvalidJobError(
+            f"cannot warm start from model {entry.number}: {entry.error}. "
+            "To train from the beginning, set registry.warm_start = false"
+        )
+    return entry.run_id if entry else None
 
 
 def _adopt_layout(job: Job, base: Run) -> Job:
