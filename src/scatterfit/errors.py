@@ -21,12 +21,41 @@ class InvalidInputError(ScatterfitError):
     exit_status = 2
 
 
+class InputUnavailableError(InvalidInputError):
+    """An input file of a run was deleted or replaced. Restoring it lets the run resume."""
+
+
+class WorkerImageError(ScatterfitError):
+    """The installed code cannot compute a run: its kernel version differs, or it lacks a module."""
+
+
 class ModelError(ScatterfitError):
     """The computation fails reproducibly, so a retry cannot succeed."""
 
 
 class CorruptObjectError(ScatterfitError):
     """Stored or transferred bytes do not match their checksum or their expected identity."""
+
+
+class DamagedVersionError(CorruptObjectError):
+    """A slice of a committed version is corrupt or missing. `resume` computes it again."""
+
+    def __init__(self, run_id: str, version: int, cause: str) -> None:
+        super().__init__(run_id, version, cause)
+        self.run_id = run_id
+        self.version = version
+        self.cause = cause
+
+    def __str__(self) -> str:
+        return f"version {self.version} of run {self.run_id} is damaged: {self.cause}"
+
+
+class ReplayMismatchError(CorruptObjectError):
+    """A round that was computed again does not have the committed digests."""
+
+
+class RepairError(ScatterfitError):
+    """A run has succeeded, and its damaged final version could not be computed again."""
 
 
 class VersionPrunedError(ScatterfitError):

@@ -9,7 +9,10 @@ from scatterfit.config.job import load_job
 from scatterfit.errors import FunctionError
 from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
 from scatterfit.protocol.manifest import Evaluation, Manifest
+from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes, encode_object
 from scatterfit.protocol.spec import RunSpec
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.submission import start_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
@@ -47,11 +50,26 @@ class RecordingAgent:
         self.invocations.append(invocation)
 
 
+async def write_slices(run, statistics):
+    """Store intact slices of version 1, and return their digests."""
+    outputs = RoundOutputs(run, run.latest, generation=0)
+    payloads = Payloads([b"delta", b"parameters", b"optimizer state"])
+    coverage = Coverage(0, run.spec.shard_count, 0, statistics)
+    for index in run.topology.shards:
+        task = Task(1, Step.SLICE, index)
+        identity = outputs.get_identity(task)
+        slot_sizes = outputs.get_slot_sizes(task)
+        data = encode_object(identity, coverage, PayloadSizes(), payloads, slot_sizes)
+        await run.client.create(outputs.get_location(task), data)
+    return (payloads.digest,) * run.spec.shard_count
+
+
 async def commit_result(run, log_loss=0.4):
     """Commit the remaining manifests of an idle run, but no control record."""
     history = (Statistics(1000, 200, 400 * LOSS_SCALE),)
     evaluation = Evaluation(run.spec.run_id, Metrics(log_loss, 0.8, 0.75, 1.0))
-    for round_index, fields in ((1, {}), (2, {"evaluation": evaluation})):
+    version_fields = {"slice_digests": await write_slices(run, history[0])}
+    for round_index, fields in ((1, version_fields), (2, {"evaluation": evaluation})):
         fields |= {"parent_digest": run.latest.digest, "commit_time": 0.0, "history": history}
         await run.commit(Manifest(run_id=run.spec.run_id, round_index=round_index, **fields))
 

@@ -62,7 +62,7 @@ def test_racing_cancellation_and_result_have_one_outcome():
             states.append(await read_state(run))
 
         async def cancel_later():
-            await run_other_tasks(random.randrange(200))
+            await run_other_tasks(random.randrange(600))
             await cancel_run(RecordingAgent(), run)
             states.append(await read_state(run))
 
@@ -81,6 +81,7 @@ def test_result_suffices_after_a_record_that_does_not_decide_the_outcome(state):
         run = await start_idle_run()
         control = replace(await find_latest_control(run), state=state, decides_outcome=False)
         await run.client.put(run.keys.get_control(0), encode_record(control))
+        await run.client.delete([run.keys.get_control_copies(0).backup])
         await commit_result(run)
         await cancel_run(agent, run)
         await prune_run(agent, run, abandon=True)

@@ -15,7 +15,7 @@ from scatterfit.worker.replica import ReplicaKeeper
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario
-from simulation.store import StoreConnection
+from simulation.store import SimulatedStore, StoreConnection
 from simulation.world import simulate
 
 BASE = Scenario(shard_count=4, round_count=3, is_client_attached=False, reader_count=1)
@@ -53,17 +53,22 @@ def test_skipped_parent_check(expect_violation):
 
 
 def test_503_read_as_absent(expect_violation):
-    get = StoreConnection.get
+    send_request = SimulatedStore.send_request
 
-    async def get_or_report_absent(self, *arguments):
+    async def send_or_report_absent(self, agent, method, *arguments):
         try:
-            return await get(self, *arguments)
+            return await send_request(self, agent, method, *arguments)
         except StoreThrottledError as error:
+            if method == "list":
+                return []
             raise ObjectNotFoundError(str(error)) from None
 
-    fault = Fault("throttle", "manifests/*", ("get",), probability=0.5, max_count=math.inf)
-    scenario = replace(BASE, round_count=8, faults=(fault,))
-    patch = (StoreConnection, "get", get_or_report_absent)
+    faults = tuple(
+        Fault("throttle", key, ("get", "list"), probability=0.5, max_count=math.inf)
+        for key in ("manifests/*", "backups/commit-*")
+    )
+    scenario = replace(BASE, round_count=30, faults=faults)
+    patch = (SimulatedStore, "send_request", send_or_report_absent)
     expect_violation(scenario, [patch], 3, "expected at least")
 
 

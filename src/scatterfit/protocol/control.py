@@ -3,20 +3,27 @@
 Every change creates the next epoch, so only one of several rivals acts.
 """
 
+import re
 from typing import Literal
 
 import msgspec
 
 from scatterfit.billing import USD_PER_GB_SECOND
 from scatterfit.config.job import LimitsConfig
-from scatterfit.protocol.records import (
-    create_record,
-    find_last_record,
-    read_record,
-    wait_until_visible,
-)
-from scatterfit.protocol.run import Run
+from scatterfit.errors import CorruptObjectError
+from scatterfit.protocol.backups import create_both_copies, read_either_copy
+from scatterfit.protocol.records import find_last_record, wait_until_visible
+from scatterfit.protocol.replay import Replay
+from scatterfit.protocol.run import Run, list_last_index
 
+REPAIRABLE_FAILURE = re.compile(
+    r"(?!abandoned while )("
+    r".*: the file (changed|was deleted) during the run$"
+    r"|the run needs kernel version |cannot invoke |.* raised (ModuleNotFound|Import)Error\n"
+    r"|version \d+ is damaged: |staged part |the manifest of round \d+ breaks the chain"
+    r"|runs/\S+ (does not match its checksum|is not a valid record))"
+)
+"""The reasons for which release 0.1.0 recorded `failed`, although a repair lets the run go on."""
 REQUEST_COST_ALLOWANCE = 1.25
 """The bill of a run, as a multiple of its function time."""
 
@@ -33,7 +40,7 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     """A unique id of the writer, by which it recognizes its own record."""
     time: float
     state: Literal["running", "stalled", "failed", "cancelled", "succeeded"]
-    """No record follows `succeeded`."""
+    """Only the records of a replay follow `succeeded`."""
     decides_outcome: bool = False
     """Whether success takes a `succeeded` record. Release 0.1.0 wrote none: its result sufficed."""
     reason: str
@@ -41,6 +48,8 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     fleet: Fleet
     limits: LimitsConfig
     generation: int = 0
+    replay: Replay | None = None
+    """The committed rounds that the current workers compute again before the open round."""
     launch_epoch: int
     """The epoch that started the current workers. Workers of another launch exit."""
     launch_time: float
@@ -62,8 +71,58 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
         return min(30.0, max(12.0, self.limits.stall_timeout_seconds / 4))
 
 
-async def read_control(run: Run, epoch: int) -> Control | None:
-    return await read_record(run.client, run.keys.get_control(epoch), Control)
+async def read_control(run: Run, epoch: int, is_poll: bool = False) -> Control | None:
+    """Return the record of `epoch`, if it exists. One with no intact copy counts as a stall."""
+    try:
+        copies = run.keys.get_control_copies(epoch)
+        stored = await read_either_copy(run.client, copies, Control, is_poll)
+    except CorruptObjectError as error:
+        return await _derive_lost_control(run, epoch, str(error))
+    if stored is None:
+        return None
+    control = stored.record
+    is_released_failure = control.state == "failed" and not control.decides_outcome
+    if is_released_failure and REPAIRABLE_FAILURE.match(control.reason):
+        return msgspec.structs.replace(control, state="stalled", is_invalid_input=False)
+    return control
+
+
+async def _derive_lost_control(run: Run, epoch: int, reason: str) -> Control:
+    """Return a record that stops the workers and lets `resume` continue the log."""
+    for previous_epoch in reversed(range(epoch)):
+        if previous := await read_control(run, previous_epoch):
+            break
+    else:
+        previous = create_first_control(run, author="", time=run.spec.submit_time)
+    # The lost record may have been `succeeded`, so a committed result decides.
+    return msgspec.structs.replace(
+        previous, epoch=epoch, author="", state="stalled", reason=reason, decides_outcome=False
+    )
+
+
+def create_first_control(run: Run, author: str, time: float) -> Control:
+    workers = run.spec.job.workers
+    assert workers.count and workers.memory_mb
+    return Control(
+        epoch=0,
+        author=author,
+        time=time,
+        state="running",
+        decides_outcome=True,
+        reason="submitted",
+        fleet=Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds),
+        limits=run.spec.job.limits,
+        launch_epoch=0,
+        launch_time=time,
+        launched_count=get_launched_count(run, workers.count),
+    )
+
+
+def get_launched_count(run: Run, worker_count: int) -> int:
+    """Return how many of `worker_count` workers the open round can use."""
+    if run.get_open_round_index() == 0 and run.spec.staging_worker_count:
+        return min(worker_count, run.spec.staging_worker_count)
+    return worker_count
 
 
 async def find_latest_control(
@@ -71,9 +130,16 @@ async def find_latest_control(
 ) -> Control:
     """Return the newest record, given one that was read earlier or an epoch that exists."""
     first_epoch = min_epoch if known is None else known.epoch + 1
+    if known is None and not run.is_worker:
+        first_epoch = max(first_epoch, await list_last_index(run.client, run.keys.control_prefix))
+
+    async def read_epoch(epoch: int) -> Control | None:
+        # A worker polls in every round. If it misses a record, its own append finds the backup.
+        is_known_to_exist = known is None and epoch == first_epoch
+        return await read_control(run, epoch, is_poll=run.is_worker and not is_known_to_exist)
 
     async def find_record() -> Control | None:
-        return await find_last_record(lambda epoch: read_control(run, epoch), first_epoch) or known
+        return await find_last_record(read_epoch, first_epoch) or known
 
     control = await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
     if control.state == "succeeded":  # The store may show this record before the result.
@@ -89,4 +155,13 @@ async def append_control(
     record = msgspec.structs.replace(
         previous, epoch=epoch, author=author, time=time, decides_outcome=True, **changes
     )
-    return await create_record(run.client, run.keys.get_control(epoch), record)
+    return await create_control(run, record)
+
+
+async def create_control(run: Run, control: Control) -> Control:
+    """Store `control` unless its epoch exists, and return the record that the epoch holds."""
+    try:
+        copies = run.keys.get_control_copies(control.epoch)
+        return (await create_both_copies(run.client, copies, control)).record
+    except CorruptObjectError as error:
+        return await _derive_lost_control(run, control.epoch, str(error))

@@ -13,6 +13,7 @@ from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.versions import list_replayed_generations
 from scatterfit.storage.interface import Location
 
 RETAINED_ROUND_COUNT = 2
@@ -74,7 +75,7 @@ async def remove_active_markers(run: Run, control: Control | None = None) -> Non
 
 
 async def prune_versions(run: Run, kept_count: int) -> list[int]:
-    """Delete all versions but the last `kept_count`, and the slices that no manifest names.
+    """Delete all versions but the last `kept_count`, and the slices that no record names.
 
     Returns the versions that this call pruned. The latest version is never pruned.
     """
@@ -91,9 +92,10 @@ async def prune_versions(run: Run, kept_count: int) -> list[int]:
         await wait_until_visible(run.client, partial(run.client.head, marker), marker.key)
     kept_keys: set[Location] = set()
     for version in range(first_kept_version, latest_version + 1):
-        generation = (await run.get_commit(version)).manifest.generation
-        tasks = (Task(version, Step.SLICE, index) for index in run.topology.shards)
-        kept_keys.update(run.keys.get_output(task, generation) for task in tasks)
+        manifest = (await run.get_commit(version)).manifest
+        for generation in (manifest.generation, *await list_replayed_generations(run, version)):
+            tasks = (Task(version, Step.SLICE, index) for index in run.topology.shards)
+            kept_keys.update(run.keys.get_output(task, generation) for task in tasks)
     version_offset = len(f"{run.keys.prefix}versions/")
     await run.client.delete(
         location

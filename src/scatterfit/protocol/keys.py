@@ -3,6 +3,7 @@
 import re
 import zlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.topology import Step, Task
@@ -10,6 +11,13 @@ from scatterfit.storage.interface import Location
 
 RUN_INDEX_PREFIX = "index/"
 ACTIVE_RUN_PREFIX = "active/"
+
+
+class RecordCopies(NamedTuple):
+    """The two keys of a record that has a backup."""
+
+    primary: Location
+    backup: Location
 
 
 class KeyLayout:
@@ -23,6 +31,9 @@ class KeyLayout:
         self.prefix = f"runs/{run_id}/"
         self.spec = self._get_record("spec.json")
         self.result = self._get_record("result.json")
+        self.spec_copies = RecordCopies(self.spec, self._get_record("backups/run"))
+        self.manifest_prefix = self._get_record("manifests/")
+        self.prune_prefix = self._get_record("pruned/")
         self.control_prefix = self._get_record("control/")
         self.liveness_prefix = self._get_record("liveness/")
         self.report_prefix = self._get_record("reports/")
@@ -38,11 +49,26 @@ class KeyLayout:
     def get_manifest(self, version: int) -> Location:
         return self._get_record(f"manifests/{version:04}.json")
 
+    def get_commit_backup(self, round_index: int) -> Location:
+        return self._get_record(f"backups/commit-{round_index:04}")
+
+    def get_replay_prefix(self, round_index: int) -> Location:
+        return self._get_record(f"replays/{round_index:04}/")
+
+    def get_replay_copies(self, round_index: int, generation: int) -> RecordCopies:
+        return RecordCopies(
+            self._get_record(f"replays/{round_index:04}/{generation:04}.json"),
+            self._get_record(f"replays/{round_index:04}/{generation:04}.backup"),
+        )
+
     def get_prune_marker(self, version: int) -> Location:
         return self._get_record(f"pruned/{version:04}")
 
     def get_control(self, epoch: int) -> Location:
         return self._get_record(f"control/{epoch:04}.json")
+
+    def get_control_copies(self, epoch: int) -> RecordCopies:
+        return RecordCopies(self.get_control(epoch), self._get_record(f"backups/epoch-{epoch:04}"))
 
     def get_claim(self, launch_epoch: int, worker_index: int, attempt: int) -> Location:
         return self._get_record(f"liveness/{launch_epoch}/{worker_index}/claim-{attempt}.json")

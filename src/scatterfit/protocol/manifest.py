@@ -36,6 +36,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Round 0 only: what each shard's staging task returned."""
     evaluation: Evaluation | None = None
     """Only in the final manifest, the run's result."""
+    original_digest: str | None = None
+    """Only if the round was computed again: the digest by which the chain knows this manifest."""
 
 
 class Commit(NamedTuple):
@@ -47,3 +49,8 @@ class Commit(NamedTuple):
     @property
     def round_index(self) -> int:
         return self.manifest.round_index
+
+
+def create_commit(manifest: Manifest, checksum: str) -> Commit:
+    """Return the commit of a stored manifest whose record has `checksum`."""
+    return Commit(manifest, manifest.original_digest or checksum)

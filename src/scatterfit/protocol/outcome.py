@@ -11,7 +11,13 @@ from scatterfit.protocol.run import Run
 
 def has_succeeded(run: Run, control: Control) -> bool:
     """Return whether `control` and the commits that `run` has seen prove success. It is final."""
-    return run.is_finished() and (control.state == "succeeded" or not control.decides_outcome)
+    return run.is_finished() and accepts_result(control)
+
+
+def accepts_result(control: Control) -> bool:
+    """Return whether a committed result counts, if `control` is the last record."""
+    is_repair = control.replay is not None and control.replay.follows_success
+    return control.state == "succeeded" or not control.decides_outcome or is_repair
 
 
 async def read_success(run: Run) -> bool:

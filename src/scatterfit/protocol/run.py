@@ -1,18 +1,14 @@
 """A run in the store: its spec and its chain of manifests."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.grid import create_grid
-from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.manifest import Commit, Manifest
-from scatterfit.protocol.records import (
-    decode_record,
-    encode_record,
-    find_last_record,
-    read_record_with_digest,
-    wait_until_visible,
-)
+from scatterfit.protocol.backups import create_both_copies, read_either_copy
+from scatterfit.protocol.keys import KeyLayout, RecordCopies
+from scatterfit.protocol.manifest import Commit, Manifest, create_commit
+from scatterfit.protocol.records import encode_record, find_last_record, wait_until_visible
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Topology
 from scatterfit.storage.client import StoreClient
@@ -31,18 +27,28 @@ class Run:
         self.topology = Topology(grid, spec.round_count)
         self.latest: Commit | None = None
         """The newest commit that this object has seen. It never moves backwards."""
+        self.is_worker = False
+        """Whether searches save the requests that only find a deleted record sooner."""
         self._commits: dict[int, Commit] = {}
+        self._has_listed_manifests = False
+
+    def get_manifest_copies(self, round_index: int) -> RecordCopies:
+        is_result = round_index == self.topology.result_round_index
+        primary = self.keys.result if is_result else self.keys.get_manifest(round_index)
+        return RecordCopies(primary, self.keys.get_commit_backup(round_index))
 
     def get_manifest_location(self, round_index: int) -> Location:
-        is_result = round_index == self.topology.result_round_index
-        return self.keys.result if is_result else self.keys.get_manifest(round_index)
+        return self.get_manifest_copies(round_index).primary
 
-    async def read_commit(self, round_index: int) -> Commit | None:
-        """Return the commit of a round, or None if the round is not committed."""
+    async def read_commit(self, round_index: int, is_poll: bool = False) -> Commit | None:
+        """Return the commit of a round, or None if the round is not committed.
+
+        With `is_poll`, a manifest that was deleted counts as not committed.
+        """
         if round_index not in self._commits and round_index <= self.topology.result_round_index:
-            location = self.get_manifest_location(round_index)
-            if record := await read_record_with_digest(self.client, location, Manifest):
-                self._add_commit(round_index, Commit(*record))
+            copies = self.get_manifest_copies(round_index)
+            if stored := await read_either_copy(self.client, copies, Manifest, is_poll):
+                self._add_commit(round_index, create_commit(stored.record, stored.checksum))
         return self._commits.get(round_index)
 
     async def get_commit(self, round_index: int) -> Commit:
@@ -51,8 +57,24 @@ class Run:
         return await wait_until_visible(self.client, lambda: self.read_commit(round_index), key)
 
     async def find_latest_commit(self) -> Commit | None:
-        await find_last_record(self.read_commit, self.get_open_round_index())
+        """Return the newest commit, or raise `CorruptObjectError` if no copy of it is intact."""
+        if not self.is_worker and not self._has_listed_manifests:
+            if (round_index := await self.list_last_round_index()) >= 0:
+                await self.get_commit(round_index)
+            self._has_listed_manifests = True
+        poll_commit = partial(self.read_commit, is_poll=True)
+        while await self.read_commit(self.get_open_round_index()):
+            await find_last_record(poll_commit, self.get_open_round_index())
         return self.latest
+
+    async def list_last_round_index(self) -> int:
+        """Return the last round that has a manifest, or -1. A listing sees past a gap."""
+        if await self.client.head(self.keys.result):
+            return self.topology.result_round_index
+        return await list_last_index(self.client, self.keys.manifest_prefix)
+
+    async def is_pruned(self, version: int) -> bool:
+        return await self.client.head(self.keys.get_prune_marker(version)) is not None
 
     def get_open_round_index(self) -> int:
         """Return the first round that is not known to be committed."""
@@ -64,12 +86,11 @@ class Run:
 
     async def commit(self, manifest: Manifest) -> Commit:
         """Commit `manifest` unless its round is committed, and return the commit that counts."""
-        location = self.get_manifest_location(manifest.round_index)
-        data = encode_record(manifest)
-        if await self.client.create(location, data):
-            commit = Commit(*decode_record(data, Manifest, location.key))
-            self._add_commit(manifest.round_index, commit)
-        return await self.get_commit(manifest.round_index)
+        copies = self.get_manifest_copies(manifest.round_index)
+        stored = await create_both_copies(self.client, copies, manifest)
+        commit = create_commit(stored.record, stored.checksum)
+        self._add_commit(manifest.round_index, commit)
+        return commit
 
     def _add_commit(self, round_index: int, commit: Commit) -> None:
         manifest = commit.manifest
@@ -86,9 +107,16 @@ class Run:
             self.latest = commit
 
 
+async def list_last_index(client: StoreClient, prefix: Location) -> int:
+    """Return the highest index among the keys `INDEX.json` under `prefix`, or -1."""
+    listing = await client.list_objects(prefix)
+    names = (info.key.removeprefix(prefix.key).removesuffix(".json") for info in listing)
+    return max((int(name) for name in names if name.isdecimal()), default=-1)
+
+
 async def read_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run | None:
-    record = await read_record_with_digest(client, KeyLayout(run_id, buckets).spec, RunSpec)
-    return None if record is None else Run(client, *record)
+    stored = await read_either_copy(client, KeyLayout(run_id, buckets).spec_copies, RunSpec)
+    return None if stored is None else Run(client, stored.record, stored.checksum)
 
 
 async def open_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run:
@@ -100,13 +128,9 @@ async def open_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> 
 
 async def create_run(client: StoreClient, spec: RunSpec) -> Run:
     """Store `spec`. Its run id must be new."""
-    keys = KeyLayout(spec.run_id, spec.buckets)
-    data = encode_record(spec)
-    run = Run(client, *decode_record(data, RunSpec, keys.spec.key))
-    await client.create(keys.spec, data)
-    stored = await wait_until_visible(
-        client, lambda: read_run(client, spec.buckets, spec.run_id), keys.spec.key
-    )
-    if stored.spec_digest != run.spec_digest:
+    copies = KeyLayout(spec.run_id, spec.buckets).spec_copies
+    stored = await create_both_copies(client, copies, spec)
+    if stored.data != encode_record(spec):
         raise InvalidJobError(f"run {spec.run_id} already exists")
-    return run
+    await wait_until_visible(client, lambda: client.head(copies.primary), copies.primary.key)
+    return Run(client, stored.record, stored.checksum)

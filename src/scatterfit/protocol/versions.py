@@ -1,33 +1,42 @@
 """Reading committed versions. Readers go through a manifest, never through a listing."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from scatterfit.buffers import Buffer
 from scatterfit.concurrency import gather
-from scatterfit.errors import CorruptObjectError, VersionPrunedError
+from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
 from scatterfit.models.interface import SliceState
-from scatterfit.protocol.manifest import Commit
+from scatterfit.protocol.backups import read_intact_copy
+from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.outputs import MAX_READ_SIZE, RoundOutputs, check_digest
-from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import OPTIMIZER_SECTION, PARAMETER_SECTION, Step, Task
+from scatterfit.protocol.visibility import wait_briefly
+from scatterfit.storage.interface import Location
+
+SliceRead = Callable[[RoundOutputs, Task], Awaitable[list[Section] | None]]
 
 SLICE_BYTES_PER_PARAMETER_BYTE = 3
 """The optimizer state is up to about twice as large as the parameters."""
 
 
 class Version:
-    """A committed version from 1 on. A read returns the committed bytes or raises."""
+    """A committed version from 1 on.
+
+    A read returns the committed bytes, or raises `VersionPrunedError` or `DamagedVersionError`.
+    """
 
     def __init__(self, run: Run, parent: Commit, commit: Commit) -> None:
         self.manifest = commit.manifest
         self.outputs = RoundOutputs(run, parent, commit.manifest.generation)
         self._run = run
+        self._parent = parent
 
     async def read_section(self, slice_index: int, section_index: int) -> Buffer:
-        async def read_sections(task: Task) -> list[Section] | None:
-            section = await self.outputs.read_section(task, section_index)
+        async def read_sections(outputs: RoundOutputs, task: Task) -> list[Section] | None:
+            section = await outputs.read_section(task, section_index)
             return None if section is None else [section]
 
         return (await self._read_committed(slice_index, read_sections))[0].payload
@@ -39,35 +48,64 @@ class Version:
         if size > MAX_READ_SIZE:
             indices = (PARAMETER_SECTION, OPTIMIZER_SECTION)
             return SliceState(*await gather(self.read_section(slice_index, i) for i in indices))
-        _, parameters, optimizer_state = await self._read_committed(
-            slice_index, lambda task: self.outputs.read_object(task, size)
-        )
+        _, parameters, optimizer_state = await self.read_slice(slice_index, size)
         return SliceState(parameters.payload, optimizer_state.payload)
 
-    async def _read_committed(
-        self, slice_index: int, read: Callable[[Task], Awaitable[list[Section] | None]]
-    ) -> list[Section]:
+    async def read_slice(self, slice_index: int, expected_size: int = 0) -> list[Section]:
+        """Return all sections of a slice. `expected_size` only delays the hedge."""
+        return await self._read_committed(
+            slice_index, lambda outputs, task: outputs.read_object(task, expected_size)
+        )
+
+    async def _read_committed(self, slice_index: int, read: SliceRead) -> list[Section]:
+        """Read the slice that the manifest names, or else a copy that a replay has written."""
         version = self.manifest.round_index
         task = Task(version, Step.SLICE, slice_index)
         digest = self.manifest.slice_digests[slice_index]
 
-        async def read_once() -> list[Section] | None:
+        async def read_generation(outputs: RoundOutputs) -> list[Section] | None:
+            sections = await read(outputs, task)
+            return sections and [check_digest(section, digest) for section in sections]
+
+        async def read_any_generation() -> list[Section] | None:
+            corruption = None
             try:
-                if sections := await read(task):
-                    return [check_digest(section, digest) for section in sections]
+                if sections := await read_generation(self.outputs):
+                    return sections
             except CorruptObjectError as error:
-                await self._check_not_pruned()
-                raise CorruptObjectError(f"version {version} is damaged: {error}") from None
-            await self._check_not_pruned()
+                corruption = str(error)
+            if await self._run.is_pruned(version):
+                raise VersionPrunedError(f"version {version} of {self.manifest.run_id} was pruned")
+            for generation in await list_replayed_generations(self._run, version):
+                with suppress(CorruptObjectError):
+                    outputs = RoundOutputs(self._run, self._parent, generation)
+                    if sections := await read_generation(outputs):
+                        return sections
+            if corruption is not None:
+                raise DamagedVersionError(self.manifest.run_id, version, corruption)
             return None
 
-        key = self.outputs.get_location(task).key
-        return await wait_until_visible(self._run.client, read_once, key)
+        if sections := await wait_briefly(read_any_generation):
+            return sections
+        cause = f"{self.outputs.get_location(task).key} is missing"
+        raise DamagedVersionError(self.manifest.run_id, version, cause)
 
-    async def _check_not_pruned(self) -> None:
-        version = self.manifest.round_index
-        if await self._run.client.head(self._run.keys.get_prune_marker(version)):
-            raise VersionPrunedError(f"version {version} of {self.manifest.run_id} was pruned")
+
+async def list_replayed_generations(run: Run, version: int) -> list[int]:
+    """Return the generations that hold further copies of a version's slices, newest first."""
+    prefix = run.keys.get_replay_prefix(version)
+    generations = set()
+    for info in await run.client.list_objects(prefix):
+        if stored := await read_intact_copy(
+            run.client, Location(prefix.bucket, info.key), Manifest
+        ):
+            generations.add(stored.record.generation)
+    return sorted(generations, reverse=True)
+
+
+async def is_superseded(run: Run, error: DamagedVersionError) -> bool:
+    """Return whether the damaged version belongs to `run` and has a successor."""
+    return error.run_id == run.spec.run_id and await run.read_commit(error.version + 1) is not None
 
 
 async def open_version(run: Run, version: int) -> Version:

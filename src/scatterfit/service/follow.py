@@ -7,9 +7,10 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.concurrency import TaskScope
-from scatterfit.errors import FunctionError, StoreUnavailableError
-from scatterfit.protocol.control import find_latest_control
+from scatterfit.errors import FunctionError, RepairError, StoreUnavailableError
+from scatterfit.protocol.control import Control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded
+from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult, correct_wall_seconds, derive_stall, describe_run
 from scatterfit.worker.runtime import Agent
@@ -51,6 +52,26 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
         "may be committed: once the store answers, `status` shows them and `resume` keeps them"
     )
     return replace(result, reason=reason, is_version_lower_bound=True)
+
+
+async def follow_replay(agent: Agent, run: Run, control: Control) -> None:
+    """Return when the replay of `control`, if any, has ended.
+
+    Raises `RepairError` if it did not repair a run that has succeeded, whose status hides that.
+    """
+
+    async def poll_until_end() -> None:
+        nonlocal control
+        while control.state == "running" and await is_replay_open(run, control.replay):
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            control = await find_latest_control(run, control)
+
+    async with TaskScope() as scope:
+        scope.start(_act_as_watchdog(agent, apply_replay(run, control.replay)))
+        await scope.wait_for(scope.start(poll_until_end()))
+    replay = control.replay
+    if replay is not None and replay.follows_success and await is_replay_open(run, replay):
+        raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
 
 
 async def _act_as_watchdog(agent: Agent, run: Run) -> None:

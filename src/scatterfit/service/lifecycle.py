@@ -6,10 +6,12 @@ from msgspec.structs import asdict
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.table import Table
-from scatterfit.errors import FunctionError
+from scatterfit.errors import FunctionError, RepairError
 from scatterfit.protocol.control import Control, Fleet, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded, record_success
+from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
+from scatterfit.service.repair import prepare_repair
 from scatterfit.worker.launch import relaunch_fleet
 from scatterfit.worker.runtime import Agent
 from scatterfit.worker.watchdog import read_activity
@@ -61,12 +63,16 @@ async def resume_run(
 ) -> Control:
     """Make sure that `run` has workers with the requested settings, and return the last record.
 
-    A run that has succeeded or failed stays as it is, and so does a live one unless `changes`
-    alters a setting. `is_fleet_alive` is what the platform reports. With None, the store is
-    observed for up to the inactivity timeout.
+    A run that has failed stays as it is. So does one that has succeeded, or a live one unless
+    `changes` alters a setting, provided that it needs no repair. `is_fleet_alive` is what the
+    platform reports. With None, the store is observed for up to the inactivity timeout.
     """
     control = await find_latest_control(run)
-    await run.find_latest_commit()
+    replay = None if control.state == "failed" else await prepare_repair(run, control)
+    run = await read_replay_view(run, replay)
+    if replay is not None and not await is_replay_open(run, control.replay):
+        fleet, limits = changes.apply_to(control, run.spec.shard_count)
+        return await _relaunch_run(agent, run, control, fleet, limits, replay)
     while control.state not in ("failed", "succeeded") and not has_succeeded(run, control):
         if run.is_finished():  # The result arrived after a cancellation, or its worker died.
             control = await _accept_result(agent, run, control)
@@ -77,7 +83,7 @@ async def resume_run(
                 is_fleet_alive = await _observe_fleet(agent, run)
             if is_fleet_alive or run.is_finished():
                 break
-        control = await _relaunch_run(agent, run, control, fleet, limits)
+        control = await _relaunch_run(agent, run, control, fleet, limits, replay)
         if control.author == agent.agent_id or control.state == "cancelled":
             break
         is_fleet_alive = True  # If the rival's record says running, it has workers.
@@ -108,9 +114,18 @@ async def _observe_fleet(agent: Agent, run: Run) -> bool:
 
 
 async def _relaunch_run(
-    agent: Agent, run: Run, control: Control, fleet: Fleet, limits: LimitsConfig
+    agent: Agent,
+    run: Run,
+    control: Control,
+    fleet: Fleet,
+    limits: LimitsConfig,
+    replay: Replay | None,
 ) -> Control:
+    """An earlier replay is dropped, since the damaged object may have been restored."""
+
     async def stall_run(previous: Control, reason: str) -> Control:
+        if replay is not None and replay.follows_success:
+            raise RepairError(f"cannot repair run {run.spec.run_id}: {reason}")
         now = agent.get_wall_time()
         return await append_control(
             run, previous, agent.agent_id, now, state="stalled", reason=reason
@@ -127,7 +142,15 @@ async def _relaunch_run(
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
     try:
         return await relaunch_fleet(
-            agent, run, control, "resumed", seconds, fleet=fleet, limits=limits
+            agent,
+            run,
+            control,
+            "resumed",
+            seconds,
+            fleet=fleet,
+            limits=limits,
+            replay=replay,
+            generation=control.generation + (replay is not None),
         )
     except FunctionError as error:
         latest = await find_latest_control(run, control)

@@ -10,16 +10,15 @@ from scatterfit.config.job import Job
 from scatterfit.errors import FunctionError, StoreError
 from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.models.interface import KERNEL_VERSION, LAYOUT_VERSION
-from scatterfit.protocol.control import Control, Fleet, append_control
+from scatterfit.protocol.control import append_control, create_control, create_first_control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Manifest
-from scatterfit.protocol.records import create_record
 from scatterfit.protocol.run import Run, create_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.worker.inputs import Inputs
-from scatterfit.worker.launch import get_launched_count, launch_fleet
+from scatterfit.worker.launch import launch_fleet
 from scatterfit.worker.runtime import Agent
 
 LONG_STAGING_BYTES = 200 << 20
@@ -71,23 +70,10 @@ async def store_run(client: StoreClient, spec: RunSpec) -> Run:
 async def activate_run(agent: Agent, run: Run) -> None:
     """Write the first records. Of several callers, the author of epoch 0 starts the workers."""
     client, spec, keys = run.client, run.spec, run.keys
-    workers, now = spec.job.workers, agent.get_wall_time()
-    assert workers.count and workers.memory_mb
-    control = Control(
-        epoch=0,
-        author=agent.agent_id,
-        time=now,
-        state="running",
-        decides_outcome=True,
-        reason="submitted",
-        fleet=Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds),
-        limits=spec.job.limits,
-        launch_epoch=0,
-        launch_time=now,
-        launched_count=get_launched_count(run, workers.count),
-    )
+    now = agent.get_wall_time()
+    control = create_first_control(run, agent.agent_id, now)
     writes = [
-        create_record(client, keys.get_control(0), control),
+        create_control(run, control),
         client.create(keys.index_marker, b""),
         client.create(keys.get_active_marker(0), b""),
     ]
@@ -102,7 +88,7 @@ async def activate_run(agent: Agent, run: Run) -> None:
     try:
         await launch_fleet(agent, run, control)
     except FunctionError as error:
-        await append_control(run, control, agent.agent_id, now, state="failed", reason=str(error))
+        await append_control(run, control, agent.agent_id, now, state="stalled", reason=str(error))
 
 
 async def _check_conditional_writes(client: StoreClient, prefix: Location) -> None:

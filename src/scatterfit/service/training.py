@@ -24,7 +24,7 @@ from scatterfit.service.compilation import start_compilation, wait_for_compilati
 from scatterfit.service.connection import Connection, PlatformSource, open_connection
 from scatterfit.service.defaults import log_unused_workers, resolve_computation, resolve_job
 from scatterfit.service.export import export_run, write_export
-from scatterfit.service.follow import ProgressCallback, follow_run
+from scatterfit.service.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs
 from scatterfit.service.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.liveness import fetch_fleet_report
@@ -90,7 +90,8 @@ def resume(
     """Continue a run from its latest version, then follow it like `train` unless `detach`.
 
     A live run keeps its workers unless `changes` alters a setting. A run that has succeeded or
-    failed returns its result.
+    failed returns its result. Damaged records and versions are repaired first, also those of a run
+    that has succeeded, which raises `RepairError` if that is impossible.
     """
     if output_directory is not None:
         if detach:
@@ -105,9 +106,10 @@ def resume(
         check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
         fleet = await fetch_fleet_report(connection.platform, run_id)
         is_alive = fleet.is_alive(control.launch_time, agent.get_wall_time()) if fleet else None
-        await resume_run(agent, run, changes, is_alive)
+        control = await resume_run(agent, run, changes, is_alive)
         if detach:
             return await read_billed_status(connection, run)
+        await follow_replay(agent, run, control)
         return await finish_run(connection, run, output_directory, on_progress)
 
     return operate_on_run(run_id, platform, resume_and_finish, keep_running=detach)

@@ -3,15 +3,13 @@
 import msgspec
 
 from scatterfit.concurrency import map_concurrently
-from scatterfit.errors import CorruptObjectError, VersionPrunedError
+from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
+from scatterfit.protocol.backups import read_copy, read_intact_copy
 from scatterfit.protocol.coverage import check_complete
-from scatterfit.protocol.manifest import Commit, Manifest
-from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.records import read_record_with_digest
+from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Payloads, Section
-from scatterfit.protocol.topology import Step, Task
-from scatterfit.storage.interface import Location
+from scatterfit.protocol.versions import Version
 
 SLICE_CONCURRENCY = 16
 
@@ -34,15 +32,15 @@ async def verify_run(run: Run) -> Verification:
     """
     result = Verification(run_id=run.spec.run_id)
     parent: Commit | None = None
-    for round_index in range(await _find_last_round_index(run) + 1):
+    for round_index in range(await find_last_round_index(run) + 1):
         commit = None
         try:
-            commit = await _read_commit(run, round_index)
+            commit = await _read_commit(run, round_index, result.problems)
             result.manifest_count += 1
             if parent is not None or round_index == 0:
                 _check_manifest(run, round_index, parent, commit.manifest)
             if parent is not None and round_index <= run.spec.round_count:
-                problems = await _verify_slices(run, parent, commit.manifest)
+                problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
                 result.verified_versions += [] if problems else [round_index]
         except VersionPrunedError:
@@ -54,23 +52,26 @@ async def verify_run(run: Run) -> Verification:
     return result
 
 
-async def _find_last_round_index(run: Run) -> int:
-    """Use a listing, since the search of a reader stops at a missing manifest."""
-    if await run.client.head(run.keys.result):
-        return run.topology.result_round_index
-    bucket, key = run.keys.get_manifest(0)
-    listing = await run.client.list_objects(Location(bucket, key.rpartition("/")[0] + "/"))
-    keys = {info.key for info in listing}
-    versions = range(run.spec.round_count + 1)
-    return max((n for n in versions if run.keys.get_manifest(n).key in keys), default=-1)
+async def find_last_round_index(run: Run) -> int:
+    """Return the last round that has a manifest or its backup, intact or not, or -1."""
+    round_index = await run.list_last_round_index()
+    while await run.client.head(run.keys.get_commit_backup(round_index + 1)):
+        round_index += 1
+    return round_index
 
 
-async def _read_commit(run: Run, round_index: int) -> Commit:
-    location = run.get_manifest_location(round_index)
-    record = await read_record_with_digest(run.client, location, Manifest)
-    if record is None:
-        raise CorruptObjectError(f"{location.key} is missing")
-    return Commit(*record)
+async def _read_commit(run: Run, round_index: int, problems: list[str]) -> Commit:
+    """Add to `problems` if the manifest is damaged and its backup is intact."""
+    copies = run.get_manifest_copies(round_index)
+    try:
+        stored = await read_copy(run.client, copies.primary, Manifest)
+        if stored is None:
+            raise CorruptObjectError(f"{copies.primary.key} is missing")
+    except CorruptObjectError as error:
+        if (stored := await read_intact_copy(run.client, copies.backup, Manifest)) is None:
+            raise
+        problems.append(f"round {round_index}: {error}; `resume` restores it from its backup")
+    return create_commit(stored.record, stored.checksum)
 
 
 def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest: Manifest) -> None:
@@ -85,29 +86,22 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
         raise CorruptObjectError(f"the manifest names {len(manifest.slice_digests)} slices")
 
 
-async def _verify_slices(run: Run, parent: Commit, manifest: Manifest) -> list[str]:
-    version, outputs = manifest.round_index, RoundOutputs(run, parent, manifest.generation)
-
-    async def check_not_pruned() -> None:
-        if await run.client.head(run.keys.get_prune_marker(version)):
-            raise VersionPrunedError
+async def verify_version(run: Run, version: Version) -> list[str]:
+    """Return a problem for each slice that has no intact copy, or raise `VersionPrunedError`."""
+    number = version.manifest.round_index
 
     async def verify_slice(index: int) -> str | None:
-        task = Task(version, Step.SLICE, index)
         try:
-            sections = await outputs.read_object(task)
-            if sections is None:
-                raise CorruptObjectError(f"{outputs.get_location(task).key} is missing")
-            _check_slice(sections, manifest, index)
+            _check_slice(await version.read_slice(index), version.manifest, index)
         except CorruptObjectError as error:
-            return f"version {version}, slice {index}: {error}"
+            cause = error.cause if isinstance(error, DamagedVersionError) else error
+            return f"version {number}, slice {index}: {cause}"
         return None
 
-    await check_not_pruned()
+    if await run.is_pruned(number):
+        raise VersionPrunedError
     results = await map_concurrently(verify_slice, run.topology.shards, SLICE_CONCURRENCY)
-    if problems := list(filter(None, results)):
-        await check_not_pruned()
-    return problems
+    return list(filter(None, results))
 
 
 def _check_slice(sections: list[Section], manifest: Manifest, index: int) -> None:

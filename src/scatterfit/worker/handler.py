@@ -18,7 +18,7 @@ import uvloop
 from scatterfit.concurrency import ThreadBridge
 from scatterfit.config.model import ModelConfig
 from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.errors import ModelError
+from scatterfit.errors import WorkerImageError
 from scatterfit.models.interface import KERNEL_VERSION, Model
 from scatterfit.models.pages import release_reserved_pages, reserve_pages
 from scatterfit.models.shape import ROW_SHAPES
@@ -168,7 +168,7 @@ def _create_model(run: Run, summary: InputSummary) -> Model:
 
     spec = run.spec
     if spec.kernel_version != KERNEL_VERSION:
-        raise ModelError(
+        raise WorkerImageError(
             f"the run needs kernel version {spec.kernel_version}, "
             f"and the worker has {KERNEL_VERSION}"
         )

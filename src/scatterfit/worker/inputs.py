@@ -6,7 +6,12 @@ from scatterfit.buffers import Buffer
 from scatterfit.concurrency import ThreadBridge
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.interface import InputFile
-from scatterfit.errors import InvalidInputError, ObjectChangedError, StoreUnavailableError
+from scatterfit.errors import (
+    InputUnavailableError,
+    InvalidInputError,
+    ObjectChangedError,
+    StoreUnavailableError,
+)
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.storage.client import StoreClient
@@ -24,7 +29,7 @@ class Inputs(msgspec.Struct, frozen=True):
 
 
 async def read_input_range(client: StoreClient, file: InputFile, start: int, end: int) -> Buffer:
-    """Read from the version of `file` that the spec froze, or raise `InvalidInputError`."""
+    """Read from the version of `file` that the spec froze, or raise `InputUnavailableError`."""
 
     async def read_once() -> Buffer:
         location = Location(file.bucket, file.key)
@@ -33,7 +38,7 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
         except ObjectChangedError:
             raise InvalidInputError(f"{file.name}: the file changed during the run") from None
         if data is None:
-            raise InvalidInputError(f"{file.name}: the file was deleted during the run")
+            raise InputUnavailableError(f"{file.name}: the file was deleted during the run")
         if len(data) != end - start:
             raise StoreUnavailableError(f"{file.name}: the store returned a truncated body")
         return data

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.concurrency import gather
 from scatterfit.grid import split_evenly
-from scatterfit.protocol.control import Control, append_control
+from scatterfit.protocol.control import Control, append_control, get_launched_count
 from scatterfit.protocol.run import Run
 from scatterfit.worker.runtime import Agent, Invocation
 
@@ -36,16 +36,10 @@ async def launch_fleet(agent: Agent, run: Run, control: Control) -> None:
         run_id=run.spec.run_id,
         fleet=control.fleet,
         launch_epoch=control.launch_epoch,
+        replay=control.replay,
         worker_index=0,
     )
     await invoke_workers(agent.invoke, template, range(control.launched_count))
-
-
-def get_launched_count(run: Run, worker_count: int) -> int:
-    """Return how many of `worker_count` workers the open round can use."""
-    if run.get_open_round_index() == 0 and run.spec.staging_worker_count:
-        return min(worker_count, run.spec.staging_worker_count)
-    return worker_count
 
 
 async def relaunch_fleet(

@@ -4,13 +4,13 @@ import asyncio
 from contextlib import suppress
 
 from scatterfit.concurrency import TaskScope, gather, map_concurrently
-from scatterfit.errors import CorruptObjectError, VersionPrunedError
+from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
 from scatterfit.models.interface import Model, Replica
 from scatterfit.models.warm_start import remove_warm_start
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import DELTA_SECTION, PARAMETER_SECTION, Task
-from scatterfit.protocol.versions import Version, open_version
+from scatterfit.protocol.versions import Version, is_superseded, open_version
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.signals import RoundInterrupted
 from scatterfit.worker.timing import Timeline
@@ -69,10 +69,15 @@ class ReplicaKeeper:
                 self._version = target
             else:
                 next_version = await open_version(self._run, version + 1)
-                await self._apply_deltas(self._replica.result(), next_version)
-                self._version = version + 1
+                # Without these deltas, the next step loads the parameters of the target.
+                with suppress(DamagedVersionError):
+                    await self._apply_deltas(self._replica.result(), next_version)
+                    self._version = version + 1
         except VersionPrunedError:
             await self._run.find_latest_commit()
+        except DamagedVersionError as error:
+            if not await is_superseded(self._run, error):
+                raise
 
     async def _is_replay_faster(self, target: int) -> bool:
         """Return whether applying all deltas to version 0 beats loading version `target`."""

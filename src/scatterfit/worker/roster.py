@@ -16,6 +16,8 @@ from scatterfit.worker.timing import Durations, Timeline
 
 REINVOCATION_DELAYS_SECONDS = (15, 45, 180, 600)
 """An event can be dropped. It can also be queued behind a quota, so repetitions get rarer."""
+MAX_UNANSWERED_TAKEOVER_COUNT = 8
+"""More replacements that do not start indicate a quota, whose queue repetitions would lengthen."""
 
 
 class Roster:
@@ -157,6 +159,7 @@ class Roster:
             run_id=self._invocation.run_id,
             fleet=self._invocation.fleet,
             launch_epoch=self._invocation.launch_epoch,
+            replay=self._invocation.replay,
             worker_index=self.own_index,
             durations=self._durations.summarize(),
             elapsed_seconds=self._invocation.elapsed_seconds + self._timeline.get_elapsed_seconds(),
@@ -168,8 +171,10 @@ class Roster:
         index, waited_seconds = claim.worker_index, 0.0
         for delay in REINVOCATION_DELAYS_SECONDS:
             elapsed_seconds = invocation.elapsed_seconds + waited_seconds
+            is_quota_reached = len(self.held) > MAX_UNANSWERED_TAKEOVER_COUNT
             try:
-                await invoke(replace(invocation, elapsed_seconds=elapsed_seconds))
+                if not (waited_seconds and claim.kind == "takeover" and is_quota_reached):
+                    await invoke(replace(invocation, elapsed_seconds=elapsed_seconds))
             except FunctionError:
                 delay = REINVOCATION_DELAYS_SECONDS[0]
             await asyncio.sleep(delay)

@@ -142,7 +142,7 @@ class Round:
             await waiter.read_all(
                 f"read manifest after {self._first_step}",
                 [self._topology.get_commit_task(self._index)],
-                lambda task: worker.run.read_commit(task.round_index),
+                lambda task: worker.run.read_commit(task.round_index, is_poll=True),
             )
 
     async def _prefetch_deltas(self, task: Task) -> Task | None:

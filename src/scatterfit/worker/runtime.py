@@ -9,6 +9,7 @@ import msgspec
 from scatterfit.data.interface import RowBatch
 from scatterfit.models.interface import Model
 from scatterfit.protocol.control import Fleet
+from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 
@@ -21,6 +22,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     run_id: str
     fleet: Fleet
     launch_epoch: int
+    replay: Replay | None = None
+    """`Control.replay` of the launch."""
     worker_index: int
     descendant_count: int = 0
     """This invocation starts that many of the following worker indices."""

@@ -1,5 +1,6 @@
 """The tasks of a round. Each reads stored objects and creates exactly one."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, TypeVar
@@ -190,7 +191,8 @@ class Steps:
             **fields,
         )
         with self._record_work(task, "write manifest"):
-            commit = await worker.run.commit(manifest)
+            # Seeing the manifest interrupts the round, which must not cancel the backup.
+            commit = await asyncio.shield(worker.scope.start(worker.run.commit(manifest)))
         worker.scope.start(collect_garbage(worker.run, commit))
 
     def _keep_deltas(self, task: Task, headers: list[Header], deltas: list[Buffer]) -> None:

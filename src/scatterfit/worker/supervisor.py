@@ -4,7 +4,9 @@ import asyncio
 from typing import NoReturn
 
 from scatterfit.concurrency import get_monotonic_time
+from scatterfit.errors import DamagedVersionError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.replay import plan_next_replay, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.worker.diagnosis import describe_stall
 from scatterfit.worker.launch import relaunch_fleet
@@ -17,6 +19,7 @@ CORE_WORKER_COUNT = 8
 MIN_EARLY_EXIT_SECONDS = 40.0
 MIN_BUSY_TIMEOUT_SECONDS = 60.0
 MIN_PROGRESS_BYTES = 100_000
+MAX_REPLAY_ATTEMPT_COUNT = 10
 TICK_SECONDS = 0.5
 
 
@@ -62,15 +65,22 @@ class Supervisor:
         if self.control.generation == generation:
             await self._append(generation=generation + 1, reason=reason)
 
+    async def start_replay(self, error: DamagedVersionError) -> NoReturn:
+        """Replace the fleet by one that first computes the damaged version again."""
+        while True:
+            control = self.control
+            generation = control.generation + 1
+            replay = await plan_next_replay(self._run, control.replay, error.version, generation)
+            if replay.attempt_count > MAX_REPLAY_ATTEMPT_COUNT:
+                reason = f"{error}, also after {MAX_REPLAY_ATTEMPT_COUNT} repairs"
+                await self.end_run("stalled", reason)
+            view = await read_replay_view(self._run, replay)
+            await self._relaunch(view, str(error), replay=replay, generation=generation)
+
     async def expand_fleet(self) -> None:
         """Replace the workers of a long staging pass by the whole fleet."""
         while self.control.launched_count < self.control.fleet.worker_count:
-            elapsed_seconds = get_monotonic_time() - self.launch_time
-            self._accept(
-                await relaunch_fleet(
-                    self._runtime, self._run, self.control, "staging is complete", elapsed_seconds
-                )
-            )
+            await self._relaunch(self._run, "staging is complete")
 
     async def enforce_limits(self) -> None:
         """Count ticks, not clock time, so that a pause of this process is not a stall."""
@@ -99,6 +109,12 @@ class Supervisor:
                     raise WorkerExit("the run makes no progress")
                 await self.stall_run(f"no progress for {limits.stall_timeout_seconds:g} s")
                 progress.reset_idle_time()
+
+    async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
+        seconds = get_monotonic_time() - self.launch_time
+        self._accept(
+            await relaunch_fleet(self._runtime, run, self.control, reason, seconds, **changes)
+        )
 
     async def _append(self, **changes: object) -> None:
         author, now = self._runtime.agent_id, self._runtime.get_wall_time()

@@ -10,6 +10,7 @@ from scatterfit.protocol.control import Control, append_control, find_latest_con
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
 from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
 from scatterfit.protocol.outcome import has_succeeded, record_success
+from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -48,7 +49,10 @@ async def read_write_time(run: Run, location: Location, stated_time: float) -> f
 
 async def read_activity(run: Run) -> Activity:
     control = await find_latest_control(run)
-    commit = await run.find_latest_commit()
+    await run.find_latest_commit()
+    if control.replay is not None:
+        run = await read_replay_view(run, control.replay)
+    commit = run.latest
     objects = await run.client.list_objects(run.keys.liveness_prefix)
     times = [info.modified_time for info in objects]
     times.append(await read_write_time(run, run.keys.get_control(control.epoch), control.time))
@@ -71,6 +75,8 @@ async def check_run(agent: Agent, run: Run, uses_quota: bool = False) -> None:
     may be queued behind the observer's own invocation.
     """
     activity = await read_activity(run)
+    if activity.control.replay is not None:
+        run = await read_replay_view(run, activity.control.replay)
     control = await record_success(run, activity.control, agent.agent_id, agent.get_wall_time())
     if has_succeeded(run, control):
         await sweep_finished_run(run)

@@ -11,11 +11,15 @@ from scatterfit.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import (
     CorruptObjectError,
+    DamagedVersionError,
+    InputUnavailableError,
     InvalidInputError,
+    InvalidJobError,
     ModelError,
     StoreError,
     StoreUnavailableError,
     VersionPrunedError,
+    WorkerImageError,
 )
 from scatterfit.models.interface import Model
 from scatterfit.protocol.claims import get_worker_shards
@@ -24,8 +28,10 @@ from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.records import encode_record, wait_until_visible
+from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.versions import is_superseded
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.children import Children
@@ -45,7 +51,17 @@ from scatterfit.worker.timing import Durations, Progress, Timeline
 EXIT_MARGIN_SECONDS = 0.4
 REPORT_TIMEOUT_SECONDS = 2.0
 MAX_GENERATIONS_PER_ROUND = 8
-PERMANENT_ERRORS = (InvalidInputError, ModelError, CorruptObjectError, StoreError)
+REPAIRABLE_ERRORS = (
+    CorruptObjectError,
+    ImportError,
+    InputUnavailableError,
+    InvalidJobError,
+    StoreError,
+    WorkerImageError,
+)
+"""Faults of the store or of the installed code. They stall the run until someone repairs them."""
+FINAL_ERRORS = (InvalidInputError, ModelError)
+"""Failures that follow from the spec, so that every attempt would repeat them."""
 
 
 async def run_worker(runtime: Runtime, invocation: Invocation) -> InvocationReport:
@@ -99,28 +115,32 @@ class _Worker:
         return report
 
     async def _serve_until_exit(self) -> NoReturn:
-        """Fail the run on an error that any other worker would get too."""
+        """End or repair the run on an error that any other worker would get too."""
         try:
             async with self._scope as scope:
                 scope.start(self._exit_before_lifetime())
                 await scope.wait_for(scope.start(self._join_and_serve()))
-        except PERMANENT_ERRORS as error:
+        except (*REPAIRABLE_ERRORS, *FINAL_ERRORS) as error:
             if isinstance(error, StoreUnavailableError) or self._run is None:
                 raise
             control = await find_latest_control(self._run, min_epoch=self._invocation.launch_epoch)
             supervisor = Supervisor(
                 self._runtime, self._run, self._invocation, control, self._progress
             )
-            # A refusal by the store, such as a missing permission, can be repaired and resumed.
-            state = "stalled" if isinstance(error, StoreError) else "failed"
-            await supervisor.end_run(state, str(error), isinstance(error, InvalidInputError))
+            if isinstance(error, DamagedVersionError) and error.run_id == self._run.spec.run_id:
+                await supervisor.start_replay(error)
+            if isinstance(error, REPAIRABLE_ERRORS):
+                await supervisor.end_run("stalled", str(error))
+            await supervisor.end_run("failed", str(error), isinstance(error, InvalidInputError))
 
     async def _join_and_serve(self) -> NoReturn:
         runtime, invocation, client = self._runtime, self._invocation, self._client
         self._scope.start(self._invoke_descendants())
-        run = self._run = await wait_until_visible(
+        stored_run = await wait_until_visible(
             client, lambda: read_run(client, runtime.buckets, invocation.run_id), "the spec"
         )
+        stored_run.is_worker = True
+        run = self._run = apply_replay(stored_run, invocation.replay)
         model = self._scope.start(self._load_model(run))
         spec, worker_count = run.spec, invocation.fleet.worker_count
         shards = get_worker_shards(invocation.worker_index, spec.shard_count, worker_count)
@@ -216,6 +236,9 @@ class _Worker:
                 pass
             except VersionPrunedError:
                 await run.find_latest_commit()
+            except DamagedVersionError as error:
+                if not await is_superseded(run, error):
+                    raise
             except RoundCorrupted as error:
                 index = current.outputs.round_index
                 corrupt_rounds.append(index)

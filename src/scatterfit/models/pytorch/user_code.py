@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from scatterfit.errors import InvalidJobError, ModelError
+from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
 
 MAX_TRACEBACK_LENGTH = 8000
 
@@ -28,15 +28,19 @@ def check_torch_installed() -> None:
 
 @contextmanager
 def translate_errors(activity: str) -> Iterator[None]:
-    """Turn any exception into a `ModelError` with its traceback, which ends the run at once."""
+    """Turn any exception into a `ModelError` with its traceback, which ends the run at once.
+
+    A failed import is a `WorkerImageError`, since another image can repair it.
+    """
     try:
         yield
-    except ModelError:
+    except (ModelError, WorkerImageError):
         raise
     except (Exception, SystemExit) as error:
         text = traceback.format_exc().rstrip()[-MAX_TRACEBACK_LENGTH:]
         text = text.encode(errors="backslashreplace").decode()
-        raise ModelError(f"{activity} raised {type(error).__name__}\n{text}") from error
+        error_type = WorkerImageError if isinstance(error, ImportError) else ModelError
+        raise error_type(f"{activity} raised {type(error).__name__}\n{text}") from error
 
 
 def import_builder(import_path: str, directory: str | None) -> Callable[..., Any]:
