@@ -38,9 +38,9 @@ class DataConfig(Table, frozen=True, kw_only=True):
     """How CSV and TSV write a quote inside quotes: doubled, after a backslash, or no quoting."""
     max_skipped_row_count: Annotated[int, msgspec.Meta(ge=0, le=10**15)] = 0
     """The number of malformed rows that `train` and `holdout` may each contain."""
-    shuffle: bool = False
-    """Train in a seeded random order. It helps if the input is sorted by anything but time, and is
-    off because it gives up recency and takes more requests. See journal/input-formats.md."""
+    shuffle: bool | None = None
+    """`true` trains in a seeded random order, and `false` in file order. The default keeps file
+    order unless the rows are grouped by the label or by a feature other than time."""
 
     def __post_init__(self) -> None:
         counts = (self.numeric_field_count, self.categorical_field_count)

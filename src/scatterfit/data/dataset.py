@@ -15,7 +15,7 @@ from scatterfit.data.interface import (
     InputSummary,
     RowOptions,
 )
-from scatterfit.data.order import FILE_ORDER, RowOrder
+from scatterfit.data.order import FILE_ORDER, OrderRequest, RowOrder
 from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import Schema, check_skipped_row_count
 from scatterfit.errors import InvalidInputError
@@ -39,7 +39,7 @@ class StagingUnit(NamedTuple):
 
 
 class Dataset(msgspec.Struct, frozen=True, kw_only=True):
-    """Input files in natural order. `files` may be replaced by copies in the same order."""
+    """Input files in natural order, by period. `files` may be replaced by copies in that order."""
 
     files: tuple[InputFile, ...]
     config: DataConfig
@@ -101,45 +101,52 @@ def inspect_files(
     config: DataConfig,
     storage: InputStorage,
     options: RowOptions = DEFAULT_OPTIONS,
-    order: RowOrder = FILE_ORDER,
+    order: RowOrder | OrderRequest = FILE_ORDER,
 ) -> Dataset:
     """Describe `files`, reading all of a small input, and the headers and a sample of a large one.
 
     Raises `InvalidInputError` if there is no row, if a file lacks a column, or if more of the
     rows that it reads are malformed than the job tolerates.
     """
-    from scatterfit.data.statistics import Counts, Inspection
+    from scatterfit.data.order_choice import OrderChoice, choose_order
+    from scatterfit.data.statistics import Inspection
 
     columns = get_columns(config, options)
 
-    def count_rows(source: RecordingSource) -> tuple[Inspection, Counts | None, Counts]:
+    def inspect_rows(source: RecordingSource) -> tuple[Inspection, OrderChoice]:
         inspection = Inspection(files, config, columns, source, SMALL_INPUT_SIZE)
-        exact_counts = inspection.count_small_input()
-        counts = exact_counts or inspection.estimate_large_input()
-        if counts.skipped_row_count:
+        counts = inspection.count_small_input() or inspection.estimate_large_input()
+        if isinstance(order, OrderRequest):
+            choice = choose_order(inspection, counts, order)
+        else:
+            choice = OrderChoice(order, range(len(files)), counts)
+        if counts.skipped_row_count or choice.counts.skipped_row_count:
             source.confirm_reads()
-        return inspection, exact_counts, counts
+        return inspection, choice
 
     may_skip_rows = config.max_skipped_row_count > 0
-    inspection, exact_counts, counts = retry_damaged_reads(count_rows, storage, may_skip_rows)
-    if exact_counts:
-        check_skipped_row_count(exact_counts.skipped_row_count, config)
+    inspection, choice = retry_damaged_reads(inspect_rows, storage, may_skip_rows)
+    counts = choice.counts
+    files = [files[index] for index in choice.file_indices]
+    schemas = [inspection.schemas[index] for index in choice.file_indices]
+    if inspection.is_exact:
+        check_skipped_row_count(counts.skipped_row_count, config)
     if not counts.row_count:
         raise create_empty_input_error(files)
 
     def is_staged(schema: Schema) -> bool:
         row_group_size = max(schema.row_group_sizes, default=0) * columns.record_size
-        max_size = 0 if order.is_mixed else MAX_DIRECT_ROW_GROUP_SIZE
+        max_size = 0 if choice.order.is_mixed else MAX_DIRECT_ROW_GROUP_SIZE
         is_sequential = schema.is_compressed or row_group_size > max_size
-        return bool(exact_counts) or is_sequential or order.interleaves_labels
+        return inspection.is_exact or is_sequential or choice.order.interleaves_labels
 
-    indices = {schema: index for index, schema in enumerate(dict.fromkeys(inspection.schemas))}
+    indices = {schema: index for index, schema in enumerate(dict.fromkeys(schemas))}
     return Dataset(
         files=tuple(files),
         config=msgspec.structs.replace(config, train=(), holdout=()),
         options=options,
         schemas=tuple(indices),
-        schema_indices=tuple(indices[schema] for schema in inspection.schemas),
+        schema_indices=tuple(indices[schema] for schema in schemas),
         summary=InputSummary(
             field_count=columns.field_count,
             numeric_count=columns.numeric_count,
@@ -147,13 +154,11 @@ def inspect_files(
             positive_rate=counts.label_sum / counts.row_count,
         ),
         staged_file_indices=tuple(
-            index
-            for index, schema in enumerate(inspection.schemas)
-            if files[index].size and is_staged(schema)
+            index for index, schema in enumerate(schemas) if files[index].size and is_staged(schema)
         ),
         row_size=max(1, counts.text_size // counts.row_count),
-        is_exact=exact_counts is not None,
-        order=order,
+        is_exact=inspection.is_exact,
+        order=choice.order,
     )
 
 

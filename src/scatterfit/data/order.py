@@ -1,11 +1,15 @@
 """The order in which training reads the rows of an input. Imports no kernel.
 
-This is the decision, which the spec stores. `layout.py` carries it out.
+The spec stores this decision. `order_choice.py` makes it, and `layout.py` carries it out.
 """
 
 from bisect import bisect_right
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
+
+from scatterfit.data.interface import InputFile
 
 
 class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,3 +48,11 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
 
 
 FILE_ORDER = RowOrder()
+
+
+class OrderRequest(NamedTuple):
+    """Asks inspection to choose the order, within what `data.shuffle` leaves open."""
+
+    seed: int = 0
+    holdout_files: Sequence[InputFile] = ()
+    """Read only if the training rows alone do not tell time order from sorting."""

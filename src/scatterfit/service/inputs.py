@@ -19,7 +19,7 @@ from scatterfit.data.dataset import (
 from scatterfit.data.interface import InputFile
 from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.local import LocalStorage
-from scatterfit.data.order import FILE_ORDER, RowOrder
+from scatterfit.data.order import FILE_ORDER, OrderRequest, RowOrder
 from scatterfit.errors import (
     InvalidInputError,
     InvalidJobError,
@@ -87,7 +87,9 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
         listings = await map_concurrently(list_files, list_patterns(patterns), LISTING_CONCURRENCY)
         return _index_files([file for listing in listings for file in listing])
 
-    async def inspect_selection(selection: dict[str, InputFile], order: RowOrder) -> Dataset:
+    async def inspect_selection(
+        selection: dict[str, InputFile], order: RowOrder | OrderRequest
+    ) -> Dataset:
         files = list(selection.values())
         with ThreadBridge() as bridge:
             storage, options = ClientStorage(client, bridge), get_row_options(job.model)
@@ -97,11 +99,13 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
     _check_holdout(job, [file for name, file in holdout.items() if name in train and file.size])
-    order = RowOrder(shuffles_blocks=job.data.shuffle, seed=job.training.seed)
+    order = OrderRequest(job.training.seed, list(holdout.values()))
     inputs = Inputs(
         await inspect_selection(train, order),
         await inspect_selection(holdout, FILE_ORDER) if holdout else None,
     )
+    if job.data.shuffle is None and inputs.train.order.is_mixed:
+        _logger.warning("note: the training order is: %s", inputs.train.order.describe())
     if inputs.holdout is None or inputs.train.needs_staging:
         return inputs
     # How the holdout is split does not affect the model, and staging would delay round 1.

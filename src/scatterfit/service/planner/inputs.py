@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.interface import InputFile, InputSummary
 from scatterfit.data.layout import CHUNK_SIZE
+from scatterfit.data.order import FILE_ORDER, RowOrder
 from scatterfit.data.schema import Schema
 from scatterfit.service.planner.skew import Skew, assume_skew
 from scatterfit.worker.inputs import Inputs
@@ -62,6 +63,7 @@ class InputProfile:
     skew: Skew
     train: DatasetProfile
     holdout: DatasetProfile
+    order: RowOrder = FILE_ORDER
 
 
 def profile_inputs(
@@ -77,7 +79,9 @@ def profile_inputs(
 
     train = inputs.train
     holdout = create_profile(inputs.holdout) if inputs.holdout else DatasetProfile()
-    return InputProfile(train.summary, skew or assume_skew(train), create_profile(train), holdout)
+    return InputProfile(
+        train.summary, skew or assume_skew(train), create_profile(train), holdout, train.order
+    )
 
 
 def profile_dataset(dataset: Dataset) -> DatasetProfile:

@@ -27,6 +27,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     lifetime_seconds: int
     row_count: int
     """Exact for a small input, otherwise estimated from a sample."""
+    row_order: str
+    """The order in which training reads the rows, and the reason."""
     wall_seconds: float
     invocation_count: int
     requests: RequestCounts
@@ -63,6 +65,7 @@ def create_plan(job: Job, inputs: InputProfile, environment: Environment) -> Pla
         memory_mb=workers.memory_mb,
         lifetime_seconds=workers.lifetime_seconds,
         row_count=inputs.summary.row_count,
+        row_order=inputs.order.describe(),
         wall_seconds=round(prediction.wall_seconds, 2),
         invocation_count=prediction.usage.invocation_count,
         requests=prediction.usage.requests,
