@@ -87,7 +87,7 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
         yield
     except pa.ArrowMemoryError:
         raise
-    except (pa.ArrowException, OSError) as error:
+    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"{name}: corrupt or truncated Parquet data: {error}") from error
 
 
