@@ -28,6 +28,7 @@ from scatterfit.models.interface import (
     Statistics,
     sum_statistics,
 )
+from scatterfit.models.label_counts import check_trained_labels
 from scatterfit.models.schedule import (
     Interval,
     get_holdout_interval,
@@ -83,9 +84,11 @@ def run_reference(
         read_train = _create_reader(train, storage, grid, executor)
         read_holdout = _create_reader(holdout, storage, grid, executor) if holdout else None
     instance = apply_warm_start(create_model(model, training, summary, grid), base)
-    return run_rounds(
+    result = run_rounds(
         instance, training, grid, read_train, read_holdout, thread_count, train.config
     )
+    check_trained_labels(model, training, result.history)
+    return result
 
 
 def run_rounds(

@@ -49,14 +49,14 @@ def get_holdout_interval(shard_count: int, shard_index: int) -> Interval:
 
 def sum_first_epoch(history: Sequence[Statistics], training: TrainingConfig) -> Statistics:
     """Return totals that count each input row at most once."""
-    return sum_statistics(history[: _count_rounds(training, 1)])
+    return sum_statistics(history[: count_rounds(training, 1)])
 
 
 def _locate_round(training: TrainingConfig, round_index: int) -> tuple[Interval, Interval]:
     """Return the segment that the shards divide, and the part of its block that each one reads."""
     assert training.round_count
     epoch_index = (round_index - 1) * training.epoch_count // training.round_count
-    first, end = (_count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
+    first, end = (count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
     index, whole = round_index - 1 - first, _get_part(1, 0)
     if training.schedule != "strided":
         return _get_part(end - first, index), whole
@@ -67,7 +67,7 @@ def _locate_round(training: TrainingConfig, round_index: int) -> tuple[Interval,
     return (bounds[0], strided_end), (bounds[index] / strided_end, bounds[index + 1] / strided_end)
 
 
-def _count_rounds(training: TrainingConfig, epoch_count: int) -> int:
+def count_rounds(training: TrainingConfig, epoch_count: int) -> int:
     """Return the number of rounds in the first `epoch_count` epochs."""
     assert training.round_count
     return -(-epoch_count * training.round_count // training.epoch_count)
