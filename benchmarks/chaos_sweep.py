@@ -1,7 +1,9 @@
 """Fault sweeps on real processes. Every run is checked by `tests.faults.checked_run`.
 
-python -m benchmarks.chaos_sweep seeds [--seed-count 20 --shard-count 64 --worker-count 16]
+python -m benchmarks.chaos_sweep seeds [--first-seed 0 --seed-count 20 --shard-count 64]
 python -m benchmarks.chaos_sweep kills [--shard-count 49 --worker-count 8]
+
+A seed draws every setting of its job, with at most `--shard-count` shards.
 """
 
 import argparse
@@ -16,9 +18,11 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from scatterfit.config.job import load_job
 from scatterfit.grid import create_grid
 from scatterfit.protocol.topology import Step, Topology
 from tests.faults.checked_run import run_checked_job
+from tests.faults.random_job import write_random_job
 from tests.jobs import write_job
 
 KILLS_PER_JOB = 20
@@ -26,8 +30,7 @@ KILLS_PER_JOB = 20
 
 def list_seed_cases(arguments):
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.seed_count):
-        emulator = {"latency": "standard", "cold_start_seconds": 0.25, "store_process_count": 2}
-        yield arguments.round_count, {"faults": "chaos", "seed": seed, **emulator}
+        yield functools.partial(write_random_job, seed=seed, max_shard_count=arguments.shard_count)
 
 
 def list_kill_cases(arguments):
@@ -40,7 +43,14 @@ def list_kill_cases(arguments):
             {"fault": "kill", "key": get_key_pattern(task, round_index), "timing": timing}
             for round_index, (task, timing) in enumerate(kills[start:][:KILLS_PER_JOB], 2)
         ]
-        yield len(rules) + 1, {"rules": rules}
+        yield functools.partial(
+            write_job,
+            row_count=20_000,
+            training={"shard_count": arguments.shard_count, "round_count": len(rules) + 1},
+            workers={"count": arguments.worker_count},
+            limits={"stall_timeout_seconds": 30},
+            emulator={"rules": rules},
+        )
 
 
 def get_key_pattern(task, round_index):
@@ -59,29 +69,25 @@ def count_generations(history):
     return min(counts.values())
 
 
-def run_case(arguments, case):
+def run_case(write_case):
     """Return the summary of one job. Its directory is kept if it has a problem."""
-    (round_count, emulator), directory = case, Path(tempfile.mkdtemp(prefix="chaos-"))
-    job_path = write_job(
-        directory,
-        row_count=20_000,
-        training={"shard_count": arguments.shard_count, "round_count": round_count},
-        workers={"count": arguments.worker_count, "lifetime_seconds": arguments.lifetime_seconds},
-        limits={"stall_timeout_seconds": arguments.stall_timeout_seconds},
-        emulator=emulator,
-    )
+    directory = Path(tempfile.mkdtemp(prefix="chaos-"))
+    job_path = write_case(directory)
+    job = load_job(job_path)
     start_time = time.monotonic()
     try:
         result, usage, history, problems = run_checked_job(job_path)
     except Exception:
         print(f"the job in {directory} raised {traceback.format_exc()}", flush=True)
         return {"problems": ["exception"], "fault_counts": {}}
-    if "rules" in emulator and usage.fault_counts.get("kill") != len(emulator["rules"]):
-        problems.append(f"expected {len(emulator['rules'])} kills, got {usage.fault_counts}")
+    kill_count = sum(rule.fault == "kill" for rule in job.emulator.rules)
+    if kill_count and usage.fault_counts.get("kill") != kill_count:
+        problems.append(f"expected {kill_count} kills, got {usage.fault_counts}")
     if not problems:
         shutil.rmtree(directory)
     summary = {
-        "seed": emulator.get("seed"),
+        "seed": job.emulator.seed,
+        "job": f"{job.model.type}, {job.training.shard_count} shards",
         "problems": problems and [*problems[:5], f"see {directory}"],
         "elapsed_seconds": round(time.monotonic() - start_time),
         "wall_seconds": result.wall_seconds,
@@ -101,9 +107,6 @@ def main():
         "seed-count": 20,
         "shard-count": 64,
         "worker-count": 16,
-        "round-count": 5,
-        "lifetime-seconds": 15,
-        "stall-timeout-seconds": 30,
         "parallel-job-count": 4,
     }
     for name, default in defaults.items():
@@ -111,7 +114,7 @@ def main():
     arguments = parser.parse_args()
     cases = (list_seed_cases if arguments.sweep == "seeds" else list_kill_cases)(arguments)
     with ProcessPoolExecutor(arguments.parallel_job_count) as executor:
-        summaries = list(executor.map(functools.partial(run_case, arguments), cases))
+        summaries = list(executor.map(run_case, cases))
     passed_count = sum(not summary["problems"] for summary in summaries)
     fault_counts = sum((Counter(summary["fault_counts"]) for summary in summaries), Counter())
     print(f"{passed_count} of {len(summaries)} jobs passed; faults: {dict(fault_counts)}")

@@ -23,6 +23,7 @@ def check_seed(seed):
         version_reads=len(history.version_reads),
         status_reads=len(history.status_reads),
         resumed_stalls=len(history.stall_reasons),
+        real_jobs=int(world.real_job is not None),
         histories_with_faults=int(bool(world.faults.counts)),
     )
     totals[f"ended as {history.final_state}"] = 1

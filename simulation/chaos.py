@@ -7,18 +7,26 @@ from typing import Any
 
 from scatterfit.config.job import LimitsConfig
 from simulation.faults import READS, STORE_METHODS, WRITES, Fault
+from simulation.jobs import draw_job
+from simulation.real_job import INPUT_PREFIX
 from simulation.scenario import Scenario, Workload
 
 ACTIVE_SECONDS = 12.0
 """About the time of a small run without faults."""
+REAL_JOB_PROBABILITY = 0.3
 SEVERE_PROBABILITY = 0.25
 FAULT_PROBABILITY = 0.25
 """Each history has a random subset of the faults, so that no kind always masks another."""
+OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
+SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
+MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 
 
 def create_chaos_scenario(seed: int) -> Scenario:
     random = Random(seed)
-    scenario = _draw_job(seed, random)
+    scenario = _draw_fleet(seed, random)
+    if random.random() < REAL_JOB_PROBABILITY:
+        scenario = _add_real_job(scenario, random)
     is_severe = random.random() < SEVERE_PROBABILITY
     candidates = _list_mild_faults(random) + (_list_severe_faults(random) if is_severe else [])
     faults = [fault for fault in candidates if random.random() < FAULT_PROBABILITY]
@@ -34,7 +42,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
         scenario,
         faults=tuple(faults),
         fault_end_seconds=random.choice([20, 60]),
-        limits=LimitsConfig(stall_timeout_seconds=random.choice([20, 120]) if is_severe else 120),
+        limits=_draw_limits(random, is_severe),
         is_client_attached=random.random() < 0.4,
         reader_count=random.choice([0, 1]),
         prune_times=draw_times(0.2),
@@ -45,7 +53,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     )
 
 
-def _draw_job(seed: int, random: Random) -> Scenario:
+def _draw_fleet(seed: int, random: Random) -> Scenario:
     shard_count = random.choice([1, 2, 2, 3, 3, 4, 4, 4, 4, 5, 6, 9])
     worker_count = random.choice([shard_count, random.randint(1, shard_count)])
     needs_staging = random.random() < 0.3
@@ -62,6 +70,35 @@ def _draw_job(seed: int, random: Random) -> Scenario:
         lifetime_seconds=random.choice([10, 20, 900, 900]),
         bucket_count=random.randint(1, 3),
         concurrency_quota=random.choice([random.randint(1, worker_count), 1000, 1000, 1000]),
+        memory_mb=random.choice([1769, 3008, 10240]),
+        latency_profile=random.choice(["standard", "standard", "express"]),
+        constants=random.choice(
+            [{}, {SECTION_READ_SIZE: 64, MIN_SLOT_SIZE: random.choice([8, 1024])}]
+        ),
+    )
+
+
+def _add_real_job(scenario: Scenario, random: Random) -> Scenario:
+    """With these constants, a file has several blocks and parts, and a section several ranges."""
+    row_count = random.choice([200, 600])
+    job = draw_job(random, scenario.shard_count, scenario.round_count, row_count, INPUT_PREFIX)
+    constants = {
+        SECTION_READ_SIZE: random.choice([16 << 10, 8 << 20]),
+        "scatterfit.data.shuffling.MIN_BLOCK_COUNT": 32,
+        "scatterfit.data.compression.BLOCK_SIZE": 16 << 10,
+        "scatterfit.data.staging.BYTES_PER_LIFETIME_SECOND": 1 << 10,
+        "scatterfit.data.dataset.SMALL_INPUT_SIZE": random.choice([0, 64 << 20]),
+    }
+    return replace(scenario, real_job=job, constants=constants)
+
+
+def _draw_limits(random: Random, is_severe: bool) -> LimitsConfig:
+    """Limits below their defaults may stall a run, which only severe faults justify."""
+    return LimitsConfig(
+        deadline_seconds=random.choice([30, 300]),
+        max_cost_usd=random.choice([10, 100]),
+        stall_timeout_seconds=random.choice([20, 120] if is_severe else [120, 300]),
+        max_attempt_count=random.choice([3, 10] if is_severe else [10, 30]),
     )
 
 
@@ -104,12 +141,14 @@ def _list_mild_faults(random: Random) -> list[Fault]:
         create_fault("internal_error", (*STORE_METHODS, "invoke"), 0.2, timing="after"),
         create_fault("drop", STORE_METHODS, 0.02),
         create_fault("truncated_body", ("get",), 0.03),
-        create_fault("corrupt_body", ("get",), 0.03, key="runs/*"),
+        create_fault("corrupt_body", ("get",), 0.03),
+        create_fault("corrupt_upload", WRITES, 0.2),
+        create_fault(random.choice(["internal_error", "reset"]), STORE_METHODS, 0.1),
         create_fault("corrupt_object", ("create",), 0.1, max_count=2, key="rounds/*"),
         create_fault("delayed_visibility", WRITES, 0.3, 3),
         create_event("cut_off", 30),
         Fault("clock_skew", "*", ("start",), random.uniform(-600, 600), 0.4, max_count=math.inf),
-        create_event(random.choice(["slow_down", "store_restart", "full_disk"]), 30),
+        create_event(random.choice(OUTAGES), 30),
         create_event("kill_all"),
     ]
 
@@ -117,7 +156,7 @@ def _list_mild_faults(random: Random) -> list[Fault]:
 def _list_severe_faults(random: Random) -> list[Fault]:
     """Return faults after which a run may stall, and must succeed when it is resumed."""
     time = random.uniform(0, ACTIVE_SECONDS)
-    outage = random.choice(["slow_down", "store_restart", "full_disk"])
+    outage = random.choice(OUTAGES)
     return [
         Fault("kill", "contribution-0000", max_count=math.inf, skip_count=1),
         Fault("kill", methods=WRITES, probability=0.2, max_count=math.inf, timing="after"),

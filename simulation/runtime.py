@@ -17,6 +17,7 @@ from scatterfit.worker.runtime import Invocation, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
 from simulation.loop import Process
 from simulation.models import MODEL_TYPES
+from simulation.real_job import RealRowSource
 from simulation.resources import Link, SharedResource
 from simulation.store import EPOCH_SECONDS, StoreConnection
 
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
     from simulation.world import World
 
 INVOKER_IMPORT_SECONDS = 0.2
+REAL_BATCH_FRACTION = 0.1
+"""The part of `Workload.train_seconds` that each batch of a real job takes."""
 
 
 class SimulatedRuntime(Process):
@@ -93,10 +96,14 @@ class SimulatedRuntime(Process):
         scenario = self.world.scenario
         await self.run_serially(lambda: self.charge_cpu(scenario.workload.import_seconds))
         self.has_kernels.set()
+        if self.world.real_job is not None:
+            return self.world.real_job.create_model(run)
         # The protocol passes batches through unread, so a toy model takes `Batch` for `RowBatch`.
         return cast(Model, MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self))
 
     async def open_rows(self, run: Run) -> RowSource:
+        if self.world.real_job is not None:
+            return RealRowSource(run, self.world.real_job.inputs)
         return cast(RowSource, SimulatedRowSource(self, run))
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
@@ -116,8 +123,7 @@ class SimulatedRuntime(Process):
         workload, received = self.world.scenario.workload, []
         async with self._serial_lock:
             async for batch in batches:
-                await self.processor.consume(
-                    workload.train_seconds * cast(Batch, batch).round_fraction
-                )
+                fraction = batch.round_fraction if isinstance(batch, Batch) else REAL_BATCH_FRACTION
+                await self.processor.consume(workload.train_seconds * fraction)
                 received.append(batch)
             return await self.run_blocking(lambda: function(iter(received)))

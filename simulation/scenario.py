@@ -6,6 +6,7 @@ from typing import Literal
 from scatterfit.config.job import LimitsConfig
 from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.faults import Fault
+from simulation.jobs import RandomJob
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,6 +46,11 @@ class Scenario:
     seed: int = 0
     model: Literal["trace", "sum", "sized"] = "trace"
     """See `simulation.models`. A history of the sized model is not recorded."""
+    real_job: RandomJob | None = None
+    """If set, the product's model and data layer replace `model` and the toy input."""
+    constants: dict[str, int] = field(default_factory=dict)
+    """Replaces the product's constants of these import paths, so that small objects take the code
+    paths of large ones."""
     workload: Workload = Workload()
     shard_count: int = 4
     worker_count: int | None = None

@@ -5,12 +5,14 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, WorkersConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.models.interface import KERNEL_VERSION
 from scatterfit.protocol.spec import RunSpec
+from scatterfit.service import submission
 
 if TYPE_CHECKING:
     from simulation.world import World
@@ -18,15 +20,27 @@ if TYPE_CHECKING:
 
 def create_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
+    workers = WorkersConfig(
+        count=scenario.worker_count or scenario.shard_count,
+        memory_mb=scenario.memory_mb,
+        lifetime_seconds=scenario.lifetime_seconds,
+    )
+    if world.real_job is not None:
+        job = replace(world.real_job.job, workers=workers, limits=scenario.limits)
+        spec = submission.create_spec(
+            world.history.run_id, job, world.real_job.inputs, world.buckets
+        )
+        return replace(
+            spec,
+            submit_time=submit_time,
+            max_one_level_shard_count=scenario.max_one_level_shard_count,
+            staging_worker_count=scenario.staging_worker_count if spec.needs_staging else None,
+        )
     job = Job(
         data=DataConfig(train="input"),
         model=ModelConfig(parameter_count=scenario.workload.parameter_count),
         training=TrainingConfig(shard_count=scenario.shard_count, round_count=scenario.round_count),
-        workers=WorkersConfig(
-            count=scenario.worker_count or scenario.shard_count,
-            memory_mb=scenario.memory_mb,
-            lifetime_seconds=scenario.lifetime_seconds,
-        ),
+        workers=workers,
         limits=scenario.limits,
     )
     return RunSpec(

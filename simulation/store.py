@@ -36,6 +36,8 @@ if TYPE_CHECKING:
 
 EPOCH_SECONDS = 1_800_000_000.0
 ERRORS = {404: ObjectNotFoundError, 409: ObjectExistsError, 503: StoreThrottledError}
+REFUSAL_STATUSES = {"conflict": 409, "corrupt_upload": 400}
+"""The store compares the body of every write with its checksum."""
 OBJECT_KIND = re.compile(
     r"contribution|partial-sum|slice|bundle|evaluation|staging|claim|heartbeat"
     r"|manifest|result|control|report|spec|^input"
@@ -74,6 +76,8 @@ class SimulatedStore:
         """By object kind, method and status."""
         self.stored_bytes = 0
         self._world, self._loop, self._random = world, world.loop, world.create_random("store")
+        self.corrupts_bodies = any(fault.kind == "corrupt_body" for fault in scenario.faults)
+        self._corrupt_body_hashes: set[int] = set()
         self._scale = scenario.workload.byte_scale
         self._read_limits: dict[str, RateLimit] = defaultdict(
             lambda: RateLimit(scenario.reads_per_second)
@@ -175,7 +179,7 @@ class SimulatedStore:
         is_throttled = fault_kind == "throttle" or self._is_active("slow_down")
         if is_throttled or not limits[location.bucket].try_acquire(self._loop.now):
             return 503
-        return 409 if fault_kind == "conflict" else None
+        return REFUSAL_STATUSES.get(fault_kind or "")
 
     def _execute_request(
         self, method: Method, location: Location, argument: Any, fault: Fault | None
@@ -207,7 +211,7 @@ class SimulatedStore:
         if kind == "truncated_body":
             body = body[: int(self._random.random() * len(body))]
         elif kind == "corrupt_body":
-            body = self._corrupt_byte(body)
+            body = self._corrupt_response(body)
         return 200, (body, self.get_simulated_size(stored.data, start, end))
 
     def _list_objects(self, prefix: Location) -> list[ObjectInfo]:
@@ -217,6 +221,15 @@ class SimulatedStore:
             if bucket == prefix.bucket and key.startswith(prefix.key)
             if stored.visible_time <= self._loop.now
         )
+
+    def _corrupt_response(self, body: Buffer) -> Buffer:
+        """Never return the same wrong bytes twice, which no number of reads could detect."""
+        changed = self._corrupt_byte(body)
+        body_hash = xxhash.xxh3_64_intdigest(changed)
+        if body_hash in self._corrupt_body_hashes:
+            return body
+        self._corrupt_body_hashes.add(body_hash)
+        return changed
 
     def _corrupt_byte(self, data: Buffer) -> bytes:
         """Change a byte other than 0, since padding is zeros and no checksum covers it."""
@@ -230,10 +243,12 @@ class StoreConnection:
     """The `Store` of one agent."""
 
     def __init__(self, server: SimulatedStore, agent: SimulatedRuntime) -> None:
-        self._send, self._agent = server.send_request, agent
+        self._server = server
+        self._send = server.send_request
+        self._agent = agent
 
     def needs_confirmation(self, bucket: str) -> bool:
-        return False
+        return self._server.corrupts_bodies
 
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None

@@ -17,6 +17,7 @@ from simulation.history import History, Request
 from simulation.inputs import InputFiles
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
+from simulation.real_job import RealJob
 from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, get_object_kind
 
@@ -48,7 +49,7 @@ class World:
         delays = [fault.seconds for fault in scenario.faults if fault.kind == "delayed_visibility"]
         self.history = History(
             run_id=RUN_ID,
-            has_trace_model=scenario.model == "trace",
+            has_trace_model=scenario.model == "trace" and scenario.real_job is None,
             visibility_delay_seconds=max(delays, default=0.0),
             expected_states=scenario.expected_states,
             may_stall=scenario.may_stall,
@@ -66,7 +67,13 @@ class World:
         self.functions: FunctionPlatform = FunctionPlatform(self)
         self.faults: FaultInjector = FaultInjector(self)
         self.clients = Clients(self)
-        if scenario.model == "sum":
+        self.real_job: RealJob | None = None
+        if scenario.real_job is not None:
+            self.real_job = RealJob(self, scenario.real_job)
+            self.history.reference_digest = self.real_job.reference_digest
+            if self.real_job.reference_digest is None:
+                self.history.expected_states = ("failed",)
+        elif scenario.model == "sum":
             self.history.reference_digest = compute_reference_digest(
                 scenario.shard_count, scenario.round_count, self.inputs.list_reference_batches
             )
@@ -134,6 +141,8 @@ def simulate(scenario: Scenario) -> World:
             for module_name, name in SCALED_CONSTANTS:
                 module = sys.modules[module_name]
                 stack.enter_context(patch.object(module, name, getattr(module, name) // scale))
+        for path, value in scenario.constants.items():
+            stack.enter_context(patch(path, value))
         world = World(scenario)
         world.run_to_end()
     return world

@@ -35,6 +35,8 @@ class Ledger:
         self.spec: Record | None = None
         self.commits: dict[int, Commit] = {}
         """By round index. The result has the index `round_count + 1`."""
+        self.success_time = math.inf
+        """When a control record first accepted the result."""
         self.prune_times: dict[int, float] = {}
 
     @property

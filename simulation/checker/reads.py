@@ -32,6 +32,8 @@ def _check_state(ledger: Ledger, read: StatusRead, name: str) -> None:
         digest = ledger.commits[result_index].manifest.fields["evaluation"]["model_digest"]
         is_result = (read.version, read.model_digest) == (ledger.round_count, digest)
         ledger.require(is_result, 5, f"{name}, success with another model than the result")
+        is_accepted = ledger.success_time <= read.end_time
+        ledger.require(is_accepted, 5, f"{name}, success that no control record has accepted")
 
 
 def check_version_reads(ledger: Ledger) -> None:

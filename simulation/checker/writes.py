@@ -38,6 +38,8 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
     elif key.startswith("manifests/"):
         version = int(key.removeprefix("manifests/").removesuffix(".json"))
         check_commit(ledger, version, body, request.time)
+    elif key.startswith("control/"):
+        _check_control(ledger, decode_record(body).fields["state"], request.time)
     elif key.startswith("pruned/"):
         version = int(key.removeprefix("pruned/"))
         ledger.prune_times[version] = request.time
@@ -53,6 +55,14 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
     ledger.objects[key] = body
 
 
+def _check_control(ledger: Ledger, state: str, time: float) -> None:
+    if state == "succeeded":
+        previous_state = _get_last_state(ledger)
+        message = f"the run succeeded in the state {previous_state}"
+        ledger.require(previous_state in ("running", "stalled"), 5, message)
+        ledger.success_time = min(ledger.success_time, time)
+
+
 def _check_deletion(ledger: Ledger, key: str) -> None:
     match = OUTPUT_KEY.fullmatch(key)
     if match is None:
@@ -61,12 +71,16 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
     round_index, step = int(match[1]), match[2]
     commit = ledger.commits.get(round_index)
     if commit is None:
-        ledger.require(_has_failed(ledger), 4, f"{key} was deleted before its round was committed")
+        ledger.require(
+            _get_last_state(ledger) == "failed",
+            4,
+            f"{key} was deleted before its round was committed",
+        )
     elif step == "slice" and int(key.split("/")[2]) == commit.manifest.fields.get("generation", 0):
         message = f"{key} was deleted, and its version was not pruned"
         ledger.require(round_index in ledger.prune_times, 2, message)
 
 
-def _has_failed(ledger: Ledger) -> bool:
+def _get_last_state(ledger: Ledger) -> str | None:
     keys = [key for key in ledger.objects if key.startswith("control/")]
-    return bool(keys) and decode_record(ledger.objects[max(keys)]).fields["state"] == "failed"
+    return decode_record(ledger.objects[max(keys)]).fields["state"] if keys else None

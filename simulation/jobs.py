@@ -1,0 +1,132 @@
+"""Draws the settings of a job and of its logs, for the simulation and for real processes.
+
+tests/simulation/test_random_jobs.py fails if a key of the job file is neither drawn nor excluded.
+"""
+
+import datetime
+from pathlib import Path
+from random import Random
+from typing import Any, NamedTuple, get_args
+
+from scatterfit.config.data import Format, Quoting
+from scatterfit.config.model import TORCH_TYPES
+from scatterfit.data.synthetic_workload import Workload
+from simulation.logs import Compression, LogSettings
+
+Table = dict[str, Any]
+REPOSITORY_DIRECTORY = str(Path(__file__).parents[1])
+
+
+class RandomJob(NamedTuple):
+    tables: Table
+    """A job file without the fleet, the limits and the emulator."""
+    logs: LogSettings
+
+
+def draw_job(
+    random: Random, shard_count: int, round_count: int, row_count: int, input_prefix: str = ""
+) -> RandomJob:
+    """Return a valid job. `input_prefix` precedes the paths of `create_log_files`."""
+    logs = _draw_logs(random, row_count)
+    model = _draw_model(random)
+    training = {
+        "shard_count": shard_count,
+        "round_count": round_count,
+        "epoch_count": random.choice([1, random.randint(1, round_count)]),
+        "encoding": random.choice(["quantized", "float32"]),
+        "seed": random.randrange(2**31),
+        **_draw_training(random, model["type"]),
+    }
+    tables = {
+        "name": random.choice(["job", "clicks.v2", "A_b-3"]),
+        "data": _draw_data(random, logs, input_prefix),
+        "model": model,
+        "training": training,
+        **draw_optional_keys(random, date=[datetime.date(2024, 2, 29)]),
+    }
+    return RandomJob(tables, logs)
+
+
+def draw_optional_keys(random: Random, **choices: list[Any]) -> Table:
+    """Give each key one of its values, or leave it to its default with probability 0.5."""
+    return {key: random.choice(values) for key, values in choices.items() if random.random() < 0.5}
+
+
+def _draw_logs(random: Random, row_count: int) -> LogSettings:
+    workload = Workload(
+        seed=random.randrange(4),  # Each workload's distribution is built once per process.
+        numeric_field_count=random.choice([0, 13]),
+        categorical_field_count=random.choice([5, 26]),
+        click_rate=0.2,
+        drift=random.choice([0, 0.5]),
+        row_order=random.choice(["time", "campaign"]),
+    )
+    return LogSettings(
+        workload=workload,
+        row_count=row_count,
+        file_count=random.choice([1, 2, 5]),
+        format=random.choice(get_args(Format)),
+        compression=random.choice(["none", *get_args(Compression)]),
+        label_name=random.choice(["label", "clicked"]),
+        is_sorted_by_label=random.random() < 0.15,
+        malformed_row_count=random.choice([0, 0, 2]),
+    )
+
+
+def _draw_data(random: Random, logs: LogSettings, input_prefix: str) -> Table:
+    paths = [f"{input_prefix}train/part-{index}" for index in range(logs.file_count)]
+    data = {
+        "train": random.choice([f"{input_prefix}train", f"{input_prefix}train/part-*", paths]),
+        "holdout": f"{input_prefix}holdout" if random.random() < 0.8 else [],
+        "max_skipped_row_count": logs.malformed_row_count,
+        **draw_optional_keys(random, format=[logs.format], shuffle=[True, True, False]),
+    }
+    if logs.format == "criteo":
+        return data | {
+            "numeric_field_count": logs.workload.numeric_field_count,
+            "categorical_field_count": logs.workload.categorical_field_count,
+        }
+    if logs.format != "parquet":
+        data["quoting"] = random.choice(get_args(Quoting))
+    numeric, categorical = logs.list_column_names()
+    return data | {
+        "label": logs.label_name,
+        "numeric": random.sample(numeric, random.randint(0, len(numeric))),
+        "categorical": random.sample(categorical, random.randint(3, len(categorical))),
+    }
+
+
+def _draw_model(random: Random) -> Table:
+    model_type = random.choice(["fm", "fm", "fm", "fm", "linear", "linear", "dcn", "torch"])
+    if model_type == "torch":
+        task = random.choice(["binary", "multiclass", "regression"])
+        return {
+            "type": model_type,
+            "builder": "simulation.builder:build_model",
+            "import_directory": REPOSITORY_DIRECTORY,
+            "task": task,
+            "arguments": {"task": task, "width": random.choice([1, 4])},
+        }
+    model = {"type": model_type, **draw_optional_keys(random, parameter_count=[2000, 40_000])}
+    if model_type == "dcn":
+        model["arguments"] = draw_optional_keys(
+            random, embedding_width=[2], cross_layer_count=[2], cross_rank=[4], hidden_widths=[[8]]
+        )
+    return model
+
+
+def _draw_training(random: Random, model_type: str) -> Table:
+    """Return the keys that depend on the model's type. The step sizes are small enough to learn."""
+    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided"]}
+    if model_type in TORCH_TYPES:
+        choices["batch_size"] = [16, 100]
+        choices["dense_learning_rate"] = [0.0005, 0.003]
+        choices["embedding_learning_rate"] = [0.01, 0.1]
+    else:
+        choices["linear_learning_rate"] = [0.01, 0.05]
+        choices["l2_regularization"] = [1e-6, 1e-3]
+        choices["negative_sampling_rate"] = [0.2, 0.7]
+        choices["divergence_check_fraction"] = [0.0, 0.5]
+    if model_type == "fm":
+        choices["factor_learning_rate"] = [0.005, 0.02]
+    return draw_optional_keys(random, **choices)

@@ -1,0 +1,87 @@
+"""Generated log files in every format, for random jobs."""
+
+import gzip
+import io
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Literal
+
+import pyarrow.csv
+import pyarrow.parquet
+import zstandard
+
+from scatterfit.config.data import Format
+from scatterfit.data.synthetic_rows import generate_text
+from scatterfit.data.synthetic_workload import Workload
+
+Compression = Literal["none", "gzip", "zstd"]
+MALFORMED_ROW = b"malformed\n"
+
+
+@dataclass(frozen=True, kw_only=True)
+class LogSettings:
+    workload: Workload
+    row_count: int
+    file_count: int
+    format: Format
+    compression: Compression
+    label_name: str = "label"
+    is_sorted_by_label: bool = False
+    malformed_row_count: int = 0
+    """They end the last training file, unless that is Parquet."""
+
+    def list_column_names(self) -> tuple[list[str], list[str]]:
+        """Return the names of the numeric columns and of the categorical ones."""
+        numeric = [f"n{index}" for index in range(self.workload.numeric_field_count)]
+        return numeric, [f"c{index}" for index in range(self.workload.categorical_field_count)]
+
+
+def create_log_files(settings: LogSettings) -> dict[str, bytes]:
+    """Return the contents of `train/part-N` and `holdout/part-0`, by relative path."""
+    lines = _generate_lines(settings.workload, settings.row_count, is_holdout=False)
+    if settings.is_sorted_by_label:
+        lines.sort(key=lambda line: line[0])
+    if settings.format != "parquet":
+        lines += [MALFORMED_ROW] * settings.malformed_row_count
+    # The sizes grow, so that files and shards do not end at the same rows.
+    count = settings.file_count
+    offsets = [len(lines) * index**2 // count**2 for index in range(count + 1)]
+    files = {
+        f"train/part-{index}": _encode_file(lines[start:end], settings)
+        for index, (start, end) in enumerate(pairwise(offsets))
+    }
+    holdout = _generate_lines(settings.workload, settings.row_count // 10, is_holdout=True)
+    return files | {"holdout/part-0": _encode_file(holdout, settings)}
+
+
+def _generate_lines(workload: Workload, row_count: int, is_holdout: bool) -> list[bytes]:
+    text = generate_text(workload, 0, row_count, row_count, is_holdout)
+    return bytes(text).splitlines(keepends=True)
+
+
+def _encode_file(lines: list[bytes], settings: LogSettings) -> bytes:
+    numeric, categorical = settings.list_column_names()
+    text = b"".join(lines)
+    if settings.format != "criteo":
+        text = "\t".join([settings.label_name, *numeric, *categorical]).encode() + b"\n" + text
+    if settings.format == "parquet":
+        return _encode_parquet(text, categorical, settings.compression)
+    if settings.format == "csv":
+        text = text.replace(b"\t", b",")
+    if settings.compression == "gzip":
+        return gzip.compress(text, compresslevel=1, mtime=0)
+    return zstandard.compress(text) if settings.compression == "zstd" else text
+
+
+def _encode_parquet(text: bytes, string_columns: list[str], compression: Compression) -> bytes:
+    table = pyarrow.csv.read_csv(
+        io.BytesIO(text),
+        parse_options=pyarrow.csv.ParseOptions(delimiter="\t"),
+        convert_options=pyarrow.csv.ConvertOptions(
+            column_types=dict.fromkeys(string_columns, "string")
+        ),
+    )
+    stream = io.BytesIO()
+    row_group_size = 1 + len(table) // 3
+    pyarrow.parquet.write_table(table, stream, row_group_size, compression=compression)
+    return stream.getvalue()

@@ -1,0 +1,104 @@
+"""A job for real processes under `chaos`, with every setting drawn from a seed."""
+
+from random import Random
+
+import tomli_w
+
+import scatterfit
+from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from simulation.jobs import draw_job, draw_optional_keys
+from simulation.logs import create_log_files
+from tests.jobs import INSTANT_EMULATOR
+
+LARGE_ROW_COUNT = 400_000
+"""With 39 fields, this is above the size up to which an input is counted and staged whole."""
+BASE_RUN_PLACEHOLDER = "base"
+
+
+def draw_chaos_job(seed, max_shard_count=64):
+    """Return a `RandomJob` with all tables. `write_random_job` fills in `warm_start_run`."""
+    random = Random(seed)
+    two_level_count = random.randint(MAX_ONE_LEVEL_SHARD_COUNT + 1, 64)
+    shard_count = min(max_shard_count, random.choice([1, 2, 3, 5, 8, 13, two_level_count]))
+    row_count = random.choice([5000, 20_000, 20_000, LARGE_ROW_COUNT])
+    job = draw_job(random, shard_count, random.randint(2, 6), row_count)
+    job.tables["workers"] = _draw_workers(random, shard_count, job.tables["model"]["type"])
+    job.tables["limits"] = draw_optional_keys(
+        random,
+        deadline_seconds=[30, 1000],
+        max_cost_usd=[5, 100],
+        stall_timeout_seconds=[60, 300],
+        max_attempt_count=[20, 100],
+    )
+    job.tables["emulator"] = {"faults": "chaos", "seed": seed, **_draw_emulator(random)}
+    if random.random() < 0.2:
+        job.tables["warm_start_run"] = BASE_RUN_PLACEHOLDER
+    is_gated = job.tables["data"]["holdout"] and job.tables["model"]["type"] != "torch"
+    if is_gated and random.random() < 0.3:
+        job.tables["registry"] = _draw_registry(random)
+    return job
+
+
+def write_random_job(directory, seed, max_shard_count=64):
+    """Write the logs and the job file, and train the base of a warm start without faults."""
+    tables, logs = draw_chaos_job(seed, max_shard_count)
+    for name, data in create_log_files(logs).items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_bytes(data)
+    path = directory / "job.toml"
+    if tables.pop("warm_start_run", None):
+        tables["warm_start_run"] = _train_base_run(path, tables)
+    path.write_text(tomli_w.dumps(tables))
+    return path
+
+
+def _train_base_run(path, tables):
+    emulator = INSTANT_EMULATOR | {"bucket_count": tables["emulator"]["bucket_count"]}
+    base_tables = {name: table for name, table in tables.items() if name != "registry"}
+    path.write_text(tomli_w.dumps(base_tables | {"emulator": emulator}))
+    job = scatterfit.load_job(path)
+    with open_local_emulator(path.parent / ".scatterfit", job.emulator) as platform:
+        return scatterfit.train(job, platform=platform).run_id
+
+
+def _draw_workers(random, shard_count, model_type):
+    """A lifetime must leave time to import the model's libraries on a busy machine."""
+    short_lifetime = 15 if model_type in ("fm", "linear") else 40
+    return {
+        "count": random.randint(-(-shard_count // 8), min(shard_count, 12)),
+        "lifetime_seconds": random.choice([short_lifetime, 2 * short_lifetime, 900]),
+        **draw_optional_keys(random, memory_mb=[3008, 4096]),
+    }
+
+
+def _draw_emulator(random):
+    optional_keys = draw_optional_keys(
+        random,
+        watchdog_interval_seconds=[5, 20],
+        latency=["express", "none"],
+        reads_per_second=[0, 1000],
+        writes_per_second=[0, 300],
+        worker_bytes_per_second=[0, 20e6],
+        concurrency_quota=[32],
+        cold_start_seconds=[0, 1],
+        idle_timeout_seconds=[3, 30],
+    )
+    return {
+        "bucket_count": random.choice([1, 3, 8]),
+        "store_process_count": random.choice([1, 2]),
+        **optional_keys,
+    }
+
+
+def _draw_registry(random):
+    return draw_optional_keys(
+        random,
+        warm_start=[False],
+        max_normalized_entropy=[0.5, 2],
+        max_calibration_ratio=[1.01, 10],
+        max_log_loss_ratio=[1, 2],
+        min_incumbent_auc=[0, 0.9],
+        max_incumbent_calibration_ratio=[1.01, 10],
+        max_first_positive_rate=[0.1, 1],
+    )

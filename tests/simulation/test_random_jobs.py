@@ -1,0 +1,83 @@
+"""The random jobs of the fault sweeps vary every key of the job file."""
+
+from collections import defaultdict
+from typing import get_args
+
+import msgspec
+import pytest
+
+from scatterfit.config.job import Job, convert_table
+from scatterfit.config.table import Table
+from simulation.chaos import create_chaos_scenario
+from tests.faults.random_job import draw_chaos_job
+
+SEEDS = range(1000)
+EXCLUDED_KEYS = {
+    "store": "it replaces the emulator, which injects the faults",
+    "function": "it replaces the emulator, which injects the faults",
+    "schedule": "only `scatterfit schedule` reads it",
+    "emulator.faults": "it is always `chaos`",
+    "emulator.rules": "they are faults, not settings",
+    "emulator.record_history": "the checker needs the history",
+}
+UNSIMULATED_KEYS = {
+    "emulator": "`Scenario` has the platform's settings",
+    "registry": "promotion follows the run, and is not simulated",
+    "warm_start_run": "a model reads its base version from a thread",
+}
+
+
+def list_keys(table_type, prefix=""):
+    keys = []
+    for field in msgspec.structs.fields(table_type):
+        types = [field.type, *get_args(field.type)] if field.name != "rules" else []
+        tables = [t for t in types if isinstance(t, type) and issubclass(t, Table)]
+        key = prefix + field.name
+        keys += list_keys(tables[0], f"{key}.") if tables else [key]
+    return keys
+
+
+def list_constant_keys(jobs, excluded_keys):
+    values = defaultdict(set)
+    keys = [key for key in list_keys(Job) if not {key, key.split(".")[0]} & excluded_keys.keys()]
+    for tables in jobs:
+        job = convert_table(tables, Job, "job")
+        for key in keys:
+            table_name, _, name = key.rpartition(".")
+            if table := getattr(job, table_name, None) if table_name else job:
+                values[key].add(repr(getattr(table, name)))
+    return [key for key in keys if len(values[key]) < 2]
+
+
+def draw_simulated_jobs():
+    for scenario in map(create_chaos_scenario, SEEDS):
+        if scenario.real_job is not None:
+            workers = {
+                "count": scenario.worker_count,
+                "memory_mb": scenario.memory_mb,
+                "lifetime_seconds": scenario.lifetime_seconds,
+            }
+            limits = msgspec.structs.asdict(scenario.limits)
+            yield scenario.real_job.tables | {"workers": workers, "limits": limits}
+
+
+def test_chaos_on_real_processes_varies_every_key():
+    """Draw a new key in simulation/jobs.py or tests/faults/random_job.py, or exclude it above."""
+    jobs = (draw_chaos_job(seed).tables for seed in SEEDS)
+    assert list_constant_keys(jobs, EXCLUDED_KEYS) == []
+
+
+def test_the_simulation_varies_every_key():
+    assert list_constant_keys(draw_simulated_jobs(), EXCLUDED_KEYS | UNSIMULATED_KEYS) == []
+
+
+def test_a_key_that_is_never_drawn_is_reported():
+    jobs = [draw_chaos_job(seed).tables for seed in SEEDS]
+    for tables in jobs:
+        tables["data"].pop("shuffle", None)
+    assert list_constant_keys(jobs, EXCLUDED_KEYS) == ["data.shuffle"]
+
+
+@pytest.mark.parametrize("key", EXCLUDED_KEYS | UNSIMULATED_KEYS)
+def test_an_excluded_key_exists(key):
+    assert any(key in (name, name.split(".")[0]) for name in list_keys(Job))
