@@ -95,6 +95,7 @@ def _draw_registry(random):
     return draw_optional_keys(
         random,
         warm_start=[False],
+        require_comparison=[False],
         max_normalized_entropy=[0.5, 2],
         max_calibration_ratio=[1.01, 10],
         max_log_loss_ratio=[1, 2],

@@ -127,6 +127,25 @@ def test_damaged_bytes(start_store, fault, is_permanent):
     assert store.get_object("a") == (first if is_permanent else BODY)
 
 
+def test_existing_object_is_not_found_for_a_while(start_store):
+    store = start_store(fault="not_found", key="hidden", until="release")
+    store.put_object("visible")
+    store.put_object("hidden")
+    assert (store.get_object("hidden"), store.list_keys()) == (404, ["visible"])
+    store.put_object("release")
+    assert store.get_object("hidden") == BODY
+
+
+@pytest.mark.parametrize("fault", ["corrupt_object", "deleted_object"])
+def test_object_is_damaged_at_rest_after_a_read(start_store, fault):
+    store = start_store(fault=fault, method="GET")
+    store.put_object("a")
+    assert store.get_object("a") == BODY
+    second = store.get_object("a")
+    assert second == 404 if fault == "deleted_object" else len(second) == len(BODY)
+    assert second != BODY
+
+
 def test_slow_down_lasts_for_its_duration(start_store):
     store, start_time = start_store(fault="slow_down", seconds=1), time.monotonic()
     assert store.put_object("a") == 503

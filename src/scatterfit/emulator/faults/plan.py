@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from scatterfit.config.faults import FaultRule
 from scatterfit.emulator.faults.log import Entry, FaultLog
 
-LASTING_FAULTS = {"cut_off", "delayed_visibility", "slow_down", "outage", "full_disk"}
+LASTING_FAULTS = {"cut_off", "delayed_visibility", "not_found", "slow_down", "outage", "full_disk"}
 """These also affect later requests."""
 _WORKER_FAULTS = {"kill", "pause", "cut_off"}
 

@@ -6,7 +6,7 @@ from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.faults import FaultRule
 
 _MANIFEST = r"/manifests/\d+\.json$"
-_CHECKSUMMED_KEY = r"^runs/[^/]+/((rounds|versions)/|.*\.json$)"
+_LOG_KEY = r"^(?!runs/)|^runs/[^/]+/inputs/"
 _INTERMEDIATE_KEY = r"^runs/[^/]+/rounds/\d+/"
 
 
@@ -35,7 +35,9 @@ CHAOS_RULES = (
     _create_store_rule("delayed_visibility", 0.03, seconds=0.1, max_seconds=1, count=3),
     _create_store_rule("internal_error", 0.005, method="ANY", count=16),
     _create_store_rule("truncated_body", 0.01, key="", count=16),
-    _create_store_rule("corrupt_body", 0.01, key=_CHECKSUMMED_KEY, count=4),
+    _create_store_rule("corrupt_body", 0.01, count=4),
+    _create_store_rule("corrupt_body", 0.03, key=_LOG_KEY, count=2),
+    _create_store_rule("corrupt_upload", 0.04, method="ANY", count=8),
     _create_invoke_rule("throttle", 0.1),
     _create_invoke_rule("drop", 0.05, key="worker", backoff_seconds=8),
     _create_invoke_rule("duplicate", 0.1),

@@ -1,6 +1,7 @@
-"""The faults that alter bytes."""
+"""The faults that alter or lose bytes."""
 
 import contextlib
+from collections.abc import Callable
 from random import Random
 
 from scatterfit.emulator.http import Response
@@ -30,19 +31,30 @@ def flip_bit(data: bytes, generator: Random) -> bytes:
 
 def corrupt_object(bucket: Bucket, key: str) -> None:
     """Invert bytes throughout the stored object."""
-    path = bucket.path / bucket.get_file_name(key)
-    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-        data = bytearray(file.read())
-        data[::CORRUPTION_STRIDE] = bytes(byte ^ 0xFF for byte in data[::CORRUPTION_STRIDE])
-        file.seek(0)
-        file.write(data)
+
+    def invert_bytes(data: bytes) -> bytes:
+        changed = bytearray(data)
+        changed[::CORRUPTION_STRIDE] = bytes(byte ^ 0xFF for byte in data[::CORRUPTION_STRIDE])
+        return bytes(changed)
+
+    _replace_object(bucket, key, invert_bytes)
 
 
 def change_object(bucket: Bucket, key: str) -> None:
-    """Replace the object by one with its lines reversed. A hard-linked source stays intact."""
-    path, staged = bucket.path / bucket.get_file_name(key), StagedFile(bucket.directory)
+    """Replace the object by one with its lines reversed."""
+    _replace_object(bucket, key, lambda data: b"".join(reversed(data.splitlines(keepends=True))))
+
+
+def delete_object(bucket: Bucket, key: str) -> None:
+    (bucket.path / bucket.get_file_name(key)).unlink(missing_ok=True)
+
+
+def _replace_object(bucket: Bucket, key: str, transform: Callable[[bytes], bytes]) -> None:
+    """Write a new file, so that a user's file that is hard-linked into the store stays intact."""
+    path = bucket.path / bucket.get_file_name(key)
+    staged = StagedFile(bucket.directory)
     with contextlib.suppress(FileNotFoundError):
-        staged.append(reversed(path.read_bytes().splitlines(keepends=True)))
+        staged.append([transform(path.read_bytes())])
         staged.sync()
         staged.publish(path, is_exclusive=False)
     staged.discard()

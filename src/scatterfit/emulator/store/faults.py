@@ -14,7 +14,13 @@ from scatterfit.emulator.http import AbortConnectionError, Response
 from scatterfit.emulator.link import LinkClient, Signal
 from scatterfit.emulator.store.call import Call
 from scatterfit.emulator.store.counters import Counter
-from scatterfit.emulator.store.damage import change_object, corrupt_object, damage_body, flip_bit
+from scatterfit.emulator.store.damage import (
+    change_object,
+    corrupt_object,
+    damage_body,
+    delete_object,
+    flip_bit,
+)
 from scatterfit.emulator.store.routes import Operation
 from scatterfit.emulator.store.wire import S3Error
 
@@ -25,8 +31,8 @@ _RUN_KEY = re.compile("runs/([^/]+)/")
 _BODY_FAULTS = {"truncated_body", "corrupt_body"}
 _TIMINGS = {
     **dict.fromkeys(["conflict", "late_write", "delayed_visibility", "changed_object"], "before"),
-    "corrupt_upload": "before",
-    **dict.fromkeys(["corrupt_object", *_BODY_FAULTS], "after"),
+    **dict.fromkeys(["corrupt_upload", "not_found"], "before"),
+    **dict.fromkeys(["corrupt_object", "deleted_object", *_BODY_FAULTS], "after"),
 }
 """The faults for which only one timing is meaningful."""
 
@@ -113,6 +119,8 @@ class StoreFaults:
                 raise AbortConnectionError
             case "corrupt_object":
                 corrupt_object(call.bucket, call.key)
+            case "deleted_object":
+                delete_object(call.bucket, call.key)
             case "corrupt_upload":
                 call.alter_upload = lambda data: flip_bit(data, self._plan.generator)
             case "changed_object":
@@ -136,8 +144,11 @@ class StoreFaults:
         call.get_hidden_keys = self._get_hidden_keys
 
     def _get_hidden_keys(self) -> dict[str, float]:
-        entries = reversed(self._plan.list_lasting_faults())
-        return {entry.key: entry.time for entry in entries if entry.fault == "delayed_visibility"}
+        entries = self._plan.list_lasting_faults()[::-1]
+        delayed = {
+            entry.key: entry.time for entry in entries if entry.fault == "delayed_visibility"
+        }
+        return delayed | {entry.key: -math.inf for entry in entries if entry.fault == "not_found"}
 
     async def _wait_for_end(self, entry: Entry) -> None:
         while self._plan.is_in_effect(entry):
