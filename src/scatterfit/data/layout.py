@@ -8,6 +8,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
+from functools import partial
 from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
@@ -196,9 +197,11 @@ def _read_window(layout: Layout, window: Window, storage: InputStorage) -> RowBa
     from scatterfit.data.parts import concatenate_batches
     from scatterfit.data.shuffling import shuffle_rows
 
-    batches = map_ahead(
-        lambda chunk: read_chunk(layout, chunk, storage), window.chunks, WINDOW_READ_CONCURRENCY
-    )
+    read = partial(read_chunk, layout, storage=storage)
+    # Threads hide the latency of a store. On local files, they only contend for the GIL.
+    is_remote = any(file.bucket for file in layout.dataset.files)
+    chunks = window.chunks
+    batches = map_ahead(read, chunks, WINDOW_READ_CONCURRENCY) if is_remote else map(read, chunks)
     batch = concatenate_batches(list(batches), layout.dataset.columns)
     return shuffle_rows(batch, (layout.dataset.order.seed, window.seed))
 
