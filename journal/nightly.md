@@ -49,3 +49,39 @@ Comparing with the incumbent's stored loss was rejected: the same model family m
 ## Racing promotions
 
 "Read the latest entry, evaluate, create the next number" is not enough when two callers promote the same run. One can reject it against model N while the other accepts it against N + 1. So each verdict is a write-once record that names its incumbent, and all callers follow the same chain of verdicts.
+
+## A result that arrives after a cancellation
+
+The problem: a committed `result.json` outranked the control log. With its PUT held back by a proxy, `cancel` and `prune --abandon` reported success, and the run then became `succeeded` and was promoted. The two facts were in two keys, and the store orders writes only within one key.
+
+| Option | Outcome |
+| --- | --- |
+| Let a cancellation outrank the result when reading | Rejected. The result can land between the canceller's check and its write, and a reader in that window promotes a run that is then reported as cancelled |
+| `cancel` occupies the result's key with a fence, and a resumed run uses the next key | Designed first, because it adds no request to a normal run. Rejected: whatever delays the result's PUT then delays `cancel` too, and the result would have no fixed key |
+| `succeeded` is a control record, which competes with `cancelled` for one epoch | Chosen. It adds one control record at the end of a run |
+
+The holder of worker index 0 appends the record. If every worker did, one of them could see the record before the result and exit, and worker 0 would skip its sweep. If that worker dies in between, its replacement, the watchdog or `resume` appends it, and the run shows as `running` until then. `status` stays read-only.
+
+Release 0.1.0 wrote no such record, so a control record says whether it takes part in the decision. The flag is in the control record and not in the spec, so that an old run gains the protection as soon as this release cancels or resumes it. One window remains, for a run that is in progress during the upgrade: a reader can see its result just before the first new record lands.
+
+## Comparing models with different features
+
+The problem: the gate skipped the comparison whenever the feature columns or the kernel version differed, and so promoted a model with AUC 0.658 over one with 0.741. Deleting the first registry entry had the same effect, because the registry then looked empty.
+
+The first guess was to score the incumbent on the candidate's parsed rows. That cannot work: staged parts hold only the candidate's hashes, and a hash depends on the column's position. So the holdout's files are parsed once for each model. Rows are selected by their index in the file, because batch sizes depend on the row width. A compressed file has no random access, so at most about 8 million rows are parsed, and about 256 MB of them are kept. With equal features, the gate still reads the workers' chunks, which sample a large holdout more evenly.
+
+When the incumbent cannot be scored, comparing with the last readable model was rejected: it can promote a regression against the model that is being served. The gate refuses, and `registry.require_comparison = false` overrides that. The override never discards a comparison that is possible, so leaving it set costs less than it might.
+
+The kernel version was doing two jobs. The workers of one run must agree on the arithmetic, but a warm start and a comparison only read stored parameters. They now check a separate layout version, and the comparison also checks the loaded model against its digest.
+
+## Damaged registry entries
+
+The problem: the last entry was found by a galloping search, which stops at a gap. Deleting entry 2 of 4 made the registry serve model 1, and the next night took number 2 again. A corrupt entry blocked every later promotion.
+
+| Option | Outcome |
+| --- | --- |
+| List the entries | Needed, and not enough: it cannot see that the newest entry is gone |
+| Rebuild the numbers from the runs' promotion outcomes | One GET per run of the job on every lookup, and an entry would depend on its run for ever. Used only while the newest entry has no backup, as in a registry of release 0.1.0 |
+| A write-once backup of each entry under another prefix | Chosen. One more PUT per promotion, and two LISTs per lookup |
+
+The conditional write of the entry still decides a race. A deletion reopens that key, so a writer first checks that no listing has the number.

@@ -98,5 +98,9 @@ class StoreUnavailableError(StoreError):
     """A 5xx, a timeout or a broken connection. A write may have been applied."""
 
 
+class ObjectMissingError(StoreUnavailableError):
+    """The store answers, but with 404 for an object that is known to have been written."""
+
+
 class StoreThrottledError(StoreUnavailableError):
     """The store answered 503 SlowDown."""

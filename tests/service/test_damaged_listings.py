@@ -26,7 +26,8 @@ RUN_ID = EXPECTED["runs"]["fm"]["run_id"]
 
 
 @pytest.fixture
-def platform(tmp_path):
+def platform(tmp_path, monkeypatch):
+    monkeypatch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
     with open_released_store(tmp_path / ".scatterfit") as platform:
         yield platform
 
@@ -107,3 +108,13 @@ def test_damaged_registry_entry_does_not_hide_a_later_one(tmp_path, platform, ac
     assert scatterfit.export_promoted("clicks", tmp_path / "model", platform=platform) == second
     with pytest.raises(CorruptObjectError, match="model 1 is damaged"):
         scatterfit.export_promoted("clicks", tmp_path / "model", number=1, platform=platform)
+
+
+@pytest.mark.parametrize("numbers", [[2], [1, 2]])
+def test_deleted_newest_entry_without_a_backup_keeps_its_number(tmp_path, platform, numbers):
+    for number in numbers:
+        damage_key(platform, f"registry/clicks/{number:06}.json", "delete")
+    with pytest.raises(CorruptObjectError, match="model 2 is damaged"):
+        scatterfit.export_promoted("clicks", tmp_path / "model", platform=platform)
+    assert [entry.number for entry in scatterfit.list_models("clicks", platform=platform)] == [1, 2]
+    assert scatterfit.list_models("click", platform=platform) == []

@@ -7,7 +7,7 @@ import msgspec
 import xxhash
 
 from scatterfit.buffers import Buffer
-from scatterfit.errors import CorruptObjectError, StoreError, StoreUnavailableError
+from scatterfit.errors import CorruptObjectError, ObjectMissingError, StoreError
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -66,7 +66,7 @@ async def wait_until_visible(
     async def read_once() -> Result:
         result = await read()
         if result is None:
-            raise StoreUnavailableError(f"{key} was written, but the store does not return it")
+            raise ObjectMissingError(f"{key} was written, but the store does not return it")
         return result
 
     return await client.retry(read_once)

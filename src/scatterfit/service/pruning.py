@@ -1,6 +1,7 @@
 """Deletes the objects that a run no longer needs."""
 
 import asyncio
+import logging
 from contextlib import suppress
 
 import msgspec
@@ -24,6 +25,8 @@ from scatterfit.worker.runtime import Agent
 CLEANUP_TIMEOUT_SECONDS = 10
 STALE_WORKER_SECONDS = 3600
 """Four maximum lifetimes. So long after a run has failed, no worker can commit a version."""
+
+_logger = logging.getLogger(__name__)
 
 
 class PruneResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,6 +66,8 @@ async def prune_run(
     await run.find_latest_commit()
     if abandon and not has_succeeded(run, control):
         control = await _abandon_run(agent, run, control)
+    if abandon and control.state != "failed":
+        _logger.warning("note: nothing was abandoned: run %s has succeeded", run.spec.run_id)
     initial_bytes = await _count_bytes(run)
     pruned_versions = await prune_versions(run, kept_count)
     if has_succeeded(run, control):

@@ -7,7 +7,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from scatterfit.errors import InvalidJobError, StoreUnavailableError
+from scatterfit.errors import InvalidJobError, ObjectMissingError
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import record_success
 from scatterfit.service.nightly.attempts import FIRST_RETRY_SECONDS, claim_attempt
@@ -103,7 +103,9 @@ def test_damage_to_one_copy_of_an_entry_changes_nothing(action, number, prefix):
 
 
 @pytest.mark.parametrize("action", DAMAGE_ACTIONS)
-def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(action):
+def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(action, monkeypatch):
+    monkeypatch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
+
     async def damage_and_promote():
         store = MemoryStore()
         for day in (2, 3):
@@ -131,7 +133,7 @@ def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(ac
 def test_caller_that_loses_the_holdout_to_a_rival_returns_the_outcome():
     async def compare_after_rival(run, incumbent):
         await promote_run(run, compare_stored_metrics, 0.0)
-        raise StoreUnavailableError("the staged part is missing")
+        raise ObjectMissingError("the staged part is missing")
 
     async def promote_second_night():
         store = MemoryStore()

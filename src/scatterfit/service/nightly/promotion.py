@@ -15,8 +15,9 @@ from scatterfit.errors import (
     InvalidInputError,
     InvalidJobError,
     ModelError,
+    ObjectMissingError,
     RunEndedError,
-    StoreUnavailableError,
+    WorkerImageError,
 )
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.outcome import read_evaluation, read_success
@@ -28,7 +29,14 @@ from scatterfit.service.nightly.registry import Registry, RegistryEntry
 
 CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
 
-COMPARISON_ERRORS = (CorruptObjectError, InvalidInputError, InvalidJobError, ModelError)
+COMPARISON_ERRORS = (
+    CorruptObjectError,
+    InvalidInputError,
+    InvalidJobError,
+    ModelError,
+    ObjectMissingError,
+    WorkerImageError,
+)
 """These lead to a verdict. After any other error, such as an outage, the gate runs again."""
 
 
@@ -65,14 +73,8 @@ async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promot
         raise RunEndedError(f"run {run.spec.run_id} has not succeeded, so it cannot be promoted")
     outcome = await read_promotion(run)
     if outcome is None:
-        try:
-            verdict = await _find_last_verdict(run, compare_runs, now)
-            outcome = await create_record(run.client, run.keys.promotion, verdict)
-        except StoreUnavailableError:
-            # A rival that decides first deletes the staged holdout during this comparison.
-            outcome = await read_promotion(run)
-            if outcome is None:
-                raise
+        verdict = await _find_last_verdict(run, compare_runs, now)
+        outcome = await create_record(run.client, run.keys.promotion, verdict)
     await sweep_finished_run(run)
     return outcome
 

@@ -6,6 +6,7 @@ Each entry is stored twice, so that the loss of one object loses neither a model
 import datetime
 import re
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -13,7 +14,9 @@ from scatterfit.concurrency import gather, map_concurrently
 from scatterfit.config.job import NAME_PATTERN
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.models.interface import Metrics
-from scatterfit.protocol.records import create_record, encode_record, read_record
+from scatterfit.protocol.backups import create_both_copies, read_either_copy, restore_copies
+from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
+from scatterfit.protocol.records import read_record
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -37,6 +40,12 @@ class DamagedEntry(msgspec.Struct, frozen=True):
     error: str
 
 
+class _Outcome(msgspec.Struct, frozen=True):
+    """The part of a run's `Promotion` that names an entry."""
+
+    model_number: int | None = None
+
+
 def check_job_name(name: str) -> str:
     """Return `name`, provided that it is valid and therefore safe in a key."""
     if not re.match(NAME_PATTERN, name):
@@ -49,26 +58,29 @@ class Registry:
 
     def __init__(self, client: StoreClient, bucket: str, name: str) -> None:
         self._client = client
-        self._primary_prefix = Location(bucket, f"registry/{check_job_name(name)}/")
-        self._backup_prefix = Location(bucket, f"backups/registry/{name}/")
-        self._prefixes = (self._primary_prefix, self._backup_prefix)
+        self._bucket = bucket
+        self._name = check_job_name(name)
+        self._prefixes = RecordCopies(
+            Location(bucket, f"registry/{name}/"), Location(bucket, f"backups/registry/{name}/")
+        )
 
     async def find_last_number(self) -> int:
         """Return the highest number that is taken, or 0 for an empty registry."""
-        listings = await gather(map(self._list_numbers, self._prefixes))
-        return max(set().union(*listings), default=0)
+        primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
+        last_number = max(primary_numbers | backup_numbers, default=0)
+        if last_number in backup_numbers:
+            return last_number
+        # Release 0.1.0 wrote no backups, so only the runs can show that a later entry was deleted.
+        return max([last_number, *await self._list_reported_numbers()])
 
     async def read_entry(self, number: int) -> RegistryEntry | DamagedEntry:
         """Return the entry of a number that is taken."""
-        reason = f"{self._get_primary(number).key} is missing"
-        for prefix in self._prefixes:
-            location = _get_location(prefix, number)
-            try:
-                if entry := await read_record(self._client, location, RegistryEntry):
-                    return entry
-            except CorruptObjectError as error:
-                reason = str(error)
-        return DamagedEntry(number, reason)
+        copies = self._get_copies(number)
+        try:
+            stored = await read_either_copy(self._client, copies, RegistryEntry)
+        except CorruptObjectError as error:
+            return DamagedEntry(number, str(error))
+        return stored.record if stored else DamagedEntry(number, f"{copies.primary.key} is missing")
 
     async def get_intact_entry(self, number: int) -> RegistryEntry:
         """Like `read_entry`, but raise `CorruptObjectError` for a damaged entry."""
@@ -93,20 +105,16 @@ class Registry:
         """Return the entry that holds `entry.number`. The previous number must be taken."""
         # A deletion reopens the key, so the conditional write alone could reuse a number.
         if entry.number > await self.find_last_number():
-            await create_record(self._client, self._get_primary(entry.number), entry)
-        await self._restore_copies()
+            await create_both_copies(self._client, self._get_copies(entry.number), entry)
+        await self._restore_missing_copies()
         return await self.read_entry(entry.number)
 
-    async def _restore_copies(self) -> None:
-        """Write the missing copy of each entry that has only one, as a new entry has."""
-
-        async def restore_copy(number: int) -> None:
-            if isinstance(entry := await self.read_entry(number), RegistryEntry):
-                prefix = self._backup_prefix if number in primary_numbers else self._primary_prefix
-                await self._client.create(_get_location(prefix, number), encode_record(entry))
-
+    async def _restore_missing_copies(self) -> None:
         primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
-        await map_concurrently(restore_copy, primary_numbers ^ backup_numbers)
+        await map_concurrently(
+            lambda number: restore_copies(self._client, self._get_copies(number), RegistryEntry),
+            primary_numbers ^ backup_numbers,
+        )
 
     async def _list_numbers(self, prefix: Location) -> set[int]:
         names = (
@@ -116,9 +124,23 @@ class Registry:
             int(match[1]) for name in names if (match := re.fullmatch(r"([0-9]{6})\.json", name))
         }
 
-    def _get_primary(self, number: int) -> Location:
-        return _get_location(self._primary_prefix, number)
+    async def _list_reported_numbers(self) -> list[int]:
+        """Return the numbers in the readable promotion outcomes of the job's runs."""
 
+        async def read_number(run_id: str) -> int | None:
+            location = KeyLayout(run_id, [self._bucket]).promotion
+            with suppress(CorruptObjectError):
+                if outcome := await read_record(self._client, location, _Outcome):
+                    return outcome.model_number
+            return None
 
-def _get_location(prefix: Location, number: int) -> Location:
-    return Location(prefix.bucket, f"{prefix.key}{number:06}.json")
+        markers = await self._client.list_objects(Location(self._bucket, RUN_INDEX_PREFIX))
+        run_ids = (info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers)
+        # A run id is the job's name, a date, a time and a random suffix.
+        own_run_ids = [run_id for run_id in run_ids if run_id.rsplit("-", 3)[0] == self._name]
+        return list(filter(None, await map_concurrently(read_number, own_run_ids)))
+
+    def _get_copies(self, number: int) -> RecordCopies:
+        return RecordCopies(
+            *(Location(bucket, f"{key}{number:06}.json") for bucket, key in self._prefixes)
+        )
