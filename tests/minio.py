@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import socket
 import subprocess
 import time
 from contextlib import contextmanager
@@ -15,6 +14,7 @@ import pytest
 
 from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
+from scatterfit.emulator.ports import reserve_port
 
 START_TIMEOUT_SECONDS = 60
 
@@ -41,9 +41,12 @@ def find_minio():
 @contextmanager
 def start_minio(directory, buckets=("scatterfit",)):
     """Run MinIO on `directory` with `buckets` created, and yield (StoreConfig, Credentials)."""
+    with reserve_port("127.0.0.1") as port:
+        yield from run_minio(directory, buckets, f"127.0.0.1:{port}")
+
+
+def run_minio(directory, buckets, address):
     credentials = generate_credentials()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
     environment = os.environ | {
         "MINIO_ROOT_USER": credentials.access_key_id,
         "MINIO_ROOT_PASSWORD": credentials.secret_access_key,

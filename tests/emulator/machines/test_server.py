@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
 from scatterfit.emulator.daemon import write_platform_file
+from scatterfit.emulator.ports import reserve_port
 from scatterfit.service.connection import load_platform
 from tests.emulator.process_helpers import wait_until
 from tests.jobs import COMMAND, run_command, run_json_command
@@ -29,11 +30,9 @@ FUNCTION_NAME = "worker-1769mb-60s"
 class Machines:
     """The first machine has the Invoke endpoint, and the others have the workers."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, ports):
         self.directory, self.processes = directory, {}
-        with ExitStack() as stack:
-            listeners = [stack.enter_context(socket.create_server((HOSTS[0], 0))) for _ in range(3)]
-            store_port, function_port, self.dispatch_port = (s.getsockname()[1] for s in listeners)
+        store_port, function_port, self.dispatch_port = ports
         self.run_benchmark(
             *("configure", "--invoke-host", INVOKE_HOST, "--seed", 1, "--input-gb", 0.002),
             *("--run-hosts", INVOKE_HOST, FIRST_HOST, "--log-hosts", *HOSTS),
@@ -92,8 +91,15 @@ class Machines:
 
 
 @pytest.fixture
-def machines(tmp_path):
-    machines = Machines(tmp_path)
+def ports():
+    """Reserve three ports on all addresses, also for the time in which a machine is down."""
+    with ExitStack() as stack:
+        yield [stack.enter_context(reserve_port("")) for _ in range(3)]
+
+
+@pytest.fixture
+def machines(tmp_path, ports):
+    machines = Machines(tmp_path, ports)
     try:
         for host in HOSTS:
             machines.start_machine(host)
@@ -166,7 +172,7 @@ def test_host_with_other_credentials_is_refused(machines, tmp_path):
     machines.wait_for_hosts(FIRST_HOST)
 
 
-def test_machine_without_a_role_is_refused(tmp_path):
-    Machines(tmp_path)
+def test_machine_without_a_role_is_refused(tmp_path, ports):
+    Machines(tmp_path, ports)
     options = "--platform", "platform.toml", "--host", "127.0.0.4"
     assert "no endpoint" in run_command(tmp_path, "emulator", *options, exit_status=2).stderr

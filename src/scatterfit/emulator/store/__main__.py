@@ -24,6 +24,7 @@ import uvloop
 
 from scatterfit.emulator.faults.log import prepare_fault_log, read_injections
 from scatterfit.emulator.http import start_http_server
+from scatterfit.emulator.ports import reserve_port
 from scatterfit.emulator.store.disk import create_directory, sync_directory
 from scatterfit.emulator.store.faults import RESTART_SIGNAL
 from scatterfit.emulator.store.history import lock_history
@@ -59,13 +60,12 @@ def _recover_directory(directory: Path) -> None:
 def _create_listeners(arguments: ServerArguments) -> list[socket.socket]:
     if arguments.process_count < 1:
         raise ValueError(f"process_count={arguments.process_count} must be at least 1")
-    # Without this exclusive bind, SO_REUSEPORT would silently share another server's port.
-    with socket.create_server((arguments.host, arguments.port)) as probe:
-        address = probe.getsockname()
-    return [
-        socket.create_server(address, backlog=socket.SOMAXCONN, reuse_port=True)
-        for _ in range(arguments.process_count)
-    ]
+    # Without the reservation, SO_REUSEPORT would silently share another server's port.
+    with reserve_port(arguments.host, arguments.port) as port:
+        return [
+            socket.create_server((arguments.host, port), backlog=socket.SOMAXCONN, reuse_port=True)
+            for _ in range(arguments.process_count)
+        ]
 
 
 async def _serve_until_closed(service: StoreService, listener: socket.socket, pipe: int) -> None:
