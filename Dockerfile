@@ -8,14 +8,16 @@ FROM python:3.11-slim
 
 # "torch" adds PyTorch, for the model types dcn and torch.
 ARG EXTRAS=""
-# From this version on, Numba validates its cache by content. Layers do not keep exact mtimes.
-ARG NUMBA="numba>=0.68"
+# The version of every package. `make lock` writes this file.
+COPY image.lock /build/
 RUN if [ "$EXTRAS" = torch ]; then \
-        pip install --no-cache-dir torch --index-url https://download.pytorch.org/whl/cpu; \
+        pip install --no-cache-dir --constraint /build/image.lock --no-deps torch \
+            --index-url https://download.pytorch.org/whl/cpu; \
     fi
 COPY pyproject.toml README.md /build/
 COPY src /build/src
-RUN pip install --no-cache-dir "$NUMBA" /build && rm -r /build
+RUN pip install --no-cache-dir --constraint /build/image.lock "/build${EXTRAS:+[$EXTRAS]}" \
+    && rm -r /build
 
 # The kernels target x86-64-v3, so their cache is valid on whichever CPU Lambda provides.
 # MALLOC_ARENA_MAX keeps a warm process from growing: see journal/aws-review.md.

@@ -1,18 +1,41 @@
 PYTHON ?= python3
 BIN := .venv/bin
+UV := $(BIN)/uv
+LOWEST := .venv-lowest
 INSTALLED := .venv/.installed
 # Unlike "auto" in pytest-xdist, nproc respects the CPU affinity.
 CORE_COUNT ?= $(shell nproc 2>/dev/null || echo auto)
 
-.PHONY: demo test lint install install-torch
+.PHONY: demo test test-lowest lock lint install install-torch
 
 demo: install
 	$(BIN)/scatterfit demo
 
 # Compiling the Numba kernels first keeps each pytest process from compiling them again.
+define run_tests
+	$(1)/python -m scatterfit.warmup
+	$(1)/pytest --numprocesses=$(CORE_COUNT) --maxprocesses=8 $(PYTEST_ARGS)
+endef
+
 test: install
-	$(BIN)/python -m scatterfit.warmup
-	$(BIN)/pytest --numprocesses=$(CORE_COUNT) --maxprocesses=8 $(PYTEST_ARGS)
+	$(call run_tests,$(BIN))
+
+# The tests with the lowest version of each dependency that pyproject.toml allows, PyTorch included.
+test-lowest: install
+	$(UV) venv --quiet --allow-existing --python $(BIN)/python $(LOWEST)
+	$(UV) pip compile --quiet pyproject.toml --extra torch --resolution lowest-direct --upgrade \
+		--python $(LOWEST)/bin/python --output-file $(LOWEST)/versions.txt
+	$(UV) pip install --quiet --python $(LOWEST)/bin/python --constraint $(LOWEST)/versions.txt \
+		--editable '.[test,torch]'
+	$(call run_tests,$(LOWEST)/bin)
+
+# Keeps the locked versions that still fit pyproject.toml, unless LOCK_ARGS=--upgrade.
+# The image has PyTorch's CPU build, which needs no CUDA package.
+lock: install
+	$(UV) pip compile --quiet pyproject.toml --extra torch --no-annotate $(LOCK_ARGS) \
+		--python-version 3.11 --python-platform x86_64-manylinux_2_34 \
+		--custom-compile-command 'make lock' --output-file image.lock
+	sed -i -E '/^(nvidia-|cuda-|triton=)/d' image.lock
 
 lint: install-torch
 	$(BIN)/ruff check .
