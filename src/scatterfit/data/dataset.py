@@ -1,8 +1,8 @@
 """The frozen description of an input. Importing this module loads neither NumPy nor Numba."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate, pairwise
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
@@ -19,6 +19,9 @@ from scatterfit.data.order import FILE_ORDER, OrderRequest, RowOrder
 from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import Schema, check_skipped_row_count
 from scatterfit.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from scatterfit.data.copies import RowSample
 
 SMALL_INPUT_SIZE = 64 << 20
 """Up to this uncompressed size, an input is counted exactly and split by row index."""
@@ -102,11 +105,13 @@ def inspect_files(
     storage: InputStorage,
     options: RowOptions = DEFAULT_OPTIONS,
     order: RowOrder | OrderRequest = FILE_ORDER,
+    observe_samples: "Callable[[Iterable[RowSample]], object]" = lambda samples: None,
 ) -> Dataset:
     """Describe `files`, reading all of a small input, and the headers and a sample of a large one.
 
     Raises `InvalidInputError` if there is no row, if a file lacks a column, or if more of the
-    rows that it reads are malformed than the job tolerates.
+    rows that it reads are malformed than the job tolerates. `observe_samples` receives the
+    fingerprints of those rows.
     """
     from scatterfit.data.order_choice import OrderChoice, choose_order
     from scatterfit.data.statistics import Inspection
@@ -133,6 +138,7 @@ def inspect_files(
         check_skipped_row_count(counts.skipped_row_count, config)
     if not counts.row_count:
         raise create_empty_input_error(files)
+    observe_samples(sample for _, sample in sorted(inspection.row_samples.items()))
 
     def is_staged(schema: Schema) -> bool:
         row_group_size = max(schema.row_group_sizes, default=0) * columns.record_size

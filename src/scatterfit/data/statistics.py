@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig
 from scatterfit.data.columns import Columns
 from scatterfit.data.compression import decompress_prefix, iterate_blocks
+from scatterfit.data.copies import RowSample, create_row_sample
 from scatterfit.data.detection import read_schema
 from scatterfit.data.interface import FileSource, InputFile, RowBatch
 from scatterfit.data.parts import concatenate_batches
@@ -97,6 +98,8 @@ class Inspection:
         """Whether `count_small_input` has read every row."""
         self.samples = Samples(np.empty(0, np.float32), [])
         """The rows that `count_small_input` or `estimate_large_input` has seen."""
+        self.row_samples: dict[_Location, RowSample] = {}
+        """The fingerprints of each file of a small input, or of each sample of a large one."""
         self._storage = storage
         self._size_limit = size_limit
         self._offsets = [0, *accumulate(file.size for file in files)]
@@ -121,6 +124,8 @@ class Inspection:
         except _SizeLimitError:
             return None
         self.is_exact = True
+        for index, batches in enumerate(contents):
+            self.row_samples[_Location(index, 0)] = create_row_sample(self.files[index], batches)
         self.samples = sample_whole_input(
             concatenate_batches([batch for batches in contents for batch in batches], self.columns),
             [sum(len(batch.labels) for batch in batches) for batches in contents],
@@ -188,6 +193,7 @@ class Inspection:
 
         def read_sample(location: _Location) -> _Sample:
             batches, text_size, stored_size = self._read_sample_rows(location)
+            self.row_samples[location] = create_row_sample(self.files[location.file_index], batches)
             rows = concatenate_batches(batches, self.columns)
             position = self._get_position(location.file_index, location.start)
             runs = cut_runs(rows, run_count, location.file_index, position)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -17,23 +18,19 @@ from scatterfit.data.dataset import (
     skip_optional_staging,
 )
 from scatterfit.data.interface import InputFile
-from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.local import LocalStorage
 from scatterfit.data.order import FILE_ORDER, OrderRequest, RowOrder
 from scatterfit.errors import (
-    InvalidInputError,
     InvalidJobError,
-    StoreError,
-    StoreUnavailableError,
 )
+from scatterfit.models.label_counts import check_label_counts
 from scatterfit.models.row_options import get_row_options
-from scatterfit.service.connection import PLATFORM_VARIABLE
-from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.service.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
+from scatterfit.storage.client import StoreClient
 from scatterfit.worker.inputs import Inputs, read_input_range
 
-URL_PREFIX = "s3://"
-LISTING_CONCURRENCY = 128
+if TYPE_CHECKING:
+    from scatterfit.data.copies import RowSample
 
 _logger = logging.getLogger(__name__)
 
@@ -78,31 +75,40 @@ def has_store_input(job: Job) -> bool:
 async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
     """Freeze the job's input. `client` may be None unless `has_store_input(job)`."""
 
-    async def list_files(pattern: str) -> list[InputFile]:
-        if client is not None and pattern.startswith(URL_PREFIX):
-            return await _list_confirmed_objects(client, pattern)
-        return list_local_files(pattern)
-
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
-        listings = await map_concurrently(list_files, list_patterns(patterns), LISTING_CONCURRENCY)
-        return _index_files([file for listing in listings for file in listing])
+        return _index_files(await list_input_files(list_patterns(patterns), client))
 
     async def inspect_selection(
-        selection: dict[str, InputFile], order: RowOrder | OrderRequest
+        selection: dict[str, InputFile], order: RowOrder | OrderRequest, samples: list["RowSample"]
     ) -> Dataset:
         files = list(selection.values())
         with ThreadBridge() as bridge:
             storage, options = ClientStorage(client, bridge), get_row_options(job.model)
             if sum(file.size for file in files) > SMALL_INPUT_SIZE:
                 await storage.prefetch_headers(files)
-            return await asyncio.to_thread(inspect_files, files, job.data, storage, options, order)
+            return await asyncio.to_thread(
+                inspect_files, files, job.data, storage, options, order, samples.extend
+            )
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
-    _check_holdout(job, [file for name, file in holdout.items() if name in train and file.size])
+    train_samples: list[RowSample] = []
+    holdout_samples: list[RowSample] = []
     order = OrderRequest(job.training.seed, list(holdout.values()))
     inputs = Inputs(
-        await inspect_selection(train, order),
-        await inspect_selection(holdout, FILE_ORDER) if holdout else None,
+        await inspect_selection(train, order, train_samples),
+        await inspect_selection(holdout, FILE_ORDER, holdout_samples) if holdout else None,
+    )
+    if inputs.train.is_exact:
+        summary = inputs.train.summary
+        check_label_counts(job.model, summary.row_count, summary.positive_rate * summary.row_count)
+    copy_names = await _find_copies(inputs, train_samples, holdout_samples, client)
+    _check_holdout(
+        job,
+        [
+            file
+            for name, file in holdout.items()
+            if (name in train and file.size) or file.name in copy_names
+        ],
     )
     if job.data.shuffle is None and inputs.train.order.is_mixed:
         _logger.warning("note: the training order is: %s", inputs.train.order.describe())
@@ -125,58 +131,35 @@ def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
     return selection
 
 
+async def _find_copies(
+    inputs: Inputs,
+    train_samples: list["RowSample"],
+    holdout_samples: list["RowSample"],
+    client: StoreClient | None,
+) -> set[str]:
+    """Return the names of the holdout files that are copies of training rows."""
+    from scatterfit.data.copies import find_copied_bytes, find_copied_rows
+
+    if inputs.holdout is None:
+        return set()
+    names = await asyncio.to_thread(find_copied_rows, train_samples, holdout_samples)
+    if not (inputs.train.is_exact and inputs.holdout.is_exact):
+        with ThreadBridge() as bridge:
+            storage = ClientStorage(client, bridge)
+            names |= await asyncio.to_thread(
+                find_copied_bytes, inputs.train, inputs.holdout, storage
+            )
+    return names
+
+
 def _check_holdout(job: Job, shared_files: list[InputFile]) -> None:
     """Note holdout files that are also trained on, or refuse them if a gate relies on them."""
     if not shared_files:
         return
     message = (
-        f"data.train also selects {len(shared_files)} of the files of data.holdout, such as "
-        f"{shared_files[0].name}, so the metrics overstate the model"
+        f"data.train also selects {len(shared_files)} of the files of data.holdout, or copies of "
+        f"their rows, such as {shared_files[0].name}, so the metrics overstate the model"
     )
     if job.registry is not None:
         raise InvalidJobError(f"{message}, and the gate of [registry] cannot rely on them")
     _logger.warning("note: %s", message)
-
-
-async def _list_confirmed_objects(client: StoreClient, url: str) -> list[InputFile]:
-    """Like `_list_objects`. An altered key or size would silently drop rows."""
-    files = await _list_objects(client, url)
-    sample = max(files, key=lambda file: file.size)
-    if client.store.needs_confirmation(sample.bucket):
-        # Only the response to a GET tells whether the store is the emulator.
-        await client.get(Location(sample.bucket, sample.key), range(1))
-    if not client.store.needs_confirmation(sample.bucket):
-        return files
-    for _ in range(MAX_CONFIRMATION_COUNT):
-        previous_files = set(files)
-        files = await _list_objects(client, url)
-        if previous_files.issubset(files):  # New files may arrive at any time.
-            return files
-    raise StoreUnavailableError(f"{url}: consecutive listings differ")
-
-
-async def _list_objects(client: StoreClient, url: str) -> list[InputFile]:
-    bucket, _, pattern = url.removeprefix(URL_PREFIX).partition("/")
-    try:
-        # A key or a directory is found without listing its siblings.
-        is_key = pattern and not pattern.endswith("/")
-        info = await client.head(Location(bucket, pattern)) if is_key else None
-        prefix = get_listing_prefix(pattern.rstrip("/") + "/") if pattern else ""
-        objects = [info] if info else await client.list_objects(Location(bucket, prefix))
-    except StoreUnavailableError:
-        raise
-    except StoreError as error:
-        if "NoSuchBucket" in str(error):
-            raise InvalidInputError(
-                f"{url}: the job's store has no bucket {bucket}. Without --platform, "
-                f"{PLATFORM_VARIABLE} or a [store] table, that store is the local emulator"
-            ) from None
-        raise InvalidInputError(f"{url}: {error}") from None
-    by_key = {info.key: info for info in objects}
-    keys = select_keys(pattern, by_key)
-    if not keys:
-        raise InvalidInputError(f"{url}: no input file matches this URL")
-    return [
-        InputFile(f"{URL_PREFIX}{bucket}/{key}", by_key[key].size, bucket, key, by_key[key].etag)
-        for key in keys
-    ]

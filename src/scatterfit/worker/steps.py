@@ -14,6 +14,7 @@ from scatterfit.data.interface import RowBatch
 from scatterfit.data.schema import check_skipped_row_count
 from scatterfit.errors import CorruptObjectError
 from scatterfit.models.interface import ProbabilisticModel, Replica, SliceState, Statistics
+from scatterfit.models.label_counts import check_trained_labels
 from scatterfit.models.schedule import sum_first_epoch
 from scatterfit.models.skipped_rows import SkippedRowCounter
 from scatterfit.protocol.coverage import (
@@ -175,8 +176,10 @@ class Steps:
             fields = self._describe_version(headers, payloads, coverage)
             if not self._topology.grid.is_two_level:
                 self._keep_deltas(task, headers, payloads)
-            totals = sum_first_epoch(fields["history"], worker.run.spec.job.training)
+            job = worker.run.spec.job
+            totals = sum_first_epoch(fields["history"], job.training)
             skipped_row_count = totals.skipped_row_count
+            check_trained_labels(job.model, job.training, fields["history"])
         else:
             evaluation = await self._compute(task, lambda: self._combine_evaluations(payloads))
             evaluation = replace(evaluation, skipped_row_count=skipped_row_count)
