@@ -84,7 +84,9 @@ class Clients:
         self._start_concurrent_clients()
         for remaining_count in reversed(range(scenario.max_resume_count + 1)):
             status = await self._run_operation(self._wait_for_end)
-            if status.state in ("succeeded", "failed") or not remaining_count:
+            history.final_reason = status.reason
+            is_final = status.state in ("succeeded", "failed")
+            if is_final or not remaining_count or self._world.limits.is_stopped_for_cost():
                 break
             if status.state == "stalled":
                 history.stall_reasons.append(str(status.reason))
@@ -112,7 +114,13 @@ class Clients:
     async def _wait_for_end(self, agent: SimulatedRuntime, run: Run) -> RunResult:
         if self._scenario.is_client_attached:
             start_time = self._loop.now
-            status = await follow_run(agent, run, lambda _: None)
+            limits = self._world.limits
+            limits.billed_clients.add(agent.name)
+            status = await follow_run(
+                agent, run, lambda _: limits.observe_running_state(self._loop.now)
+            )
+            if status.is_version_lower_bound:  # The store was unavailable since the last poll.
+                limits.observe_running_state(self._loop.now)
             if status.state == "succeeded":  # A stall that is derived in an outage may be stale.
                 self._record_status(agent, start_time, status)
             return status
@@ -124,6 +132,8 @@ class Clients:
         start_time = self._loop.now
         status = await read_status(run, agent.get_wall_time())
         self._record_status(agent, start_time, status)
+        if status.state == "running":
+            self._world.limits.observe_running_state(start_time)
         return status
 
     def _record_status(self, agent: SimulatedRuntime, start_time: float, status: RunResult) -> None:

@@ -64,6 +64,7 @@ class History(msgspec.Struct, kw_only=True):
     """The longest time for which the store hid a new object from reads."""
     final_state: str | None = None
     """The last state that the submitting client saw, or None if it never saw the run end."""
+    final_reason: str | None = None
     expected_states: tuple[str, ...] = ("succeeded",)
     stall_reasons: list[str] = []
     """The stalls after which the client resumed the run."""
@@ -71,6 +72,8 @@ class History(msgspec.Struct, kw_only=True):
     """False if the faults were too mild to justify a stall."""
     running_agents: list[str] = []
     """Workers that were still billed long after the run ended."""
+    limit_violations: list[str] = []
+    """Bills and stall reports that missed the limits of the job."""
     errors: list[str] = []
     """Exceptions that no fault justifies."""
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, cast
 from scatterfit.billing import MEMORY_MB_PER_VCPU, WORKER_BYTES_PER_SECOND
 from scatterfit.data.interface import RowBatch
 from scatterfit.models.interface import Model
+from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
@@ -79,11 +80,15 @@ class SimulatedRuntime(Process):
     def charge_cpu(self, seconds: float) -> None:
         self._charged_seconds += seconds
 
-    async def invoke_and_watch(self, invocation: Invocation) -> bool:
+    async def invoke_and_watch(self, invocation: Invocation) -> Failure | None:
         """Only an invocation that starts without being queued or delayed reports its death."""
         await self.invoke(invocation)
-        child = self.world.functions.find_started(invocation)
-        return child is not None and await asyncio.shield(child.has_died)
+        functions = self.world.functions
+        if (child := functions.find_started(invocation)) is None:
+            is_queued = len(functions.running) >= self.world.scenario.concurrency_quota
+            return QUOTA_FAILURE if is_queued else None
+        has_died = await asyncio.shield(child.has_died)
+        return Failure("invocation", f"{child.name} died") if has_died else None
 
     async def invoke(self, invocation: Invocation) -> None:
         async with self._invoker_lock:

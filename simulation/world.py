@@ -15,6 +15,7 @@ from simulation.faults import FaultInjector
 from simulation.functions import FunctionPlatform
 from simulation.history import History, Request
 from simulation.inputs import InputFiles
+from simulation.limits import LimitMonitor
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
 from simulation.real_job import RealJob
@@ -56,6 +57,7 @@ class World:
         )
         self.commit_snapshots: list[Snapshot] = []
         """One for each manifest, from version 0 to the result."""
+        self.limits: LimitMonitor = LimitMonitor(self)
         self.store: SimulatedStore = SimulatedStore(self)
         for bucket, key, body in scenario.initial_objects:
             self.store.write_object(Location(bucket, key), body)
@@ -82,6 +84,7 @@ class World:
         return Random(f"{self.scenario.seed}/{name}")
 
     def record_request(self, request: Request) -> None:
+        self.limits.observe_request(request)
         if self.scenario.model != "sized":
             self.history.requests.append(request)
         if request.body and get_object_kind(request.key) in ("manifest", "result"):
@@ -122,6 +125,7 @@ class World:
         for process in processes:
             process.kill()
         loop.run_until(lambda: not any(process.tasks for process in processes), loop.now + 10)
+        self.history.limit_violations = self.limits.list_violations()
         for runtime in functions.started:
             error = runtime.report and runtime.report.error
             if error and not _is_expected_error(error):

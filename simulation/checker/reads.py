@@ -63,5 +63,7 @@ def check_liveness(ledger: Ledger) -> None:
     for reason in history.stall_reasons:
         ledger.require(history.may_stall, 5, f"the run stalled under mild faults: {reason}")
     ledger.require(not history.running_agents, 5, f"still billed: {history.running_agents}")
+    for violation in history.limit_violations:
+        ledger.require(False, 5, violation)
     for error in history.errors:
         ledger.require(False, 5, f"unexpected exception: {error}")

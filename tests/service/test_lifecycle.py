@@ -26,10 +26,11 @@ def get_active_runs(run):
 
 def test_resume_applies_new_settings_and_does_not_count_idle_time(run):
     agent = RecordingAgent(time=1e6)
-    asyncio.run(cancel_run(agent, run))
+    cancelled = asyncio.run(cancel_run(agent, run))
     changes = RunChanges(max_cost_usd=0.5, worker_count=9, memory_mb=2048)
     control = asyncio.run(resume_run(agent, run, changes))
-    assert (control.state, control.spent_usd, control.limits.max_cost_usd) == ("running", 0, 0.5)
+    assert (control.state, control.limits.max_cost_usd) == ("running", 0.5)
+    assert control.spent_usd == cancelled.spent_usd
     assert [invocation.fleet.memory_mb for invocation in agent.invocations] == [2048] * 4
 
 

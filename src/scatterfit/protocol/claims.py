@@ -33,6 +33,10 @@ class Heartbeat(msgspec.Struct, frozen=True):
 
     time: float
     interval_seconds: float
+    idle_seconds: float | None = 0.0
+    """The time since the writer's work last advanced. None if its tasks keep failing."""
+    is_retry: bool = False
+    """Whether the writer repeats a task whose first attempt failed."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:

@@ -8,7 +8,6 @@ from typing import Literal
 
 import msgspec
 
-from scatterfit.billing import USD_PER_GB_SECOND
 from scatterfit.config.job import LimitsConfig
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy
@@ -24,8 +23,6 @@ REPAIRABLE_FAILURE = re.compile(
     r"|runs/\S+ (does not match its checksum|is not a valid record))"
 )
 """The reasons for which release 0.1.0 recorded `failed`, although a repair lets the run go on."""
-REQUEST_COST_ALLOWANCE = 1.25
-"""The bill of a run, as a multiple of its function time."""
 
 
 class Fleet(msgspec.Struct, frozen=True):
@@ -52,6 +49,8 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     """The committed rounds that the current workers compute again before the open round."""
     launch_epoch: int
     """The epoch that started the current workers. Workers of another launch exit."""
+    start_epoch: int = 0
+    """The last launch that was not a restart by the watchdog. The stall timeout counts from it."""
     launch_time: float
     launched_count: int
     """The number of worker indices. A long staging pass runs on fewer than the whole fleet."""
@@ -59,16 +58,22 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     restart_count: int = 0
     """Consecutive restarts by the watchdog in `launch_round_index` with no new task output."""
     spent_usd: float = 0.0
-    """The estimated bill of all earlier launches."""
+    """The part of the bill that no usage entry covers, such as the submission."""
 
-    def estimate_cost(self, elapsed_seconds: float) -> float:
-        """Return the run's bill if the whole fleet ran for `elapsed_seconds` since its launch."""
-        gb_seconds = max(0, elapsed_seconds) * self.launched_count * self.fleet.memory_mb / 1024
-        return self.spent_usd + gb_seconds * USD_PER_GB_SECOND * REQUEST_COST_ALLOWANCE
+    def get_budget_usd(self) -> float:
+        """Return the limit on the sum of the run's usage entries."""
+        return self.limits.max_cost_usd - self.spent_usd
+
+    def get_restart_count(self, round_index: int) -> int:
+        return self.restart_count if round_index == self.launch_round_index else 0
 
     def get_inactivity_timeout(self) -> float:
         """Return the seconds without any write after which all workers count as dead."""
         return min(30.0, max(12.0, self.limits.stall_timeout_seconds / 4))
+
+    def get_heartbeat_interval(self) -> float:
+        """Return the longest time between two heartbeats of a busy worker."""
+        return self.get_inactivity_timeout() / 4
 
 
 async def read_control(run: Run, epoch: int, is_poll: bool = False) -> Control | None:

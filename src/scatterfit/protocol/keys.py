@@ -37,6 +37,9 @@ class KeyLayout:
         self.control_prefix = self._get_record("control/")
         self.liveness_prefix = self._get_record("liveness/")
         self.report_prefix = self._get_record("reports/")
+        self.usage_prefix = self._get_record("usage/")
+        self.failure_prefix = self._get_record("failures/")
+        self.clock = self._get_record("clock")
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")
         self.index_marker = Location(buckets[0], RUN_INDEX_PREFIX + run_id)
@@ -70,6 +73,9 @@ class KeyLayout:
     def get_control_copies(self, epoch: int) -> RecordCopies:
         return RecordCopies(self.get_control(epoch), self._get_record(f"backups/epoch-{epoch:04}"))
 
+    def get_liveness_prefix(self, launch_epoch: int) -> Location:
+        return self._get_record(f"liveness/{launch_epoch}/")
+
     def get_claim(self, launch_epoch: int, worker_index: int, attempt: int) -> Location:
         return self._get_record(f"liveness/{launch_epoch}/{worker_index}/claim-{attempt}.json")
 
@@ -78,6 +84,9 @@ class KeyLayout:
 
     def get_verdict(self, index: int) -> Location:
         return self._get_record(f"promotion/verdict-{index:04}.json")
+
+    def get_failure(self, kind: str) -> Location:
+        return self._get_record(f"failures/{kind}.json")
 
     def get_report(self, invocation_id: str) -> Location:
         return self._get_record(f"reports/{invocation_id}.json")

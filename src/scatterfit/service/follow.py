@@ -1,31 +1,49 @@
 """Follows a run until it ends. The run does not depend on its follower."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
 
+from scatterfit.billing import compute_cost
 from scatterfit.concurrency import TaskScope
-from scatterfit.errors import FunctionError, RepairError, StoreUnavailableError
-from scatterfit.protocol.control import Control, find_latest_control
+from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
+from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.failures import TimedFailure
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult, correct_wall_seconds, derive_stall, describe_run
+from scatterfit.worker.diagnosis import describe_stall
+from scatterfit.worker.meter import UsageMeter
 from scatterfit.worker.runtime import Agent
+from scatterfit.worker.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout, wait_for_stall
 from scatterfit.worker.watchdog import check_run
 
 POLL_INTERVAL_SECONDS = 0.15
 WATCHDOG_INTERVAL_SECONDS = 5.0
+RECORD_TIMEOUT_SECONDS = 5.0
+CLIENTS_PER_WORKER_SHARE = 4
+"""A client spends less than a worker, so its usage entries must be less uncertain too."""
 
 ProgressCallback = Callable[[RunResult], None]
+FailureSource = Callable[[], Awaitable[Sequence[TimedFailure]]]
 
 
-async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> RunResult:
-    """Return the final status. A store that stays unavailable for the stall timeout is a stall."""
+async def follow_run(
+    agent: Agent,
+    run: Run,
+    on_progress: ProgressCallback,
+    fetch_failures: FailureSource | None = None,
+) -> RunResult:
+    """Return the final status. A store that stays unavailable for the stall timeout is a stall.
+
+    `fetch_failures` returns the failures that the platform reports, for the reason of a stall.
+    """
     control = await find_latest_control(run)
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
+    meter = _create_meter(agent, run, control)
 
     async def poll_until_end() -> None:
         nonlocal control
@@ -39,12 +57,17 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
     try:
         async with TaskScope() as scope:
             scope.start(_act_as_watchdog(agent, run))
+            scope.start(_record_stalls(agent, run, lambda: control, fetch_failures))
+            scope.start(meter.wait_for_limit())  # The workers stop the run.
             await scope.wait_for(scope.start(poll_until_end()))
+        if not has_succeeded(run, control):
+            with suppress(StoreError, TimeoutError):
+                await asyncio.wait_for(meter.write_final_entry(), RECORD_TIMEOUT_SECONDS)
         return await correct_wall_seconds(run, describe_run(run, control, agent.get_wall_time()))
     except StoreUnavailableError as error:
-        cause = f"the store was unavailable for {run.client.retry_timeout_seconds:g} s: {error}"
+        cause = f"round {run.get_open_round_index()}: the store was unavailable: {error}"
     now = agent.get_wall_time()
-    result = describe_run(run, derive_stall(run, control, now, cause), now)
+    result = describe_run(run, derive_stall(control, now, cause), now)
     if result.state == "succeeded":
         return result
     reason = (
@@ -74,11 +97,42 @@ async def follow_replay(agent: Agent, run: Run, control: Control) -> None:
         raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
 
 
+def _create_meter(agent: Agent, run: Run, control: Control) -> UsageMeter:
+    """Meter the polls of this client. Its earlier requests are in `control.spent_usd`."""
+    usage = run.client.usage
+    earlier_usd = compute_cost(usage).total
+    return UsageMeter(
+        run.client,
+        run.keys,
+        agent.agent_id,
+        lambda: compute_cost(usage).total - earlier_usd,
+        control.get_budget_usd(),
+        CLIENTS_PER_WORKER_SHARE * control.fleet.worker_count,
+    )
+
+
+async def _record_stalls(
+    agent: Agent, run: Run, get_control: Callable[[], Control], fetch_failures: FailureSource | None
+) -> None:
+    """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
+    while True:
+        control = await wait_for_stall(run, get_control, OBSERVER_MARGIN_SECONDS)
+        failures = await fetch_failures() if fetch_failures else ()
+        try:
+            async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
+                reason = await describe_stall(run, control, describe_timeout(control), failures)
+                now = agent.get_wall_time()
+                await append_control(
+                    run, control, agent.agent_id, now, state="stalled", reason=reason
+                )
+        except TimeoutError:
+            raise StoreUnavailableError(run.client.get_retried_error() or "no response") from None
+
+
 async def _act_as_watchdog(agent: Agent, run: Run) -> None:
     """React sooner than the schedule. Rounds of a few seconds cause no request here."""
     while True:
         round_index = run.get_open_round_index()
         await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
         if run.get_open_round_index() == round_index:
-            with suppress(FunctionError):  # The next check counts this as a failed restart.
-                await check_run(agent, run)
+            await check_run(agent, run)

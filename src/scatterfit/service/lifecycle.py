@@ -2,7 +2,7 @@
 
 import asyncio
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.table import Table
@@ -13,6 +13,7 @@ from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.repair import prepare_repair
 from scatterfit.worker.launch import relaunch_fleet
+from scatterfit.worker.meter import describe_cost_limit, is_budget_spent
 from scatterfit.worker.runtime import Agent
 from scatterfit.worker.watchdog import read_activity
 
@@ -131,13 +132,9 @@ async def _relaunch_run(
             run, previous, agent.agent_id, now, state="stalled", reason=reason
         )
 
-    seconds = await _read_fleet_seconds(run, control)
-    if (spent_usd := control.estimate_cost(seconds)) >= limits.max_cost_usd:
-        return await stall_run(
-            control,
-            f"the estimated bill of ${spent_usd:.4g} has reached "
-            f"limits.max_cost_usd = {limits.max_cost_usd}; resume with a higher limit",
-        )
+    requested = replace(control, limits=limits)
+    if await is_budget_spent(run, requested):
+        return await stall_run(requested, describe_cost_limit(run, requested))
     # The marker comes first, so that the watchdog knows of every run whose record says running.
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
     try:
@@ -146,7 +143,6 @@ async def _relaunch_run(
             run,
             control,
             "resumed",
-            seconds,
             fleet=fleet,
             limits=limits,
             replay=replay,
@@ -155,11 +151,3 @@ async def _relaunch_run(
     except FunctionError as error:
         latest = await find_latest_control(run, control)
         return await stall_run(latest, str(error)) if latest.state == "running" else latest
-
-
-async def _read_fleet_seconds(run: Run, control: Control) -> float:
-    """Return the time from the launch to the last write of a worker, however long ago that is."""
-    times = [run.latest.manifest.commit_time] if run.latest else []
-    for prefix in (run.keys.liveness_prefix, run.keys.report_prefix):
-        times += [info.modified_time for info in await run.client.list_objects(prefix)]
-    return max([control.launch_time, *times]) - control.launch_time

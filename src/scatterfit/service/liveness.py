@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.client import fetch_function_usage
+from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
 
 LAUNCH_SECONDS = 5.0
 
@@ -15,6 +16,8 @@ class FleetReport(NamedTuple):
     """The invocations of the run that are running or queued."""
     last_start_time: float
     platform_start_time: float
+    failures: list[TimedFailure]
+    """The failed invocations, and the quota if an invocation is waiting for it."""
 
     def is_alive(self, launch_time: float, now: float) -> bool:
         """Return whether workers run, or the launch at `launch_time` is about to start them."""
@@ -27,8 +30,21 @@ async def fetch_fleet_report(platform: PlatformConfig, run_id: str) -> FleetRepo
     if not (platform.is_emulated and endpoint and credentials):
         return None
     usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)
+    failures = [
+        TimedFailure(record.end_time, create_invocation_failure(error, record.memory_mb))
+        for record in usage.invocations
+        if record.end_time and (error := record.error_message)
+    ]
+    if usage.queued_count:
+        failures.append(TimedFailure(time.time(), QUOTA_FAILURE))
     return FleetReport(
         usage.running_count + usage.queued_count,
         max((record.start_time for record in usage.invocations), default=0.0),
         time.time() - usage.uptime_seconds,
+        failures,
     )
+
+
+async def fetch_platform_failures(platform: PlatformConfig, run_id: str) -> list[TimedFailure]:
+    fleet = await fetch_fleet_report(platform, run_id)
+    return fleet.failures if fleet else []

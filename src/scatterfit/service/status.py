@@ -1,6 +1,7 @@
 """The state of a run, derived from the store alone."""
 
 import datetime
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -10,9 +11,13 @@ from scatterfit.config.model import TrainingConfig
 from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
 from scatterfit.models.schedule import sum_first_epoch
 from scatterfit.protocol.control import Control
+from scatterfit.protocol.failures import TimedFailure
 from scatterfit.protocol.outcome import has_succeeded
+from scatterfit.protocol.progress import read_stall_time
 from scatterfit.protocol.run import Run
 from scatterfit.service.nightly.promotion import Promotion, read_promotion
+from scatterfit.worker.diagnosis import describe_stall
+from scatterfit.worker.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.worker.watchdog import read_activity, read_write_time
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
@@ -130,31 +135,36 @@ async def correct_wall_seconds(run: Run, result: RunResult) -> RunResult:
     return msgspec.structs.replace(result, wall_seconds=round(end_time - run.spec.submit_time, 3))
 
 
-def derive_stall(run: Run, control: Control, now: float, cause: str) -> Control:
+def derive_stall(control: Control, now: float, reason: str) -> Control:
     """Return the record that nobody could write."""
-    reason = f"round {run.get_open_round_index()}: {cause}"
     return msgspec.structs.replace(control, state="stalled", reason=reason, time=now)
 
 
 async def read_status(
-    run: Run, now: float, is_fleet_dead: bool = False, platform_start_time: float = 0.0
+    run: Run,
+    now: float,
+    is_fleet_dead: bool = False,
+    platform_start_time: float = 0.0,
+    platform_failures: Sequence[TimedFailure] = (),
 ) -> RunResult:
-    """Return the status without the bill. A run that shows no sign of life is stalled.
+    """Return the status without the bill. A run that makes no progress is stalled.
 
     `is_fleet_dead` means that the platform reported no invocation just before this call. Such a
     run counts as running while the watchdog may still restart it within the stall timeout.
     """
     activity = await read_activity(run)
     control, idle_seconds = activity.control, now - activity.last_time
-    cause = None
-    if is_fleet_dead and activity.last_time < platform_start_time:
-        cause = "no worker is alive, because the emulator was stopped"
-    elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
-        cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
-    elif activity.is_abandoned(now):
-        cause = f"no worker has written anything for {idle_seconds:.0f} s"
-    if control.state == "running" and cause is not None:
-        control = derive_stall(run, control, activity.last_time, cause)
+    if control.state == "running" and not has_succeeded(run, control):
+        cause = None
+        if is_fleet_dead and activity.last_time < platform_start_time:
+            cause = "no worker is alive, because the emulator was stopped"
+        elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
+            cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
+        elif await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now:
+            cause = describe_timeout(control)
+        if cause is not None:
+            reason = await describe_stall(run, control, cause, platform_failures)
+            control = derive_stall(control, activity.last_time, reason)
     result = await correct_wall_seconds(run, describe_run(run, control, now))
     return msgspec.structs.replace(result, promotion=await read_promotion(run))
 

@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from scatterfit.billing import compute_cost
 from scatterfit.concurrency import gather
 from scatterfit.config.job import Job
 from scatterfit.errors import FunctionError, StoreError
@@ -72,6 +73,7 @@ async def activate_run(agent: Agent, run: Run) -> None:
     client, spec, keys = run.client, run.spec, run.keys
     now = agent.get_wall_time()
     control = create_first_control(run, agent.agent_id, now)
+    control = msgspec.structs.replace(control, spent_usd=compute_cost(client.usage).total)
     writes = [
         create_control(run, control),
         client.create(keys.index_marker, b""),

@@ -2,10 +2,10 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from random import Random
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import xxhash
 
@@ -42,6 +42,7 @@ class StoreClient:
         """This client's own count, for platforms that report no bill."""
         self.last_outage_time = -math.inf
         """The monotonic time at which a request last failed after a second or more of retries."""
+        self._retried_errors: dict[object, str] = {}
         self._downloads = Hedger(p95_latency_seconds=0.075, adaptation_rate=0.08)
         self._uploads = Hedger(p95_latency_seconds=0.095, adaptation_rate=0.4)
 
@@ -56,9 +57,9 @@ class StoreClient:
         """Return an object or a range of it. `expected_size` only delays the hedge."""
 
         async def send_request() -> Buffer | None:
-            self.usage.requests.get += 1
             try:
-                data = await self.store.get(location, byte_range, if_match)
+                with self._count_request("get"):
+                    data = await self.store.get(location, byte_range, if_match)
             except ObjectNotFoundError:
                 return None
             self.usage.downloaded_bytes += len(data)
@@ -101,8 +102,8 @@ class StoreClient:
         size = sum(map(len, list_body_parts(data)))
 
         async def send_request() -> None:
-            self.usage.requests.put += 1
-            await self.store.create(location, data)
+            with self._count_request("put"):
+                await self.store.create(location, data)
             self.usage.stored_bytes += size
 
         async def create_once() -> bool:
@@ -120,8 +121,8 @@ class StoreClient:
         """Overwrite a key. Only for objects that no version depends on."""
 
         async def send_request() -> None:
-            self.usage.requests.put += 1
-            await self.store.put(location, data)
+            with self._count_request("put"):
+                await self.store.put(location, data)
 
         await self.retry(lambda: self._uploads.send(send_request, len(data)))
 
@@ -152,19 +153,39 @@ class StoreClient:
         start_time = get_monotonic_time()
         backoff_seconds = 0.05
         attempt_count = 0
-        while True:
-            attempt_count += 1
-            try:
-                return await request()
-            except StoreUnavailableError as error:
-                self.usage.requests.throttled += isinstance(error, StoreThrottledError)
-                if backoff_seconds > 1:
-                    self.last_outage_time = get_monotonic_time()
-                is_late = get_monotonic_time() - start_time > self.retry_timeout_seconds
-                if is_late and attempt_count >= min_attempt_count:
-                    raise
-            await asyncio.sleep(backoff_seconds * self.random.uniform(0.5, 1.0))
-            backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * backoff_seconds)
+        token = object()
+        try:
+            while True:
+                attempt_count += 1
+                try:
+                    return await request()
+                except StoreUnavailableError as error:
+                    self.usage.requests.throttled += isinstance(error, StoreThrottledError)
+                    if backoff_seconds > 1:
+                        self.last_outage_time = get_monotonic_time()
+                        self._retried_errors[token] = str(error)
+                    is_late = get_monotonic_time() - start_time > self.retry_timeout_seconds
+                    if is_late and attempt_count >= min_attempt_count:
+                        raise
+                await asyncio.sleep(backoff_seconds * self.random.uniform(0.5, 1.0))
+                backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * backoff_seconds)
+        finally:
+            self._retried_errors.pop(token, None)
+
+    def get_retried_error(self) -> str | None:
+        """Return the error of the request that has been failing longest, for a second or more."""
+        return next(iter(self._retried_errors.values()), None)
+
+    @contextmanager
+    def _count_request(self, kind: Literal["get", "put"]) -> Iterator[None]:
+        """Count a request, also one that is cancelled, but not a 5xx, which is free."""
+        requests = self.usage.requests
+        setattr(requests, kind, getattr(requests, kind) + 1)
+        try:
+            yield
+        except StoreUnavailableError:
+            setattr(requests, kind, getattr(requests, kind) - 1)
+            raise
 
     async def _retry_batch(self, request: Callable[[], Awaitable[Result]]) -> Result:
         """Like `retry`, for a request of unknown length. One that hangs is sent again."""
@@ -180,9 +201,9 @@ class StoreClient:
 
     async def _head_once(self, location: Location) -> ObjectInfo | None:
         async def send_request() -> ObjectInfo | None:
-            self.usage.requests.get += 1
             try:
-                return await self.store.head(location)
+                with self._count_request("get"):
+                    return await self.store.head(location)
             except ObjectNotFoundError:
                 return None
 

@@ -1,10 +1,10 @@
 """The invocations that a worker has started, whose deaths the platform reports to it."""
 
 import asyncio
-from contextlib import suppress
 
 from scatterfit.concurrency import TaskScope
 from scatterfit.errors import FunctionError
+from scatterfit.protocol.failures import Failure
 from scatterfit.worker.runtime import Invocation, Runtime
 
 
@@ -13,6 +13,8 @@ class Children:
 
     def __init__(self, runtime: Runtime, scope: TaskScope) -> None:
         self.failed_indices: asyncio.Queue[int] = asyncio.Queue()
+        self.failures: list[Failure] = []
+        """The failures that are not stored yet."""
         self._runtime, self._scope = runtime, scope
 
     async def invoke(self, invocation: Invocation) -> None:
@@ -20,6 +22,12 @@ class Children:
         self._scope.start(self._watch_invocation(invocation))
 
     async def _watch_invocation(self, invocation: Invocation) -> None:
-        with suppress(FunctionError):
-            if await self._runtime.invoke_and_watch(invocation):
+        try:
+            failure = await self._runtime.invoke_and_watch(invocation)
+        except FunctionError as error:
+            self.failures.append(Failure("invocation", str(error)))
+            return
+        if failure is not None:
+            self.failures.append(failure)
+            if failure.kind == "invocation":
                 self.failed_indices.put_nowait(invocation.worker_index)

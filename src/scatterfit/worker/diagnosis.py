@@ -1,15 +1,25 @@
-"""The reason of a stalled run: the round, the missing shards and the last error."""
+"""The reason of a stalled run: the round, the missing shards and the failures behind them."""
 
+import asyncio
+from collections.abc import Sequence
+
+from scatterfit.concurrency import gather
 from scatterfit.protocol.control import Control
+from scatterfit.protocol.failures import Failure, TimedFailure, read_failures, write_failure
 from scatterfit.protocol.garbage import list_directory
-from scatterfit.protocol.reports import read_reports
+from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Task
+from scatterfit.worker.children import Children
 
 MAX_LISTED_SHARD_COUNT = 20
+FAILURE_INTERVAL_SECONDS = 4.0
 
 
-async def describe_stall(run: Run, control: Control, cause: str) -> str:
+async def describe_stall(
+    run: Run, control: Control, cause: str, platform_failures: Sequence[TimedFailure] = ()
+) -> str:
+    """`platform_failures` are those that the platform reports, besides the stored ones."""
     round_index = run.get_open_round_index()
     step = run.topology.get_first_step(round_index)
     present = set(await list_directory(run, f"rounds/{round_index:04}"))
@@ -20,9 +30,43 @@ async def describe_stall(run: Run, control: Control, cause: str) -> str:
     ]
     if len(missing) > MAX_LISTED_SHARD_COUNT:
         missing[MAX_LISTED_SHARD_COUNT:] = [f"and {len(missing) - MAX_LISTED_SHARD_COUNT} more"]
-    errors = [report.error for report in await read_reports(run) if report.error]
-    last_error = errors[-1].strip().splitlines()[-1] if errors else "none was reported"
     return (
         f"round {round_index}: {cause}; missing shards: {', '.join(missing) or 'none'}; "
-        f"last error: {last_error}"
+        f"last error: {await _describe_failures(run, control, platform_failures)}"
+    )
+
+
+async def store_failures(run: Run, children: Children) -> None:
+    """Store what this worker knows about failures while a round is slow, once for each kind."""
+    round_index = None
+    while True:
+        if round_index != run.get_open_round_index():
+            round_index = run.get_open_round_index()
+            stored_kinds: set[str] = set()
+        await asyncio.sleep(FAILURE_INTERVAL_SECONDS)
+        if round_index != run.get_open_round_index():
+            continue
+        failures = {failure.kind: failure for failure in children.failures}
+        children.failures.clear()
+        if error := run.client.get_retried_error():
+            failures["worker"] = Failure("worker", error)
+        new_failures = [failures[kind] for kind in sorted(failures.keys() - stored_kinds)]
+        stored_kinds.update(failures)
+        await gather(write_failure(run.client, run.keys, failure) for failure in new_failures)
+
+
+async def _describe_failures(
+    run: Run, control: Control, platform_failures: Sequence[TimedFailure]
+) -> str:
+    """Return the latest failure of each kind since the open round started."""
+    start_time = await read_round_start_time(run, control)
+    failures = sorted([*await read_failures(run), *platform_failures], key=lambda item: item.time)
+    messages = {failure.kind: failure.message for time, failure in failures if time >= start_time}
+    if messages:
+        return "; ".join(messages[kind] for kind in sorted(messages, reverse=True))
+    if not await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
+        return "no worker has started: check the function's concurrency quota and its logs"
+    return (
+        "none was recorded: the function's logs show whether workers were killed at "
+        f"workers.memory_mb = {control.fleet.memory_mb}"
     )

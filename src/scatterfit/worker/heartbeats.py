@@ -2,37 +2,73 @@
 
 import asyncio
 
+from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.run import Run
 from scatterfit.worker.roster import Roster
+from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.supervisor import MIN_BUSY_TIMEOUT_SECONDS, Supervisor
 from scatterfit.worker.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.timing import Progress
 
-
-async def write_task_heartbeats(
-    roster: Roster, progress: Progress, max_interval_seconds: float
-) -> None:
-    """Show that a long task is alive."""
-    while True:
-        busy_seconds = progress.get_busy_seconds()
-        if not progress.busy_count:
-            await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
-        elif busy_seconds < FIRST_HEARTBEAT_SECONDS:
-            await asyncio.sleep(FIRST_HEARTBEAT_SECONDS - busy_seconds + 0.01)
-        else:
-            interval = min(max(FIRST_HEARTBEAT_SECONDS, busy_seconds / 4), max_interval_seconds)
-            await roster.write_heartbeats(interval)
-            await asyncio.sleep(interval)
+MAX_ADVANCING_ATTEMPT_COUNT = 3
+"""The first attempt, a takeover and its replacement. Later attempts postpone no stall."""
 
 
-async def write_round_heartbeats(
-    run: Run, roster: Roster, progress: Progress, interval_seconds: float
-) -> None:
-    """Show that a long series of short tasks, such as the merges of many shards, advances."""
-    while True:
-        round_index, task_count = run.get_open_round_index(), progress.finished_task_count
-        await asyncio.sleep(interval_seconds)
-        is_same_round = run.get_open_round_index() == round_index
-        is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
-        if is_same_round and progress.finished_task_count > task_count and not is_long_task:
-            # This is for the watchdog. A longer stated interval would delay a takeover.
-            await roster.write_heartbeats(FIRST_HEARTBEAT_SECONDS)
+class HeartbeatWriter:
+    def __init__(
+        self, runtime: Runtime, run: Run, supervisor: Supervisor, roster: Roster, progress: Progress
+    ) -> None:
+        self._runtime = runtime
+        self._run = run
+        self._supervisor = supervisor
+        self._roster = roster
+        self._progress = progress
+        self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
+
+    async def write_task_heartbeats(self) -> None:
+        """Show that a long task is alive."""
+        while True:
+            busy_seconds = self._progress.get_busy_seconds()
+            if not self._progress.busy_count:
+                await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
+            elif busy_seconds < FIRST_HEARTBEAT_SECONDS:
+                await asyncio.sleep(FIRST_HEARTBEAT_SECONDS - busy_seconds + 0.01)
+            else:
+                interval = max(FIRST_HEARTBEAT_SECONDS, busy_seconds / 4)
+                interval = min(interval, self._max_interval_seconds)
+                await self._write_heartbeat(interval)
+                await asyncio.sleep(interval)
+
+    async def write_round_heartbeats(self) -> None:
+        """Show that a long series of short tasks, such as the merges of many shards, advances."""
+        progress = self._progress
+        while True:
+            round_index = self._run.get_open_round_index()
+            task_count = progress.finished_task_count
+            await asyncio.sleep(self._max_interval_seconds)
+            is_same_round = self._run.get_open_round_index() == round_index
+            is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
+            if is_same_round and progress.finished_task_count > task_count and not is_long_task:
+                # This is for the watchdog. A longer stated interval would delay a takeover.
+                await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
+
+    async def _write_heartbeat(self, interval_seconds: float) -> None:
+        roster = self._roster
+        restart_count = self._supervisor.control.get_restart_count(self._run.get_open_round_index())
+        attempt_count = max(map(roster.get_attempt_count, roster.held.values()), default=0)
+        is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
+        heartbeat = Heartbeat(
+            self._runtime.get_wall_time(),
+            interval_seconds,
+            idle_seconds=None if is_failing else self._get_idle_seconds(),
+            is_retry=attempt_count > 1 or restart_count > 0,
+        )
+        await roster.write_heartbeats(heartbeat)
+
+    def _get_idle_seconds(self) -> float:
+        """A computation shows no progress until it ends, so it gets the whole busy timeout."""
+        idle_seconds = self._progress.idle_seconds
+        if self._run.client.get_retried_error() is not None:
+            return idle_seconds
+        timeout_seconds = self._supervisor.control.limits.stall_timeout_seconds
+        return max(0.0, idle_seconds - max(0.0, MIN_BUSY_TIMEOUT_SECONDS - timeout_seconds))

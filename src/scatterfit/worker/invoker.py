@@ -7,7 +7,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -18,6 +18,7 @@ from scatterfit.config.platform import (
     get_function_name,
 )
 from scatterfit.errors import FunctionError
+from scatterfit.protocol.failures import QUOTA_FAILURE, Failure, create_invocation_failure
 from scatterfit.worker.runtime import Invocation
 
 CONCURRENCY = 32
@@ -40,6 +41,13 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     store: StoreConfig
     function: FunctionConfig
     invocation: Invocation | None = None
+
+
+class _Response(NamedTuple):
+    """The outcome of a synchronous invocation."""
+
+    is_rejected: bool
+    failure: Failure | None = None
 
 
 class LambdaAgent:
@@ -65,21 +73,21 @@ class LambdaAgent:
         event, fleet = self._create_event(invocation), invocation.fleet
         await self.send_event(event, fleet.memory_mb, fleet.lifetime_seconds)
 
-    async def invoke_and_watch(self, invocation: Invocation) -> bool:
+    async def invoke_and_watch(self, invocation: Invocation) -> Failure | None:
         """Invoke synchronously. The invocation continues if this process ends first."""
         loop, start_time = asyncio.get_running_loop(), time.monotonic()
-        outcomes: asyncio.Queue[bool | None] = asyncio.Queue()
+        responses: asyncio.Queue[_Response] = asyncio.Queue()
 
         def wait_for_response() -> None:
-            has_died = self._send_request(invocation)
+            response = self._send_request(invocation)
             with suppress(RuntimeError):  # The loop closes when the caller's invocation ends.
-                loop.call_soon_threadsafe(outcomes.put_nowait, has_died)
+                loop.call_soon_threadsafe(responses.put_nowait, response)
 
         threading.Thread(target=wait_for_response, daemon=True).start()
-        has_died = await outcomes.get()
-        if has_died is None and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
+        response = await responses.get()
+        if response.is_rejected and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
             await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
-        return bool(has_died)
+        return response.failure
 
     def create_watching_client(self) -> None:
         """Create the client of `invoke_and_watch`, which may run concurrently."""
@@ -103,8 +111,7 @@ class LambdaAgent:
             invocation=invocation,
         )
 
-    def _send_request(self, invocation: Invocation) -> bool | None:
-        """Return whether the invocation died, or None if the request failed."""
+    def _send_request(self, invocation: Invocation) -> _Response:
         from botocore.exceptions import BotoCoreError, ClientError
 
         fleet = invocation.fleet
@@ -115,10 +122,16 @@ class LambdaAgent:
                 ),
                 Payload=msgspec.json.encode(self._create_event(invocation)),
             )
-        except (BotoCoreError, ClientError):
-            return None
-        response["Payload"].close()
-        return "FunctionError" in response
+            payload = response["Payload"].read()
+        except ClientError as error:
+            is_throttled = error.response["Error"]["Code"] == "TooManyRequestsException"
+            return _Response(is_rejected=True, failure=QUOTA_FAILURE if is_throttled else None)
+        except BotoCoreError:
+            return _Response(is_rejected=True)
+        if "FunctionError" not in response:
+            return _Response(is_rejected=False)
+        failure = create_invocation_failure(payload, fleet.memory_mb)
+        return _Response(is_rejected=False, failure=failure)
 
     def _send_event(self, name: str, event: msgspec.Struct) -> None:
         # Importing botocore takes 0.2 s, and most workers never invoke.

@@ -14,9 +14,11 @@ from scatterfit.worker.runtime import Agent, Invocation
 
 MAX_DIRECT_INVOCATION_COUNT = 32
 
+Invoke = Callable[[Invocation], Coroutine[Any, Any, None]]
+
 
 async def invoke_workers(
-    invoke: Callable[[Invocation], Coroutine[Any, Any, None]],
+    invoke: Invoke,
     template: Invocation,
     worker_indices: range,
 ) -> None:
@@ -31,15 +33,18 @@ async def invoke_workers(
     )
 
 
-async def launch_fleet(agent: Agent, run: Run, control: Control) -> None:
+async def launch_fleet(
+    agent: Agent, run: Run, control: Control, invoke: Invoke | None = None
+) -> None:
     template = Invocation(
         run_id=run.spec.run_id,
         fleet=control.fleet,
         launch_epoch=control.launch_epoch,
         replay=control.replay,
         worker_index=0,
+        budget_usd=control.get_budget_usd(),
     )
-    await invoke_workers(agent.invoke, template, range(control.launched_count))
+    await invoke_workers(invoke or agent.invoke, template, range(control.launched_count))
 
 
 async def relaunch_fleet(
@@ -47,16 +52,16 @@ async def relaunch_fleet(
     run: Run,
     previous: Control,
     reason: str,
-    elapsed_seconds: float,
+    invoke: Invoke | None = None,
     **changes: object,
 ) -> Control:
     """Replace all workers, unless a rival changes the run first. Return the next record.
 
-    `elapsed_seconds` is how long the previous fleet ran.
+    `invoke` replaces `agent.invoke`. Unless `changes` has a `restart_count`, the stall timeout
+    starts anew.
     """
     now = agent.get_wall_time()
-    previous = replace(previous, spent_usd=previous.estimate_cost(elapsed_seconds), restart_count=0)
-    previous = replace(previous, **changes)
+    previous = replace(replace(previous, restart_count=0), **changes)
     control = await append_control(
         run,
         previous,
@@ -66,12 +71,13 @@ async def relaunch_fleet(
         reason=reason,
         is_invalid_input=False,
         launch_epoch=previous.epoch + 1,
+        start_epoch=previous.start_epoch if previous.restart_count else previous.epoch + 1,
         launch_time=now,
         launch_round_index=run.get_open_round_index(),
         launched_count=get_launched_count(run, previous.fleet.worker_count),
     )
     if control.author == agent.agent_id:
-        await launch_fleet(agent, run, control)
+        await launch_fleet(agent, run, control, invoke)
     return control
 
 

@@ -104,8 +104,7 @@ class Roster:
         if self.has_joined and not self.held:
             raise WorkerExit("handed over" if self._is_handing_over else "superseded")
 
-    async def write_heartbeats(self, interval_seconds: float) -> None:
-        heartbeat = Heartbeat(self._runtime.get_wall_time(), interval_seconds)
+    async def write_heartbeats(self, heartbeat: Heartbeat) -> None:
         await gather(self.claims.write_heartbeat(index, heartbeat) for index in list(self.held))
 
     def get_attempt_count(self, previous: Claim | None) -> int:
@@ -161,6 +160,7 @@ class Roster:
             launch_epoch=self._invocation.launch_epoch,
             replay=self._invocation.replay,
             worker_index=self.own_index,
+            budget_usd=self._invocation.budget_usd,
             durations=self._durations.summarize(),
             elapsed_seconds=self._invocation.elapsed_seconds + self._timeline.get_elapsed_seconds(),
         )

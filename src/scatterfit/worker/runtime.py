@@ -6,9 +6,11 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
+from scatterfit.config.job import LimitsConfig
 from scatterfit.data.interface import RowBatch
 from scatterfit.models.interface import Model
 from scatterfit.protocol.control import Fleet
+from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
@@ -25,6 +27,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     replay: Replay | None = None
     """`Control.replay` of the launch."""
     worker_index: int
+    budget_usd: float = LimitsConfig().max_cost_usd
+    """`Control.get_budget_usd`, which also binds a worker that cannot read the store."""
     descendant_count: int = 0
     """This invocation starts that many of the following worker indices."""
     elapsed_seconds: float = 0.0
@@ -51,6 +55,9 @@ class Agent(Protocol):
 
     async def invoke(self, invocation: Invocation) -> None:
         """Start a worker asynchronously, or raise `FunctionError`."""
+
+    async def invoke_and_watch(self, invocation: Invocation) -> Failure | None:
+        """Like `invoke`, but wait, and return why the invocation died or was queued, if known."""
 
 
 class Chunk(Protocol):
@@ -83,9 +90,6 @@ class Runtime(Agent, Protocol):
     store: Store
     buckets: Sequence[str]
     random: Random
-
-    async def invoke_and_watch(self, invocation: Invocation) -> bool:
-        """Like `invoke`, but wait, and return True if the invocation is known to have died."""
 
     def get_remaining_seconds(self) -> float:
         """Return the time until the platform kills the invocation."""

@@ -5,6 +5,10 @@ class WorkerExit(Exception):
     """The invocation has nothing left to do. The message is its exit reason."""
 
 
+class BudgetSpent(Exception):
+    """The run's bill has reached `limits.max_cost_usd`."""
+
+
 class RoundInterrupted(Exception):
     """The round was committed by others, or continues in another generation."""
 

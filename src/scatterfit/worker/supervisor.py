@@ -12,6 +12,7 @@ from scatterfit.worker.diagnosis import describe_stall
 from scatterfit.worker.launch import relaunch_fleet
 from scatterfit.worker.runtime import Invocation, Runtime
 from scatterfit.worker.signals import WorkerExit
+from scatterfit.worker.stalls import describe_timeout, wait_for_stall
 from scatterfit.worker.timing import Progress
 
 CORE_WORKER_COUNT = 8
@@ -82,38 +83,38 @@ class Supervisor:
         while self.control.launched_count < self.control.fleet.worker_count:
             await self._relaunch(self._run, "staging is complete")
 
-    async def enforce_limits(self) -> None:
-        """Count ticks, not clock time, so that a pause of this process is not a stall."""
-        progress, limits, usage = self._progress, self.control.limits, self._run.client.usage
+    async def record_stalls(self) -> None:
+        """End the run as stalled once the store shows no progress for the stall timeout."""
+        # The store's times are rounded down to seconds.
+        margin_seconds = self.control.get_heartbeat_interval() + 1
+        while True:
+            await wait_for_stall(self._run, lambda: self.control, margin_seconds)
+            await self.stall_run(describe_timeout(self.control))
+
+    async def enforce_idle_timeouts(self) -> None:
+        """End the invocation if its task hangs, or if it waits for long and is no core worker.
+
+        It counts ticks, not clock time, so that a pause of this process is not idle time.
+        """
+        progress, usage = self._progress, self._run.client.usage
+        stall_timeout_seconds = self.control.limits.stall_timeout_seconds
         while True:
             downloaded_bytes = usage.downloaded_bytes
             await asyncio.sleep(TICK_SECONDS)
             progress.idle_seconds += TICK_SECONDS
-            if (
-                progress.busy_count
-                and usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES
-            ):
-                progress.reset_idle_time()
-            cost = self.control.estimate_cost(get_monotonic_time() - self.launch_time)
-            if cost > limits.max_cost_usd and not self._run.is_finished():
-                # Unlike in `stall_run`, a commit during the diagnosis does not remove the cause.
-                cause = f"the bill reached limits.max_cost_usd = {limits.max_cost_usd}"
-                await self.end_run("stalled", await describe_stall(self._run, self.control, cause))
-            elif progress.busy_count:
-                if progress.idle_seconds > max(
-                    limits.stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS
-                ):
-                    raise TimeoutError(f"a task made no progress for {progress.idle_seconds} s")
-            elif progress.idle_seconds > self._idle_timeout_seconds:
-                if self._idle_timeout_seconds < limits.stall_timeout_seconds:
-                    raise WorkerExit("the run makes no progress")
-                await self.stall_run(f"no progress for {limits.stall_timeout_seconds:g} s")
-                progress.reset_idle_time()
+            if progress.busy_count:
+                if usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES:
+                    progress.reset_idle_time()
+                if progress.idle_seconds > max(stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS):
+                    message = f"a task made no progress for {progress.idle_seconds} s"
+                    cause = self._run.client.get_retried_error()
+                    raise TimeoutError(f"{message}: {cause}" if cause else message)
+            elif self._idle_timeout_seconds < min(progress.idle_seconds, stall_timeout_seconds):
+                raise WorkerExit("the run makes no progress")
 
     async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
-        seconds = get_monotonic_time() - self.launch_time
         self._accept(
-            await relaunch_fleet(self._runtime, run, self.control, reason, seconds, **changes)
+            await relaunch_fleet(self._runtime, run, self.control, reason, None, **changes)
         )
 
     async def _append(self, **changes: object) -> None:

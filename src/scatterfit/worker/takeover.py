@@ -147,7 +147,8 @@ class TakeoverMonitor:
             timeout = min(1.5 + 2 * row_seconds, MAX_SILENCE_SECONDS)
             deadline = max(self._get_write_time(claim), self._start_time) + timeout * backoff
         if heartbeat is not None:
-            if heartbeat not in self._first_seen_times:
+            # A busy worker's idle time is about its own task.
+            if heartbeat not in self._first_seen_times and not worker.progress.busy_count:
                 worker.progress.reset_idle_time()
             timeout = 2 * heartbeat.interval_seconds + 1
             deadline = max(deadline, self._get_write_time(heartbeat) + timeout)

@@ -2,24 +2,37 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from scatterfit.billing import USD_PER_GB_SECOND
 from scatterfit.concurrency import map_concurrently
-from scatterfit.errors import ScatterfitError
+from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
 from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
 from scatterfit.protocol.outcome import has_succeeded, record_success
+from scatterfit.protocol.progress import read_output_time, read_stall_time, read_store_time
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.worker.diagnosis import describe_stall
 from scatterfit.worker.launch import relaunch_fleet
-from scatterfit.worker.runtime import Agent
+from scatterfit.worker.meter import describe_cost_limit, is_budget_spent
+from scatterfit.worker.runtime import Agent, Invocation
+from scatterfit.worker.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 
 MAX_RESTART_COUNT = 3
 NEW_FLEET_SECONDS = 15.0
+MIN_OBSERVATION_SECONDS = 12.0
+"""Workers that could not write during an outage show a sign of life within this time after it."""
+FAILED_START_SECONDS = 3.0
+"""The assumed billed time of a worker that ended before it could write anything."""
 MAX_CLOCK_ERROR_SECONDS = 2.0
 """`Last-Modified` has a resolution of one second, and the write takes time too."""
 
@@ -63,11 +76,6 @@ async def read_activity(run: Run) -> Activity:
     return Activity(control, run.get_open_round_index(), etags, max(times))
 
 
-def get_fleet_seconds(activity: Activity) -> float:
-    """Return how long the current fleet ran, for the bound on the bill."""
-    return max(0.0, activity.last_time - activity.control.launch_time)
-
-
 async def check_run(agent: Agent, run: Run, uses_quota: bool = False) -> None:
     """Observe `run` twice, and restart it if nothing happened in between. Trusts no clock.
 
@@ -88,7 +96,10 @@ async def check_run(agent: Agent, run: Run, uses_quota: bool = False) -> None:
     if uses_quota and control.launch_epoch > 0 and launch_age_seconds < NEW_FLEET_SECONDS:
         return
     reports = await run.client.list_objects(run.keys.report_prefix)
-    await asyncio.sleep(control.get_inactivity_timeout())
+    silent_seconds = await _read_silent_seconds(agent, run, activity)
+    await asyncio.sleep(
+        max(MIN_OBSERVATION_SECONDS, control.get_inactivity_timeout() - silent_seconds)
+    )
     if await read_activity(run) != activity:
         return
     if (
@@ -96,28 +107,78 @@ async def check_run(agent: Agent, run: Run, uses_quota: bool = False) -> None:
         and await run.client.list_objects(run.keys.report_prefix) != reports
     ):
         return  # The fleet may be queued behind the events of earlier launches, which now exit.
-    is_same_round = control.launch_round_index == activity.open_round_index
-    is_repeated = is_same_round and not await _has_stored_output(run, control)
-    restart_count = control.restart_count + 1 if is_repeated else 1
-    if restart_count > MAX_RESTART_COUNT:
-        cause = f"all workers died, also after {MAX_RESTART_COUNT} restarts"
+    await _restart_or_stall(agent, run, control)
+
+
+async def _read_silent_seconds(agent: Agent, run: Run, activity: Activity) -> float:
+    """Return the time since the last sign of life, or less. A lively run causes no request."""
+    if abs(agent.get_wall_time() - activity.last_time) < MIN_OBSERVATION_SECONDS:
+        return 0.0
+    return max(0.0, await read_store_time(run) - activity.last_time - MAX_CLOCK_ERROR_SECONDS)
+
+
+async def _restart_or_stall(agent: Agent, run: Run, control: Control) -> None:
+    """Restart a dead fleet, or record the limit that forbids it."""
+    restart_count = control.get_restart_count(run.get_open_round_index()) + 1
+    if restart_count > 1 and await _has_stored_output(run, control):
+        restart_count = 1
+    spent_usd = control.spent_usd + await _estimate_failed_start_cost(run, control)
+    control = replace(control, spent_usd=spent_usd)
+    if await is_budget_spent(run, control):
+        reason = describe_cost_limit(run, control)
+    elif cause := await _find_stall_cause(run, control, restart_count):
         reason = await describe_stall(run, control, cause)
-        now = agent.get_wall_time()
-        await append_control(run, control, agent.agent_id, now, state="stalled", reason=reason)
     else:
-        reason, seconds = "all workers died", get_fleet_seconds(activity)
-        await relaunch_fleet(agent, run, control, reason, seconds, restart_count=restart_count)
+        invoke = partial(_invoke_and_store_failure, agent, run, control.get_inactivity_timeout())
+        await relaunch_fleet(
+            agent, run, control, "all workers died", invoke=invoke, restart_count=restart_count
+        )
+        return
+    now = agent.get_wall_time()
+    await append_control(run, control, agent.agent_id, now, state="stalled", reason=reason)
+
+
+async def _find_stall_cause(run: Run, control: Control, restart_count: int) -> str | None:
+    """The first restart is made however late it is: it ends an outage, or finds its cause."""
+    if restart_count > MAX_RESTART_COUNT:
+        return f"all workers died, also after {MAX_RESTART_COUNT} restarts"
+    if restart_count > 1:
+        now = await read_store_time(run)
+        if await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now:
+            return f"all workers died, and {describe_timeout(control)}"
+    return None
+
+
+async def _estimate_failed_start_cost(run: Run, control: Control) -> float:
+    """Return the cost of a fleet that wrote no claim, and thus no usage entry either."""
+    if await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
+        return 0.0
+    fleet_gb = control.launched_count * control.fleet.memory_mb / 1024
+    return FAILED_START_SECONDS * fleet_gb * USD_PER_GB_SECOND
+
+
+async def _invoke_and_store_failure(
+    agent: Agent, run: Run, timeout_seconds: float, invocation: Invocation
+) -> None:
+    """Invoke worker 0 synchronously, because only the caller learns why an invocation failed."""
+    if invocation.worker_index > 0:
+        with suppress(FunctionError):  # The other workers take over its index.
+            await agent.invoke(invocation)
+        return
+    try:
+        failure = await asyncio.wait_for(agent.invoke_and_watch(invocation), timeout_seconds)
+    except TimeoutError:
+        return
+    except FunctionError as error:
+        failure = Failure("invocation", str(error))
+    if failure is not None:
+        await write_failure(run.client, run.keys, failure)
 
 
 async def _has_stored_output(run: Run, control: Control) -> bool:
     """Return whether the current fleet stored work of the open round, by the store's clock."""
-    round_index = run.get_open_round_index()
     launch = await run.client.head(run.keys.get_control(control.launch_epoch))
-    directories = f"rounds/{round_index:04}", f"versions/{round_index:04}", "staged"
-    prefixes = (prefix for name in directories for prefix in run.keys.list_striped_prefixes(name))
-    listings = await map_concurrently(run.client.list_objects, prefixes)
-    times = (info.modified_time for listing in listings for info in listing)
-    return launch is not None and any(time >= launch.modified_time for time in times)
+    return launch is not None and await read_output_time(run) >= launch.modified_time
 
 
 async def list_active_runs(client: StoreClient, buckets: Sequence[str]) -> list[str]:

@@ -7,8 +7,8 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.billing import WORKER_BYTES_PER_SECOND
-from scatterfit.concurrency import TaskScope, get_monotonic_time
+from scatterfit.billing import WORKER_BYTES_PER_SECOND, Usage, compute_cost
+from scatterfit.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.errors import (
     CorruptObjectError,
     DamagedVersionError,
@@ -24,33 +24,39 @@ from scatterfit.errors import (
 from scatterfit.models.interface import Model
 from scatterfit.protocol.claims import get_worker_shards
 from scatterfit.protocol.control import Control, find_latest_control
+from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.records import encode_record, wait_until_visible
 from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.reports import InvocationReport
-from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.run import Run, open_run, read_run
 from scatterfit.protocol.versions import is_superseded
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.children import Children
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.heartbeats import write_round_heartbeats, write_task_heartbeats
+from scatterfit.worker.diagnosis import store_failures
+from scatterfit.worker.heartbeats import HeartbeatWriter
 from scatterfit.worker.launch import invoke_workers
+from scatterfit.worker.meter import COLD_START_SECONDS, UsageMeter, describe_cost_limit
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaKeeper
 from scatterfit.worker.roster import Roster
 from scatterfit.worker.round import ROUND, Round
 from scatterfit.worker.runtime import Invocation, RowSource, Runtime
-from scatterfit.worker.signals import RoundCorrupted, RoundInterrupted, WorkerExit
+from scatterfit.worker.signals import BudgetSpent, RoundCorrupted, RoundInterrupted, WorkerExit
 from scatterfit.worker.supervisor import Supervisor
 from scatterfit.worker.takeover import STARTUP
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
 EXIT_MARGIN_SECONDS = 0.4
 REPORT_TIMEOUT_SECONDS = 2.0
+OUTAGE_REPORT_TIMEOUT_SECONDS = 0.5
+STOP_TIMEOUT_SECONDS = 2.0
 MAX_GENERATIONS_PER_ROUND = 8
+RUN_COMPLETE = "the run is complete"
 REPAIRABLE_ERRORS = (
     CorruptObjectError,
     ImportError,
@@ -82,6 +88,15 @@ class _Worker:
         self._run: Run | None = None
         self._prefetcher: Prefetcher | None = None
         self._has_rows = False
+        self._meter = UsageMeter(
+            self._client,
+            self._keys,
+            runtime.agent_id,
+            lambda: compute_cost(self._get_usage(COLD_START_SECONDS)).total,
+            invocation.budget_usd,
+            invocation.fleet.worker_count,
+            invocation.fleet.memory_mb,
+        )
 
     async def run_and_report(self) -> InvocationReport:
         start_time, error = self._runtime.get_wall_time(), None
@@ -94,7 +109,6 @@ class _Worker:
         if (prefetcher := self._prefetcher) is not None:
             prefetcher.set_plan([])
         first_row_time = prefetcher.first_row_time if prefetcher else None
-        gb_seconds = self._timeline.get_elapsed_seconds() * self._invocation.fleet.memory_mb / 1024
         report = InvocationReport(
             invocation_id=self._runtime.agent_id,
             worker_index=self._invocation.worker_index,
@@ -102,24 +116,60 @@ class _Worker:
             duration_seconds=self._timeline.get_elapsed_seconds(),
             exit_reason=exit_reason,
             error=error,
-            usage=replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds),
+            usage=self._get_usage(),
             input_bytes=prefetcher.input_bytes if prefetcher else 0,
             first_row_seconds=first_row_time and first_row_time - self._timeline.start_time,
             peak_memory_mb=self._runtime.get_peak_memory_mb(),
             spans=self._timeline.spans,
         )
+        is_outage = get_monotonic_time() - self._client.last_outage_time < REPORT_TIMEOUT_SECONDS
+        timeout_seconds = OUTAGE_REPORT_TIMEOUT_SECONDS if is_outage else REPORT_TIMEOUT_SECONDS
         with suppress(StoreError, TimeoutError):
-            async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
-                location = self._keys.get_report(report.invocation_id)
-                await self._client.put(location, encode_record(report))
+            async with asyncio.timeout(timeout_seconds):
+                await self._store_exit_records(report)
         return report
+
+    async def _store_exit_records(self, report: InvocationReport) -> None:
+        client, keys = self._client, self._keys
+        writes = [client.put(keys.get_report(report.invocation_id), encode_record(report))]
+        if report.exit_reason != RUN_COMPLETE:  # Nothing reads the usage of a complete run.
+            writes.append(self._meter.write_final_entry())
+        if report.error is not None:
+            failure = Failure("worker", report.error.strip().splitlines()[-1])
+            writes.append(write_failure(client, keys, failure))
+        await gather(writes)
+
+    def _get_usage(self, startup_seconds: float = 0.0) -> Usage:
+        seconds = startup_seconds + self._timeline.get_elapsed_seconds()
+        gb_seconds = seconds * self._invocation.fleet.memory_mb / 1024
+        return replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds)
+
+    async def _enforce_cost_limit(self) -> NoReturn:
+        await self._meter.wait_for_limit(must_read_first=self._invocation.elapsed_seconds > 0)
+        raise BudgetSpent
+
+    async def _stall_at_cost_limit(self) -> NoReturn:
+        """Record the stall. The invocation is billed meanwhile, so it does not await an outage."""
+        runtime, invocation = self._runtime, self._invocation
+        async with asyncio.timeout(STOP_TIMEOUT_SECONDS):
+            run = self._run or await open_run(self._client, runtime.buckets, invocation.run_id)
+            control = await find_latest_control(run, min_epoch=invocation.launch_epoch)
+            supervisor = Supervisor(runtime, run, invocation, control, self._progress)
+            if run.is_finished():
+                await self._conclude_run(run, control)
+                raise WorkerExit(RUN_COMPLETE)
+            await supervisor.end_run("stalled", describe_cost_limit(run, control))
 
     async def _serve_until_exit(self) -> NoReturn:
         """End or repair the run on an error that any other worker would get too."""
         try:
             async with self._scope as scope:
                 scope.start(self._exit_before_lifetime())
+                scope.start(self._enforce_cost_limit())
+                scope.start(self._meter.raise_on_unrecorded_usage())
                 await scope.wait_for(scope.start(self._join_and_serve()))
+        except BudgetSpent:
+            await self._stall_at_cost_limit()
         except (*REPAIRABLE_ERRORS, *FINAL_ERRORS) as error:
             if isinstance(error, StoreUnavailableError) or self._run is None:
                 raise
@@ -201,16 +251,19 @@ class _Worker:
         if run.is_finished():
             if invocation.worker_index == 0:
                 await self._conclude_run(run, control)
-            raise WorkerExit("the run is complete")
+            raise WorkerExit(RUN_COMPLETE)
         supervisor = Supervisor(runtime, run, invocation, control, self._progress)
         roster = Roster(
             runtime, run, invocation, self._scope, self._timeline, self._durations, self._children
         )
         await roster.join(is_ready=False)
-        self._scope.start(supervisor.enforce_limits())
-        max_interval_seconds = control.get_inactivity_timeout() / 4
-        self._scope.start(write_task_heartbeats(roster, self._progress, max_interval_seconds))
-        self._scope.start(write_round_heartbeats(run, roster, self._progress, max_interval_seconds))
+        self._scope.start(supervisor.enforce_idle_timeouts())
+        if supervisor.is_core_worker:
+            self._scope.start(supervisor.record_stalls())
+        self._scope.start(store_failures(run, self._children))
+        heartbeats = HeartbeatWriter(runtime, run, supervisor, roster, self._progress)
+        self._scope.start(heartbeats.write_task_heartbeats())
+        self._scope.start(heartbeats.write_round_heartbeats())
         return supervisor, roster
 
     async def _serve_rounds(self, worker: WorkerContext) -> NoReturn:
@@ -251,7 +304,7 @@ class _Worker:
             self._runtime.free_unreachable_objects()
         if 0 in worker.roster.held:
             await self._conclude_run(run, supervisor.control)
-        raise WorkerExit("the run is complete")
+        raise WorkerExit(RUN_COMPLETE)
 
     async def _conclude_run(self, run: Run, control: Control) -> None:
         """Accept the committed result and delete the intermediate objects, unless cancelled."""

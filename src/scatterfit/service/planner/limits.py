@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import Job
 from scatterfit.config.model import ModelConfig
-from scatterfit.protocol.control import REQUEST_COST_ALLOWANCE
 from scatterfit.service.planner.choice import MEMORY_MARGIN, MEMORY_SIZES_MB
 from scatterfit.service.planner.environment import Environment
 from scatterfit.service.planner.inputs import InputProfile
@@ -60,7 +59,7 @@ def list_excesses(
         )
     cost = prediction.cost
     if factor * cost.total > job.limits.max_cost_usd:
-        bound = TIME_MARGIN * max(cost.total, REQUEST_COST_ALLOWANCE * cost.functions)
+        bound = TIME_MARGIN * cost.total
         messages.append(
             f"limits.max_cost_usd is {job.limits.max_cost_usd:g}, but the run costs about "
             f"${cost.total:.3g}: set limits.max_cost_usd = {math.ceil(bound * 100) / 100:.2f}"

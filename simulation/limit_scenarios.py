@@ -1,0 +1,74 @@
+"""Draws a fleet shape, its faults and a cost limit that it reaches, from a seed."""
+
+import math
+from dataclasses import replace
+from random import Random
+
+from scatterfit.billing import USD_PER_GB_SECOND, USD_PER_GET, USD_PER_PUT
+from scatterfit.config.job import LimitsConfig
+from simulation.faults import Fault
+from simulation.scenario import Scenario, Workload
+
+SHAPES = {
+    "1 worker": Scenario(shard_count=1, memory_mb=1024),
+    "4 workers": Scenario(shard_count=4),
+    "24 shards per worker": Scenario(shard_count=48, worker_count=2, memory_mb=1024),
+    "long tasks": Scenario(shard_count=4, workload=Workload(train_seconds=40)),
+    "short lifetime": Scenario(shard_count=8, lifetime_seconds=10),
+    "low quota": Scenario(shard_count=16, concurrency_quota=2),
+    "long staging": Scenario(
+        shard_count=8,
+        needs_staging=True,
+        staging_worker_count=1,
+        workload=Workload(stage_seconds=4),
+    ),
+    "64 workers": Scenario(shard_count=64, workload=Workload(train_seconds=2)),
+    "300 workers": Scenario(shard_count=300, bucket_count=8, workload=Workload(train_seconds=4)),
+}
+FAULT_PROFILES = ("none", "kills", "kill_all", "outages", "full_disk", "cancels")
+FLEET_SECONDS = (30, 60, 120)
+"""The limit pays for about this much time of the whole fleet."""
+
+
+def create_cost_scenario(shape: str, fault_profile: str, seed: int) -> Scenario:
+    """Return a run that is too long for its cost limit."""
+    random = Random(f"{shape}/{fault_profile}/{seed}")
+    scenario = SHAPES[shape]
+    seconds = random.choice(FLEET_SECONDS)
+    event_times = [random.uniform(1, 4 * seconds) for _ in range(6)]
+    event_times[0] = random.uniform(1, seconds / 2)
+    return replace(
+        scenario,
+        seed=seed,
+        model="sized",
+        round_count=1000,
+        limits=LimitsConfig(max_cost_usd=seconds * _estimate_usd_per_second(scenario)),
+        faults=_draw_faults(fault_profile, event_times, random),
+        fault_end_seconds=math.inf,
+        cancel_times=tuple(event_times) if fault_profile == "cancels" else (),
+        is_client_attached=random.random() < 0.5,
+        max_resume_count=12,
+        may_stall=True,
+        expected_states=("stalled",),
+    )
+
+
+def _estimate_usd_per_second(scenario: Scenario) -> float:
+    """The requests are those of one round a second."""
+    worker_count = scenario.worker_count or scenario.shard_count
+    function_usd = worker_count * scenario.memory_mb / 1024 * USD_PER_GB_SECOND
+    shard_usd = 2 * USD_PER_PUT + min(scenario.shard_count, 48) * USD_PER_GET
+    return function_usd + scenario.shard_count * shard_usd / (1 + scenario.workload.train_seconds)
+
+
+def _draw_faults(profile: str, times: list[float], random: Random) -> tuple[Fault, ...]:
+    match profile:
+        case "kills":
+            kill = Fault("kill", methods=("start",), probability=0.3, max_count=math.inf)
+            return (replace(kill, max_delay_seconds=30),)
+        case "kill_all":
+            return tuple(Fault("kill_all", at_seconds=time) for time in times)
+        case "outages" | "full_disk":
+            kind = "slow_down" if profile == "outages" else profile
+            return tuple(Fault(kind, seconds=random.uniform(5, 60), at_seconds=t) for t in times)
+    return ()

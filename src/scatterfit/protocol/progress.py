@@ -1,0 +1,96 @@
+"""When a run last made progress. All times are on the store's clock.
+
+Progress is a commit, a stored task output, or work in a task's first attempt. Claims, restarts and
+retried requests are signs of life, but not progress. A retry of a task only postpones a stall
+while it works.
+"""
+
+import math
+
+from scatterfit.concurrency import gather, map_concurrently
+from scatterfit.errors import CorruptObjectError
+from scatterfit.protocol.claims import Heartbeat
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.records import read_record, wait_until_visible
+from scatterfit.protocol.replay import read_replay_view
+from scatterfit.protocol.run import Run
+from scatterfit.storage.interface import Location, ObjectInfo
+
+RETRY_GRACE_SECONDS = 8.0
+"""How long a stall is postponed by the first restart, or beyond a retry's heartbeat interval."""
+
+
+async def read_store_time(run: Run) -> float:
+    """Return the store's current time, or up to a second less. This costs a write."""
+    location = run.keys.clock
+    await run.client.put(location, b"")
+    info = await wait_until_visible(run.client, lambda: run.client.head(location), location.key)
+    return info.modified_time
+
+
+async def read_round_start_time(run: Run, control: Control) -> float:
+    """Return the time of the latest commit, submission or resume. A restart does not count."""
+    stated_times = {run.keys.get_control(control.start_epoch): control.time}
+    if (commit := run.latest) is not None:
+        stated_times[run.get_manifest_location(commit.round_index)] = commit.manifest.commit_time
+    infos = await gather(run.client.head(location) for location in stated_times)
+    # A record that is deleted or not visible yet has only the time that its writer states.
+    pairs = zip(stated_times.values(), infos, strict=True)
+    return max(time if info is None else info.modified_time for time, info in pairs)
+
+
+async def read_output_time(run: Run) -> float:
+    """Return the time of the latest stored output of the open round, or minus infinity."""
+    round_index = run.get_open_round_index()
+    directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
+    if round_index == 0:
+        directories.append("staged")
+    prefixes = (prefix for name in directories for prefix in run.keys.list_striped_prefixes(name))
+    listings = await map_concurrently(run.client.list_objects, prefixes)
+    return max((info.modified_time for infos in listings for info in infos), default=-math.inf)
+
+
+async def read_stall_time(run: Run, control: Control, now: float, margin_seconds: float) -> float:
+    """Return a time until which the run has not stalled. It has if that is not after `now`.
+
+    `margin_seconds` is added to the stall timeout, and must exceed the heartbeat interval. The
+    search ends at the first evidence that gives a time after `now`.
+    """
+    if control.replay is not None:
+        run = await read_replay_view(run, control.replay)
+    timeout_seconds = control.limits.stall_timeout_seconds + margin_seconds
+    stall_time = await read_round_start_time(run, control) + timeout_seconds
+    if stall_time <= now:
+        stall_time = max(stall_time, await _search_heartbeats(run, now, timeout_seconds))
+    if stall_time <= now:
+        stall_time = max(stall_time, await read_output_time(run) + timeout_seconds)
+    if stall_time <= now and control.get_restart_count(run.get_open_round_index()) == 1:
+        launch = await run.client.head(run.keys.get_control(control.launch_epoch))
+        launch_time = now if launch is None else launch.modified_time
+        stall_time = max(stall_time, launch_time + RETRY_GRACE_SECONDS)
+    return stall_time
+
+
+async def _search_heartbeats(run: Run, now: float, timeout_seconds: float) -> float:
+    """Return the latest stall time that follows from the heartbeats that can still matter."""
+    prefix = run.keys.liveness_prefix
+
+    async def read_heartbeat_stall_time(info: ObjectInfo) -> float:
+        try:
+            heartbeat = await read_record(run.client, Location(prefix.bucket, info.key), Heartbeat)
+        except CorruptObjectError:
+            return -math.inf
+        if heartbeat is None or heartbeat.idle_seconds is None:
+            return -math.inf
+        stall_time = info.modified_time - heartbeat.idle_seconds + timeout_seconds
+        if not heartbeat.is_retry:
+            return stall_time
+        next_time = info.modified_time + heartbeat.interval_seconds
+        return min(stall_time, next_time + RETRY_GRACE_SECONDS)
+
+    infos = [
+        info
+        for info in await run.client.list_objects(prefix)
+        if info.key.endswith("/heartbeat.json") and info.modified_time + timeout_seconds > now
+    ]
+    return max(await map_concurrently(read_heartbeat_stall_time, infos), default=-math.inf)
