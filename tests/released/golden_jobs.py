@@ -17,7 +17,13 @@ from scatterfit import reference
 
 ROW_COUNT = 6000
 NUMERIC_FIELD_COUNT = 2
-CARDINALITIES = (3, 10, 40, 200, 5000, 10**6)
+CARDINALITIES = {
+    "default": (3, 10, 40, 200, 5000, 10**6),
+    # A round changes more hash buckets than a delta may hold.
+    "wide": (3, 10, *[10**9] * 100),
+    # The click rate jumps in the last rows, so the last round's logit shift reaches its limit.
+    "jumping": (3, 10, 40),
+}
 # A quarter of the rows are clicks, so these lie between and above the merge rule's click counts.
 MEDIUM_ROW_COUNT = 4_000_000
 LARGE_ROW_COUNT = 1_680_000_000
@@ -34,6 +40,7 @@ class GoldenJob(NamedTuple):
     training: dict
     reported_row_count: int | None = None
     """Replaces the row count in the model's input summary, which selects the merge constants."""
+    log_name: str = "default"
 
 
 HASHED_JOBS = {
@@ -58,6 +65,15 @@ HASHED_JOBS = {
     "linear-two-levels": GoldenJob(
         LINEAR, {"shard_count": 49, "round_count": 6, "encoding": "float32"}
     ),
+    "linear-limited-delta": GoldenJob(
+        {"type": "linear", "parameter_count": 700_000},
+        {"shard_count": 2, "round_count": 2},
+        LARGE_ROW_COUNT,
+        "wide",
+    ),
+    "linear-limited-shift": GoldenJob(
+        LINEAR, {"shard_count": 4, "divergence_check_fraction": 0}, log_name="jumping"
+    ),
     "fm-few-rounds": GoldenJob(FM, {"shard_count": 4, "round_count": 3}),
     "fm-equal-schedule": GoldenJob(FM, {"shard_count": 4, "schedule": "equal", "seed": 7}),
     "fm-epochs": GoldenJob(FM, {"shard_count": 4, "epoch_count": 2}),
@@ -79,14 +95,21 @@ TORCH_JOBS = {
 
 
 def write_logs(directory):
+    for log_name in CARDINALITIES:
+        (directory / log_name).mkdir()
+        write_log(directory / log_name, log_name)
+
+
+def write_log(directory, log_name):
     """Write rows that depend only on `Random.random`, whose sequence Python guarantees."""
     draw = Random(0).random
     for name, row_count in (("train.tsv", ROW_COUNT), ("holdout.tsv", 1000)):
         lines = []
-        for _ in range(row_count):
+        for row_index in range(row_count):
             numbers = [int(1000 * draw() * draw()) for _ in range(NUMERIC_FIELD_COUNT)]
-            keys = [int(cardinality * draw() * draw()) for cardinality in CARDINALITIES]
+            keys = [int(cardinality * draw() * draw()) for cardinality in CARDINALITIES[log_name]]
             probability = 0.03 + 0.2 * (numbers[0] > 300) + 0.3 * (keys[0] % 2 == keys[1] % 2)
+            probability += 0.4 * (log_name == "jumping" and row_index > 0.85 * ROW_COUNT)
             cells = [int(draw() < probability), *numbers, *(f"{key:08x}" for key in keys)]
             lines.append("\t".join(map(str, cells)) + "\n")
         (directory / name).write_text("".join(lines))
@@ -101,10 +124,10 @@ def train_golden_job(directory, golden_job):
         return create_model(model, training, summary, *arguments)
 
     data = {
-        "train": str(directory / "train.tsv"),
-        "holdout": str(directory / "holdout.tsv"),
+        "train": str(directory / golden_job.log_name / "train.tsv"),
+        "holdout": str(directory / golden_job.log_name / "holdout.tsv"),
         "numeric_field_count": NUMERIC_FIELD_COUNT,
-        "categorical_field_count": len(CARDINALITIES),
+        "categorical_field_count": len(CARDINALITIES[golden_job.log_name]),
         "shuffle": False,
     }
     job = {"data": data, "model": golden_job.model, "training": golden_job.training}
