@@ -84,3 +84,12 @@ def test_persistent_damage_is_a_store_failure():
     storage = DamagingStorage(CSV, DAMAGED_OFFSETS["text"], range(1000))
     with pytest.raises(StoreUnavailableError, match="altered in transit"):
         inspect_files(storage.files, formats.CONFIG, storage)
+
+
+@pytest.mark.parametrize("max_skipped_row_count", [0, 1000])
+def test_damaged_parquet_footer_is_not_kept_in_the_cache(request, max_skipped_row_count):
+    content = formats.encode_table(formats.create_table(ROWS), store_schema=False)
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    storage = DamagingStorage(content, content.index(b"clicked", footer_start), [1])
+    storage.files = [replace(storage.files[0], etag=request.node.name)]
+    assert read_input(storage, max_skipped_row_count)[2] == [formats.compute_expected_rows(ROWS)]

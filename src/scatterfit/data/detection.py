@@ -43,7 +43,7 @@ def read_schema(reader: FileReader, config: DataConfig) -> Schema:
     for size in _PREFIX_SIZES:
         prefix = reader.read_range(0, size)
         if size >= file.size:
-            text = next(iterate_blocks(reader.open_stream(), file.name), b"")
+            text = next(iterate_blocks(io.BufferedReader(io.BytesIO(prefix)), file.name), b"")
             break
         text, _ = decompress_prefix(prefix, file.name, 2 * MAX_ROW_SIZE)
         if _has_first_row(text):

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from scatterfit.buffers import Buffer
 from scatterfit.data.interface import InputFile
 from scatterfit.data.reading import FileReader
+from scatterfit.data.rereading import cache_invalidators
 from scatterfit.errors import InvalidInputError
 
 MAX_FOOTER_SIZE = 32 << 20
@@ -32,6 +33,7 @@ class Footer(NamedTuple):
 
 
 _footers: dict[InputFile, Footer] = {}
+cache_invalidators.append(_footers.clear)
 
 
 def read_footer(reader: FileReader) -> Footer:

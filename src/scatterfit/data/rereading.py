@@ -10,11 +10,14 @@ import xxhash
 from scatterfit.buffers import Buffer
 from scatterfit.data.interface import FileSource, InputFile
 from scatterfit.data.reading import READ_AHEAD_COUNT, map_ahead
-from scatterfit.errors import InvalidInputError, StoreUnavailableError
+from scatterfit.errors import InputUnavailableError, InvalidInputError, StoreUnavailableError
 
 MAX_ATTEMPT_COUNT = 5
 
 Result = TypeVar("Result")
+
+cache_invalidators: list[Callable[[], None]] = []
+"""Each empties a cache of downloaded metadata, which a new attempt must not rely on."""
 
 
 class _UnconfirmedReadError(Exception):
@@ -36,6 +39,9 @@ class RecordingSource:
             self._reads.append((file, start, end, digest))
         return data
 
+    def has_unconfirmed_reads(self) -> bool:
+        return bool(self._reads)
+
     def confirm_reads(self) -> None:
         """Download each range since the last call again, and end the attempt if one differs."""
         reads = [self._reads.popleft() for _ in range(len(self._reads))]
@@ -44,8 +50,6 @@ class RecordingSource:
 
     def _is_intact(self, read: tuple[InputFile, int, int, bytes | None]) -> bool:
         file, start, end, digest = read
-        if digest is None:
-            return False
         return digest == xxhash.xxh3_128_digest(self._source.read_file(file, start, end))
 
 
@@ -62,9 +66,15 @@ def retry_damaged_reads(
         with suppress(_UnconfirmedReadError):
             try:
                 return parse(recording_source)
-            except InvalidInputError:
-                recording_source.confirm_reads()
+            except InputUnavailableError:
                 raise
+            except InvalidInputError:
+                # The first attempt may have used cached metadata, which it cannot confirm.
+                if attempt_index > 0 or not recording_source.has_unconfirmed_reads():
+                    recording_source.confirm_reads()
+                    raise
+        for invalidate_cache in cache_invalidators:
+            invalidate_cache()
     raise StoreUnavailableError(
         f"repeated downloads of an input file differed in {MAX_ATTEMPT_COUNT} attempts, so they "
         "are altered in transit"

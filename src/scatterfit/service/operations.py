@@ -17,6 +17,7 @@ from scatterfit.service.connection import Connection, PlatformSource, open_conne
 from scatterfit.service.lifecycle import cancel_run
 from scatterfit.service.liveness import fetch_fleet_report
 from scatterfit.service.logs import LogEntry, read_logs
+from scatterfit.service.orphans import prune_orphans
 from scatterfit.service.pruning import PruneResult, describe_skipped_run, prune_run
 from scatterfit.service.reader import ModelVersion, list_version_numbers, wait_for_version
 from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
@@ -37,19 +38,6 @@ def operate_on_run(
 
     with open_connection(platform, keep_running=keep_running) as connection:
         return run_coroutine(open_and_operate(connection))
-
-
-def _operate_on_all_runs(
-    platform: PlatformSource,
-    operation: Callable[[Connection, Run], Awaitable[Result]],
-    describe_damage: Callable[[str, str], Result],
-) -> list[Result]:
-    async def list_and_operate(connection: Connection) -> list[Result]:
-        run_ids = await list_run_ids(connection)
-        return await map_runs(connection, run_ids, operation, describe_damage)
-
-    with open_connection(platform) as connection:
-        return run_coroutine(list_and_operate(connection))
 
 
 async def map_runs(
@@ -88,7 +76,13 @@ def get_status(run_id: str, *, platform: PlatformSource = None) -> RunResult:
 
 def list_runs(*, platform: PlatformSource = None) -> list[RunResult]:
     """Return the status of every run in the store, without bills, oldest first."""
-    return _operate_on_all_runs(platform, read_listed_status, describe_damaged_run)
+
+    async def read_statuses(connection: Connection) -> list[RunResult]:
+        run_ids = await list_run_ids(connection)
+        return await map_runs(connection, run_ids, read_listed_status, describe_damaged_run)
+
+    with open_connection(platform) as connection:
+        return run_coroutine(read_statuses(connection))
 
 
 def cancel(run_id: str, *, platform: PlatformSource = None) -> RunResult:
@@ -127,12 +121,21 @@ def prune(
 
 
 def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[PruneResult]:
-    """Like `prune`, for every run in the store, oldest first. A damaged run has an `error`."""
-    return _operate_on_all_runs(
-        platform,
-        lambda connection, run: prune_run(connection.create_agent(), run, kept_count),
-        describe_skipped_run,
-    )
+    """Like `prune`, for every run in the store, oldest first. A damaged run has an `error`.
+
+    The last results are the interrupted submissions whose uploads were deleted.
+    """
+
+    async def prune_listed_run(connection: Connection, run: Run) -> PruneResult:
+        return await prune_run(connection.create_agent(), run, kept_count)
+
+    async def prune_store(connection: Connection) -> list[PruneResult]:
+        run_ids = await list_run_ids(connection)
+        results = await map_runs(connection, run_ids, prune_listed_run, describe_skipped_run)
+        return results + await prune_orphans(connection)
+
+    with open_connection(platform) as connection:
+        return run_coroutine(prune_store(connection))
 
 
 def export(

@@ -1,13 +1,11 @@
 """Deletes the objects that a run no longer needs."""
 
-import asyncio
 import logging
-from contextlib import suppress
 
 import msgspec
 
 from scatterfit.concurrency import gather
-from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import (
     list_directory,
@@ -15,14 +13,11 @@ from scatterfit.protocol.garbage import (
     remove_active_markers,
     sweep_finished_run,
 )
-from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.run import Run
-from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.worker.runtime import Agent
 
-CLEANUP_TIMEOUT_SECONDS = 10
 STALE_WORKER_SECONDS = 3600
 """Four maximum lifetimes. So long after a run has failed, no worker can commit a version."""
 
@@ -83,15 +78,6 @@ async def prune_run(
         remaining_bytes=remaining_bytes,
         is_resumable=not has_succeeded(run, control) and control.state != "failed",
     )
-
-
-async def delete_uploads(client: StoreClient, keys: KeyLayout) -> None:
-    """Try to undo an incomplete submission. It has no spec, so `prune` could not find it."""
-    with suppress(StoreError, TimeoutError):
-        async with asyncio.timeout(CLEANUP_TIMEOUT_SECONDS):
-            for prefix in keys.list_striped_prefixes("inputs"):
-                listing = await client.list_objects(prefix)
-                await client.delete(Location(prefix.bucket, info.key) for info in listing)
 
 
 async def _abandon_run(agent: Agent, run: Run, control: Control) -> Control:

@@ -24,7 +24,7 @@ from scatterfit.storage.s3 import TRANSIENT_CODES
 
 MIN_PART_BYTES = 16 * 2**20
 MAX_PART_COUNT = 10_000
-PART_CONCURRENCY = 32
+PART_CONCURRENCY = 16
 MIN_ATTEMPT_COUNT = 8
 """For each request. On a slow link, one attempt alone can take longer than the retry timeout."""
 
@@ -132,7 +132,11 @@ class Uploader:
             retries={"total_max_attempts": 1},
             max_pool_connections=PART_CONCURRENCY,
             ignore_configured_endpoint_urls=True,
-            s3={"addressing_style": "path" if endpoint else "auto"},
+            # A signed payload would add a SHA-256 of each part to its CRC-32.
+            s3={
+                "addressing_style": "path" if endpoint else "auto",
+                "payload_signing_enabled": False,
+            },
         )
         keys = structs.asdict(self._credentials) if self._credentials else {}
         session = boto3.Session(**{f"aws_{name}": value for name, value in keys.items()})
