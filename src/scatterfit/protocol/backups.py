@@ -4,11 +4,12 @@ The backup is created after the record and has the same bytes. It never decides 
 writers. If the two differ, the record's key was reopened by a deletion, and the backup counts.
 """
 
+import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Generic
 
-from scatterfit.errors import CorruptObjectError
+from scatterfit.errors import CorruptObjectError, StoreError
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import (
     Record,
@@ -20,6 +21,8 @@ from scatterfit.protocol.records import (
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+
+BACKUP_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -93,6 +96,14 @@ async def create_both_copies(
         return stored
     await client.put(copies.primary, backup.data)
     return backup
+
+
+async def complete_backup(client: StoreClient, copies: RecordCopies, data: bytes) -> None:
+    """Create the backup that the writer of `data` did not, unless the store refuses the write."""
+    with suppress(StoreError, TimeoutError):
+        async with asyncio.timeout(BACKUP_TIMEOUT_SECONDS):
+            if await client.head(copies.backup) is None:
+                await client.create(copies.backup, data)
 
 
 async def restore_copies(

@@ -5,7 +5,7 @@ from functools import partial
 
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.grid import create_grid
-from scatterfit.protocol.backups import create_both_copies, read_either_copy
+from scatterfit.protocol.backups import complete_backup, create_both_copies, read_either_copy
 from scatterfit.protocol.keys import KeyLayout, RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.records import encode_record, find_last_record, wait_until_visible
@@ -48,6 +48,9 @@ class Run:
         if round_index not in self._commits and round_index <= self.topology.result_round_index:
             copies = self.get_manifest_copies(round_index)
             if stored := await read_either_copy(self.client, copies, Manifest, is_poll):
+                if not self.is_worker and round_index >= self.get_open_round_index():
+                    # Its writer may have exited first. A version that was reported must stay.
+                    await complete_backup(self.client, copies, stored.data)
                 self._add_commit(round_index, create_commit(stored.record, stored.checksum))
         return self._commits.get(round_index)
 

@@ -2,7 +2,7 @@ import pytest
 
 from scatterfit.config.job import load_job
 from scatterfit.data.interface import InputSummary
-from scatterfit.errors import InvalidJobError, ModelError
+from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.pytorch.user_code import import_builder
 
@@ -24,6 +24,12 @@ def test_import_error_is_a_model_error(tmp_path, source, message):
     (tmp_path / "broken_module.py").write_text(source)
     with pytest.raises(ModelError, match=message):
         import_builder("broken_module:build", str(tmp_path))
+
+
+def test_missing_module_is_not_a_final_error(tmp_path):
+    (tmp_path / "incomplete_module.py").write_text("import absent_dependency")
+    with pytest.raises(WorkerImageError, match="absent_dependency"):
+        import_builder("incomplete_module:build", str(tmp_path))
 
 
 @pytest.mark.parametrize(
