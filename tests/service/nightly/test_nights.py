@@ -14,7 +14,7 @@ from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.nightly import get_utc_date
 from scatterfit.data.synthetic import generate_text
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.connection import Connection
 from scatterfit.service.nightly.events import Submit, check_store, invoke_action
 from tests.jobs import INSTANT_EMULATOR, run_command, run_json_command
@@ -127,10 +127,16 @@ def test_night_with_corrupted_labels_is_not_promoted(tmp_path, job, platform, co
         assert result.state == "succeeded"
         return result
 
-    assert not train_night(0, corruption, corruption).promotion.is_promoted
+    # Training rows of one class never reach the gate.
+    train_corruption = None if corruption == "zeroed" else corruption
+    assert not train_night(0, train_corruption, corruption).promotion.is_promoted
     first = train_night(0)
     assert first.promotion.model_number == 1
     for corruptions in ((corruption, None), (None, corruption), (corruption, corruption)):
+        if corruptions[0] == "zeroed":
+            with pytest.raises(InvalidInputError, match="training rows have the label 0"):
+                train_night(1, *corruptions)
+            continue
         promotion = train_night(1, *corruptions).promotion
         assert (promotion.is_promoted, promotion.is_compared) == (False, True)
     clean = train_night(2)
