@@ -14,6 +14,7 @@ from scatterfit.protocol.garbage import (
     sweep_finished_run,
 )
 from scatterfit.protocol.outcome import has_succeeded
+from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
 from scatterfit.worker.runtime import Agent
@@ -64,12 +65,11 @@ async def prune_run(
     if abandon and control.state != "failed":
         _logger.warning("note: nothing was abandoned: run %s has succeeded", run.spec.run_id)
     initial_bytes = await _count_bytes(run)
-    pruned_versions = await prune_versions(run, kept_count)
-    if has_succeeded(run, control):
-        await sweep_finished_run(run)
-    else:
-        await run.client.delete(await _list_garbage(agent, run, control))
-        await remove_active_markers(run, control)
+    pruned_versions = []
+    # A replay needs the versions and the intermediate objects of committed rounds.
+    if not (control.state == "running" and await is_replay_open(run, control.replay)):
+        pruned_versions = await prune_versions(run, kept_count)
+        await _delete_intermediate_objects(agent, run, control)
     remaining_bytes = await _count_bytes(run)
     return PruneResult(
         run_id=run.spec.run_id,
@@ -90,6 +90,14 @@ async def _abandon_run(agent: Agent, run: Run, control: Control) -> Control:
             run, control, agent.agent_id, now, state="failed", reason=reason
         )
     return control
+
+
+async def _delete_intermediate_objects(agent: Agent, run: Run, control: Control) -> None:
+    if has_succeeded(run, control):
+        await sweep_finished_run(run)
+    else:
+        await run.client.delete(await _list_garbage(agent, run, control))
+        await remove_active_markers(run, control)
 
 
 async def _list_garbage(agent: Agent, run: Run, control: Control) -> list[Location]:
