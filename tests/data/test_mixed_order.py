@@ -84,12 +84,13 @@ def test_order_is_independent_of_parts_chunks_and_crashes(
 
 
 @pytest.mark.parametrize("shuffles_blocks", [False, True])
-def test_every_interval_has_its_share_of_rare_positive_rows(shuffles_blocks):
+def test_every_interval_has_its_share_of_rare_positive_rows(monkeypatch, shuffles_blocks):
     rows = [{**row, "clicked": int(index >= 970)} for index, row in enumerate(generate_rows(1000))]
     storage = MemoryStorage(ENCODERS["gzip"](rows))
     order = RowOrder(interleaves_labels=True, shuffles_blocks=shuffles_blocks)
-    with patch("scatterfit.data.shuffling.MIN_BLOCK_COUNT", 32):
-        layout = create_layout(storage, 2, CONFIG, order=order)
+    monkeypatch.setattr("scatterfit.data.dataset.MAX_RESIDENT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.shuffling.MIN_BLOCK_COUNT", 32)
+    layout = create_layout(storage, 2, CONFIG, order=order)
     intervals = read_intervals(layout, storage, [Fraction(index, 4) for index in range(1, 4)])
     assert all(6 <= sum(row[0] for row in interval) <= 8 for interval in intervals)
 

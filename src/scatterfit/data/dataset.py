@@ -31,6 +31,9 @@ MAX_DIRECT_ROW_GROUP_SIZE = 20 << 20
 """A Parquet file with a row group of more parsed bytes is staged, because every shard that needs
 some rows of a row group would download and decode all of it."""
 
+MAX_RESIDENT_SIZE = 64 << 20
+"""The parsed bytes up to which a small shuffled input is kept in each worker's memory."""
+
 
 class StagingUnit(NamedTuple):
     """What cannot be divided among workers: a file, or one row group of a Parquet file."""
@@ -77,6 +80,12 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     def needs_staging(self) -> bool:
         """Whether `stage_shard` must run for every shard before `build_layout`."""
         return bool(self.staged_file_indices)
+
+    @property
+    def is_resident(self) -> bool:
+        """Whether single rows are shuffled in memory. Blocks would be too small to download."""
+        size = self.summary.row_count * self.columns.record_size
+        return self.order.shuffles_blocks and self.is_exact and size <= MAX_RESIDENT_SIZE
 
     def get_schema(self, file_index: int) -> Schema:
         """Return the schema of a file."""

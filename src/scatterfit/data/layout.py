@@ -4,13 +4,14 @@ Imports no kernel, so that a cold worker downloads its first chunks while it loa
 """
 
 import math
+import threading
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from functools import partial
 from itertools import accumulate, groupby, pairwise
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
@@ -20,6 +21,9 @@ from scatterfit.data.reading import FileReader, create_reader, map_ahead
 from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import OVERLAP_SIZE, check_skipped_row_count
 from scatterfit.errors import CorruptObjectError, InvalidInputError
+
+if TYPE_CHECKING:
+    from scatterfit.data.shuffling import ShuffledRows
 
 CHUNK_SIZE = 8 << 20
 WINDOW_SIZE = 8 << 20
@@ -66,6 +70,14 @@ class Stream(NamedTuple):
     """Its equal blocks in the order in which they are read. One unless shuffled."""
 
 
+class _RowCache:
+    """The rows of a resident input, which the first reader loads."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.rows: ShuffledRows | None = None
+
+
 @dataclass(frozen=True)
 class Layout:
     """The segments of an input, by period, then by stream, then in file order."""
@@ -78,6 +90,7 @@ class Layout:
     """The malformed rows that staging skipped. The first chunk of the input reports them."""
     periods: tuple[tuple[Stream, ...], ...]
     """The adjacent streams of each period, which are read side by side."""
+    cache: _RowCache = field(default_factory=_RowCache, compare=False)
 
 
 @dataclass(frozen=True)
@@ -106,6 +119,17 @@ class Window:
     def size(self) -> int:
         """The approximate number of bytes that `read_chunk` reads."""
         return sum(chunk.size for chunk in self.chunks)
+
+
+class ResidentRows(NamedTuple):
+    """The rows `start` to `end` in the shuffled order of a resident input."""
+
+    start: int
+    end: int
+    size: int
+
+
+AnyChunk = Chunk | Window | ResidentRows
 
 
 def build_layout(dataset: Dataset, staged: Sequence[bytes]) -> Layout:
@@ -137,7 +161,7 @@ def build_layout(dataset: Dataset, staged: Sequence[bytes]) -> Layout:
     return Layout(dataset, tuple(segments), offsets, skipped_row_count, tuple(periods.values()))
 
 
-def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> Sequence[Chunk | Window]:
+def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> Sequence[AnyChunk]:
     """Return the chunks of the rows from position `start` up to `end`, in order.
 
     Adjacent intervals contain each row exactly once. If the whole input is staged and in file
@@ -145,6 +169,11 @@ def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> Sequence[Chun
     """
     if not layout.dataset.order.is_mixed:
         return _list_stream_chunks(layout, layout.periods[0][0], start, end)
+    if layout.dataset.is_resident:
+        row_count = layout.dataset.summary.row_count
+        rows = (math.ceil(start * row_count), math.ceil(end * row_count))
+        chunks = _split_units(0, *rows, layout.dataset.columns.record_size)
+        return [ResidentRows(chunk.start, chunk.end, chunk.size) for chunk in chunks]
     start_offset = start * layout.offsets[-1]
     end_offset = end * layout.offsets[-1]
     windows: list[Window] = []
@@ -158,7 +187,7 @@ def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> Sequence[Chun
 
 def read_chunk(
     layout: Layout,
-    chunk: Chunk | Window,
+    chunk: AnyChunk,
     storage: InputStorage,
     wait_for_kernels: Callable[[], object] | None = None,
 ) -> RowBatch:
@@ -166,9 +195,11 @@ def read_chunk(
 
     `wait_for_kernels` is called before any import, and after the download of unquoted text.
     """
-    if isinstance(chunk, Window):
+    if not isinstance(chunk, Chunk):
         if wait_for_kernels is not None:
             wait_for_kernels()
+        if isinstance(chunk, ResidentRows):
+            return _load_rows(layout, storage).read_rows(chunk.start, chunk.end)
         return _read_window(layout, chunk, storage)
     dataset = layout.dataset
     segment = layout.segments[chunk.segment_index]
@@ -194,16 +225,35 @@ def read_chunk(
 
 
 def _read_window(layout: Layout, window: Window, storage: InputStorage) -> RowBatch:
-    from scatterfit.data.parts import concatenate_batches
     from scatterfit.data.shuffling import shuffle_rows
+
+    batch = _read_chunks(layout, window.chunks, storage)
+    return shuffle_rows(batch, (layout.dataset.order.seed, window.seed))
+
+
+def _load_rows(layout: Layout, storage: InputStorage) -> "ShuffledRows":
+    from scatterfit.data.shuffling import ShuffledRows
+
+    with layout.cache.lock:
+        if layout.cache.rows is None:
+            chunks = _list_consecutive_chunks(layout, Fraction(0), Fraction(layout.offsets[-1]))
+            sizes = [streams[-1].end - streams[0].start for streams in layout.periods]
+            layout.cache.rows = ShuffledRows(
+                _read_chunks(layout, chunks, storage),
+                [size // layout.dataset.row_size for size in sizes],
+                layout.dataset.order.seed,
+            )
+        return layout.cache.rows
+
+
+def _read_chunks(layout: Layout, chunks: Sequence[Chunk], storage: InputStorage) -> RowBatch:
+    from scatterfit.data.parts import concatenate_batches
 
     read = partial(read_chunk, layout, storage=storage)
     # Threads hide the latency of a store. On local files, they only contend for the GIL.
     is_remote = any(file.bucket for file in layout.dataset.files)
-    chunks = window.chunks
     batches = map_ahead(read, chunks, WINDOW_READ_CONCURRENCY) if is_remote else map(read, chunks)
-    batch = concatenate_batches(list(batches), layout.dataset.columns)
-    return shuffle_rows(batch, (layout.dataset.order.seed, window.seed))
+    return concatenate_batches(list(batches), layout.dataset.columns)
 
 
 def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> list[int]:

@@ -5,7 +5,7 @@ are then mixed within each period that the evidence for time order leaves.
 """
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -63,10 +63,7 @@ def choose_order(inspection: Inspection, counts: Counts, request: OrderRequest) 
         verdict = _Verdict(True, "data.shuffle = true")
     else:
         dates = _find_dates(inspection, samples.runs, interleaves_labels)
-        runs = _select_negative_runs(samples.runs) if interleaves_labels else samples.runs
-        verdict = _judge_features(
-            inspection, runs, dates, lambda: _sample_holdout(inspection, request)
-        )
+        verdict = _judge_features(inspection, samples.runs, dates, interleaves_labels, request)
     if not (interleaves_labels or verdict.is_sorted):
         return unchanged._replace(order=RowOrder(reason=verdict.reason))
     reasons = ["rows are grouped by the label"] * interleaves_labels + [verdict.reason]
@@ -97,7 +94,7 @@ def _may_be_sorted(inspection: Inspection, samples: Samples) -> bool:
     """A constant field counts: the samples may be the heads of files that are sorted alike."""
     if not samples.runs:
         return False
-    agreements = _measure_agreements(inspection, samples.runs)
+    agreements = Agreements(_append_labels(inspection, samples.runs))
     is_suspect = agreements.find_clustered_fields(agreements.distinct_pairs)
     is_suspect |= agreements.find_constant_fields()
     return bool((is_suspect & ~_find_time_fields(inspection)).any())
@@ -107,11 +104,17 @@ def _judge_features(
     inspection: Inspection,
     runs: Sequence[Run],
     dates: Sequence[Date] | None,
-    sample_holdout: Callable[[], Sequence[Run]],
+    is_label_sorted: bool,
+    request: OrderRequest,
 ) -> _Verdict:
+    if is_label_sorted:
+        runs = _select_negative_runs(runs)
     if len(runs) < MIN_RUN_COUNT:
         return _Verdict()
-    agreements = _measure_agreements(inspection, runs)
+    # Separating the labels splits each group of a sort key, so then even short groups matter.
+    agreements = Agreements(
+        _append_labels(inspection, runs), compares_adjacent_rows=is_label_sorted
+    )
     file_indices = np.array([run.file_index for run in runs])
     same_file = file_indices[:, None] == file_indices
     pairs = agreements.distinct_pairs
@@ -142,7 +145,7 @@ def _judge_features(
         return verdict._replace(are_files_periods=bool(are_alike))
     if (is_ascending_time := is_clustered & is_time & ~is_recurring).any():
         return _Verdict(reason=f"rows are in the order of {names[is_ascending_time.argmax()]!r}")
-    holdout_runs = _append_labels(inspection, sample_holdout())
+    holdout_runs = _append_labels(inspection, _sample_holdout(inspection, request))
     if holdout_runs and agreements.find_recent_fields(holdout_runs)[key_index]:
         return _Verdict(reason="the holdout continues the last rows")
     return verdict
@@ -185,10 +188,6 @@ def _number_periods(dates: Sequence[Date]) -> NDArray[np.int64]:
     """Return the index of each file's date among the sorted distinct dates."""
     indices = {date: index for index, date in enumerate(sorted(set(dates)))}
     return np.array([indices[date] for date in dates])
-
-
-def _measure_agreements(inspection: Inspection, runs: Sequence[Run]) -> Agreements:
-    return Agreements(_append_labels(inspection, runs))
 
 
 def _append_labels(inspection: Inspection, runs: Sequence[Run]) -> Sequence[Run]:

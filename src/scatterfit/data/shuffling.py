@@ -4,15 +4,19 @@
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
+from itertools import accumulate, pairwise
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.data.interface import RowBatch
 
 BLOCK_SIZE = 256 << 10
 """The bytes of text in a block of a large input, which takes one request."""
 MIN_BLOCK_COUNT = 4096
-"""Of the whole input, so that the contributions of a small one still have several blocks each."""
+"""Of the whole input, so that the contributions of a modest one still have several blocks each."""
 STRATUM_ORDER = tuple(int(f"{index:05b}"[::-1], 2) for index in range(32))
 """Bit reversal, in which any few consecutive strata are far apart."""
 LEGACY_BLOCK_SIZE = 512 << 10
@@ -42,7 +46,26 @@ def shuffle_legacy_blocks(input_size: int, seed: int) -> list[int]:
 
 def shuffle_rows(batch: RowBatch, seeds: Sequence[int]) -> RowBatch:
     """Return the rows of `batch` in an order that depends only on `seeds` and the row count."""
-    order = _create_generator(seeds).permutation(len(batch.labels))
+    return _select_rows(batch, _create_generator(seeds).permutation(len(batch.labels)))
+
+
+class ShuffledRows:
+    """All rows of an input, permuted within each period."""
+
+    def __init__(self, batch: RowBatch, period_row_counts: Sequence[int], seed: int) -> None:
+        self._batch = batch
+        self._order = np.arange(len(batch.labels), dtype=np.uint32)
+        generator = _create_generator([seed])
+        for start, end in pairwise([0, *accumulate(period_row_counts)]):
+            generator.shuffle(self._order[start:end])
+
+    def read_rows(self, start: int, end: int) -> RowBatch:
+        """Return the rows `start` to `end`. The first range reports the skipped rows."""
+        rows = _select_rows(self._batch, self._order[start:end])
+        return replace(rows, skipped_row_count=0) if start else rows
+
+
+def _select_rows(batch: RowBatch, order: NDArray[np.integer[Any]]) -> RowBatch:
     values = None if batch.numeric_values is None else batch.numeric_values[order]
     return RowBatch(batch.labels[order], batch.hashes[order], values, batch.skipped_row_count)
 

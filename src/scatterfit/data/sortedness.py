@@ -27,7 +27,6 @@ MIN_SORT_KEY_KAPPA = 0.75
 MIN_AGREEMENT_DIFFERENCE = 0.05
 MIN_Z_SCORE = 5
 MIN_PAIR_COUNT = 16
-MIN_MEASURABLE_AGREEMENT = 0.01
 
 
 def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
@@ -42,8 +41,11 @@ def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
 class Agreements:
     """The agreement of each pair of runs in each field. A `Mask` selects pairs or fields."""
 
-    def __init__(self, runs: Sequence[Run]) -> None:
+    def __init__(self, runs: Sequence[Run], compares_adjacent_rows: bool = False) -> None:
+        """Neighbors are `LAG` rows apart. `compares_adjacent_rows` also finds short groups."""
         self._hashes = np.stack([run.hashes for run in runs])
+        if compares_adjacent_rows:
+            self._hashes = np.concatenate([self._hashes[:, ::2], self._hashes[:, 1::2]], axis=1)
         self._counts = _count_matches(self._hashes, self._hashes)
         self._positions = np.array([run.position for run in runs])
         self._distances = abs(self._positions[:, None] - self._positions)
@@ -83,7 +85,8 @@ class Agreements:
         within_last = self.compute_mean(is_last[:, None] & is_last)
         within_all = self.compute_mean(self.distinct_pairs)
         is_closer = within_last - 2 * with_last < within_all - 2 * with_all
-        is_new = (within_all >= MIN_MEASURABLE_AGREEMENT) & (with_all * 4 <= within_all)
+        is_measurable = (self._counts[self.distinct_pairs] > 0).sum(axis=0) >= 2 * MIN_PAIR_COUNT
+        is_new = is_measurable & (with_all * 4 <= within_all)
         return np.asarray(is_closer | is_new)
 
     def compute_mean(self, pairs: Mask) -> NDArray[np.float64]:

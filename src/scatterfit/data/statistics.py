@@ -136,7 +136,7 @@ class Inspection:
         """Extrapolate from samples at evenly spaced offsets of the stored bytes."""
         size = self._offsets[-1]
         offsets = [size * index // SAMPLE_COUNT for index in range(SAMPLE_COUNT)]
-        locations = self._locate_samples(range(len(self.files)), offsets)
+        locations = self._locate_samples(range(len(self.files)), offsets, is_aligned=False)
         samples = self._read_samples(locations)
         self.samples = _join_samples(samples.values())
         return self._correct_row_count(_extrapolate([samples[key] for key in locations], size))
@@ -156,7 +156,7 @@ class Inspection:
                 int(size * (index + generator.random())) // SURVEY_SAMPLE_COUNT
                 for index in range(SURVEY_SAMPLE_COUNT)
             ]
-            locations = self._locate_samples(file_indices, offsets)
+            locations = self._locate_samples(file_indices, offsets, is_aligned=True)
             group = self._scan_units(self._read_samples(locations), is_label_sorted)
             totals.append(_extrapolate([group[location] for location in locations], size))
             samples += group.values()
@@ -176,7 +176,7 @@ class Inspection:
         return list(groups.values())
 
     def _locate_samples(
-        self, file_indices: Sequence[int], offsets: Sequence[int]
+        self, file_indices: Sequence[int], offsets: Sequence[int], is_aligned: bool
     ) -> list[_Location]:
         """Return a location for each offset into the concatenation of the files."""
         starts = [0, *accumulate(self.files[index].size for index in file_indices)]
@@ -184,7 +184,8 @@ class Inspection:
         for offset in offsets:
             rank = bisect_right(starts, offset) - 1
             index = file_indices[rank]
-            locations.append(_Location(index, self._locate_sample(index, offset - starts[rank])))
+            start = self._locate_sample(index, offset - starts[rank], is_aligned)
+            locations.append(_Location(index, start))
         return locations
 
     def _read_samples(self, locations: Sequence[_Location]) -> dict[_Location, _Sample]:
@@ -292,13 +293,20 @@ class Inspection:
             if self._text_size > self._size_limit:
                 raise _SizeLimitError
 
-    def _locate_sample(self, index: int, offset: int) -> int:
-        """Return the row index or byte offset near `offset` from which a file is cheap to read."""
+    def _locate_sample(self, index: int, offset: int, is_aligned: bool) -> int:
+        """Return the row index or byte offset near `offset` from which a file is cheap to read.
+
+        Aligned samples of text cover the head and the tail of a file as often as its middle.
+        """
         size, schema = self._readers[index].file.size, self.schemas[index]
         if schema.format == "parquet":
             row_offsets = [0, *accumulate(schema.row_group_sizes)]
             return row_offsets[bisect_right(row_offsets, row_offsets[-1] * offset // size) - 1]
-        return 0 if schema.is_compressed else min(offset, max(0, size - SAMPLE_SIZE))
+        if schema.is_compressed:
+            return 0
+        return (
+            offset - offset % SAMPLE_SIZE if is_aligned else min(offset, max(0, size - SAMPLE_SIZE))
+        )
 
     def _read_sample_rows(self, location: _Location) -> tuple[list[RowBatch], int, float]:
         """Return the rows of a sample, their text size, and the stored bytes they stand for."""

@@ -9,6 +9,7 @@ from scatterfit.data.interface import InputFile, InputSummary
 from scatterfit.data.layout import CHUNK_SIZE
 from scatterfit.data.order import FILE_ORDER, RowOrder
 from scatterfit.data.schema import Schema
+from scatterfit.data.shuffling import BLOCK_SIZE, MIN_BLOCK_COUNT
 from scatterfit.service.planner.skew import Skew, assume_skew
 from scatterfit.worker.inputs import Inputs
 
@@ -31,7 +32,7 @@ class DatasetProfile:
     row_count: int = 0
     record_size: int = 0
     segment_count: int = 0
-    """The text files and row groups that are read directly. No read spans two of them."""
+    """Shuffled blocks, and files and row groups that are read directly. No read spans two."""
     row_group_fraction: float = 0.0
     """The share of `read_bytes` in a row group. A task downloads all of it or nothing."""
     has_parquet_files: bool = False
@@ -47,6 +48,8 @@ class DatasetProfile:
     staging_unit_count: int = 0
     max_unit_fraction: float = 0.0
     """The fraction of the staging pass that its largest indivisible unit takes."""
+    resident_bytes: float = 0.0
+    """The parsed rows that every worker keeps."""
     download_count: int = 1
     """How often each byte of a file is downloaded. Parts have checksums, and are read once."""
 
@@ -101,10 +104,12 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     group_sizes = [size for schema in direct_schemas for size in schema.row_group_sizes]
     staged_size = sum(dataset.files[index].size for index in staged_indices)
     part_bytes = row_count * record_size * staged_size / total_size
+    segment_count = sum(_count_segments(schema, record_size) for schema in direct_schemas)
     return DatasetProfile(
         row_count=row_count,
         record_size=record_size,
-        segment_count=sum(_count_segments(schema, record_size) for schema in direct_schemas),
+        segment_count=segment_count + _count_blocks(dataset),
+        resident_bytes=dataset.is_resident * row_count * record_size,
         row_group_fraction=sum(size**2 for size in group_sizes) / row_count**2,
         has_parquet_files=any(schema.format == "parquet" for schema in dataset.schemas),
         read_bytes=total_size - staged_size + part_bytes,
@@ -117,6 +122,12 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         staging_unit_count=len(unit_sizes),
         max_unit_fraction=max(unit_sizes) / sum(unit_sizes) if unit_sizes else 0.0,
     )
+
+
+def _count_blocks(dataset: Dataset) -> int:
+    if dataset.is_resident or not dataset.order.shuffles_blocks:
+        return 0
+    return max(MIN_BLOCK_COUNT, dataset.summary.row_count * dataset.row_size // BLOCK_SIZE)
 
 
 def _count_segments(schema: Schema, record_size: int) -> int:

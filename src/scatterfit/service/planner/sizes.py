@@ -95,6 +95,7 @@ def estimate_peak_bytes(
     planned_bytes = planned_fraction * train.read_bytes * count / fleet.shard_count
     buffered_bytes = min(planned_bytes, budget.prefetch_bytes)
     row_bytes = buffered_bytes * train.row_count * train.record_size / train.read_bytes
+    row_bytes += 2 * train.resident_bytes  # Loading holds the chunks and their concatenation.
     row_bytes += min(planned_bytes, 2 * MAX_PENDING_BYTES)
     replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
     # A merge overwrites its slice. It copies one that also has dense parameters.
