@@ -70,6 +70,13 @@ def test_damaged_run_leaves_the_others_listed_and_pruned(
     assert f"{RUN_ID}: skipped" in run_command(tmp_path, "prune", "--all").stdout
 
 
+def test_run_without_a_control_record_is_damaged_and_not_an_outage(platform):
+    damage_key(platform, f"runs/{RUN_ID}/control/0000.json", "delete")
+    connection = Connection(platform)
+    connection.client.retry_timeout_seconds = 0
+    assert asyncio.run(read_date_states(connection))[:2] == ["damaged", "succeeded"]
+
+
 def test_watchdog_submits_a_schedule_despite_a_damaged_run(platform, monkeypatch):
     async def record_action(connection, action, memory_mb):
         actions.append(action)

@@ -9,7 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from scatterfit.concurrency import map_concurrently, run_coroutine
-from scatterfit.errors import CorruptObjectError
+from scatterfit.errors import CorruptObjectError, ObjectMissingError
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.bill import read_usage, wait_for_workers
@@ -25,6 +25,9 @@ from scatterfit.service.verification import Verification, verify_run
 from scatterfit.storage.interface import Location
 
 Result = TypeVar("Result")
+
+DAMAGE_ERRORS = (CorruptObjectError, ObjectMissingError)
+"""These concern the records of one run. An outage or a refused request concerns all runs."""
 
 
 def operate_on_run(
@@ -54,7 +57,7 @@ async def map_runs(
             if run is None:
                 return describe_damage(run_id, f"the spec of run {run_id} is missing")
             return await operation(connection, run)
-        except CorruptObjectError as error:
+        except DAMAGE_ERRORS as error:
             return describe_damage(run_id, str(error))
 
     return await map_concurrently(open_and_operate, run_ids)
@@ -170,7 +173,7 @@ async def read_listed_status(connection: Connection, run: Run) -> RunResult:
     """Like `read_current_status`, but a damaged record gives the state `damaged`."""
     try:
         return await read_current_status(connection, run)
-    except CorruptObjectError as error:
+    except DAMAGE_ERRORS as error:
         return replace(describe_damaged_run(run.spec.run_id, str(error)), date=run.spec.job.date)
 
 
