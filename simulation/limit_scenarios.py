@@ -9,21 +9,26 @@ from scatterfit.config.job import LimitsConfig
 from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 
+_BASE = Scenario(model="sized", round_count=1000, workload=Workload(train_seconds=2))
 SHAPES = {
-    "1 worker": Scenario(shard_count=1, memory_mb=1024),
-    "4 workers": Scenario(shard_count=4),
-    "24 shards per worker": Scenario(shard_count=48, worker_count=2, memory_mb=1024),
-    "long tasks": Scenario(shard_count=4, workload=Workload(train_seconds=40)),
-    "short lifetime": Scenario(shard_count=8, lifetime_seconds=10),
-    "low quota": Scenario(shard_count=16, concurrency_quota=2),
-    "long staging": Scenario(
-        shard_count=8,
+    "1 worker": replace(_BASE, shard_count=1, memory_mb=1024),
+    "4 workers": _BASE,
+    "12 shards per worker": replace(
+        _BASE, shard_count=24, worker_count=2, memory_mb=1024, workload=Workload(train_seconds=0.05)
+    ),
+    "long tasks": replace(_BASE, workload=Workload(train_seconds=40)),
+    "short lifetime": replace(_BASE, lifetime_seconds=12),
+    "low quota": replace(_BASE, shard_count=12, concurrency_quota=2),
+    "long staging": replace(
+        _BASE,
         needs_staging=True,
         staging_worker_count=1,
-        workload=Workload(stage_seconds=4),
+        workload=Workload(train_seconds=2, stage_seconds=20),
     ),
-    "64 workers": Scenario(shard_count=64, workload=Workload(train_seconds=2)),
-    "300 workers": Scenario(shard_count=300, bucket_count=8, workload=Workload(train_seconds=4)),
+    "64 workers": replace(_BASE, shard_count=64, workload=Workload(train_seconds=8)),
+    "300 workers": replace(
+        _BASE, shard_count=300, bucket_count=8, workload=Workload(train_seconds=8)
+    ),
 }
 FAULT_PROFILES = ("none", "kills", "kill_all", "outages", "full_disk", "cancels")
 FLEET_SECONDS = (30, 60, 120)
@@ -40,8 +45,6 @@ def create_cost_scenario(shape: str, fault_profile: str, seed: int) -> Scenario:
     return replace(
         scenario,
         seed=seed,
-        model="sized",
-        round_count=1000,
         limits=LimitsConfig(max_cost_usd=seconds * _estimate_usd_per_second(scenario)),
         faults=_draw_faults(fault_profile, event_times, random),
         fault_end_seconds=math.inf,
@@ -54,11 +57,11 @@ def create_cost_scenario(shape: str, fault_profile: str, seed: int) -> Scenario:
 
 
 def _estimate_usd_per_second(scenario: Scenario) -> float:
-    """The requests are those of one round a second."""
-    worker_count = scenario.worker_count or scenario.shard_count
+    worker_count = min(scenario.worker_count or scenario.shard_count, scenario.concurrency_quota)
     function_usd = worker_count * scenario.memory_mb / 1024 * USD_PER_GB_SECOND
     shard_usd = 2 * USD_PER_PUT + min(scenario.shard_count, 48) * USD_PER_GET
-    return function_usd + scenario.shard_count * shard_usd / (1 + scenario.workload.train_seconds)
+    round_seconds = 1 + scenario.workload.train_seconds * scenario.shard_count / worker_count
+    return function_usd + scenario.shard_count * shard_usd / round_seconds
 
 
 def _draw_faults(profile: str, times: list[float], random: Random) -> tuple[Fault, ...]:

@@ -37,6 +37,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The time since the writer's work last advanced. None if its tasks keep failing."""
     is_retry: bool = False
     """Whether the writer repeats a task whose first attempt failed."""
+    is_computing: bool = False
+    """Whether the writer is in a computation, which shows no progress until it ends."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:

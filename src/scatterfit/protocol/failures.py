@@ -62,3 +62,10 @@ async def read_failures(run: Run) -> list[TimedFailure]:
         if failure is not None:
             failures.append(TimedFailure(info.modified_time, failure))
     return failures
+
+
+def list_latest_messages(failures: list[TimedFailure], min_time: float) -> list[str]:
+    """Return the message of the latest failure of each kind since `min_time`."""
+    ordered = sorted(failures, key=lambda item: item.time)
+    messages = {failure.kind: failure.message for time, failure in ordered if time >= min_time}
+    return list(messages.values())

@@ -1,8 +1,8 @@
 """When a run last made progress. All times are on the store's clock.
 
 Progress is a commit, a stored task output, or work in a task's first attempt. Claims, restarts and
-retried requests are signs of life, but not progress. A retry of a task only postpones a stall
-while it works.
+retried requests are signs of life, but not progress. A retry of a task, or a computation that has
+nothing to show yet, postpones a stall only while its worker is alive.
 """
 
 import math
@@ -17,7 +17,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location, ObjectInfo
 
 RETRY_GRACE_SECONDS = 8.0
-"""How long a stall is postponed by the first restart, or beyond a retry's heartbeat interval."""
+"""How long a stall is postponed by the first restart, or beyond a heartbeat's interval."""
 
 
 async def read_store_time(run: Run) -> float:
@@ -74,6 +74,7 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
 async def _search_heartbeats(run: Run, now: float, timeout_seconds: float) -> float:
     """Return the latest stall time that follows from the heartbeats that can still matter."""
     prefix = run.keys.liveness_prefix
+    min_time = now - timeout_seconds - RETRY_GRACE_SECONDS
 
     async def read_heartbeat_stall_time(info: ObjectInfo) -> float:
         try:
@@ -82,15 +83,15 @@ async def _search_heartbeats(run: Run, now: float, timeout_seconds: float) -> fl
             return -math.inf
         if heartbeat is None or heartbeat.idle_seconds is None:
             return -math.inf
-        stall_time = info.modified_time - heartbeat.idle_seconds + timeout_seconds
-        if not heartbeat.is_retry:
-            return stall_time
-        next_time = info.modified_time + heartbeat.interval_seconds
-        return min(stall_time, next_time + RETRY_GRACE_SECONDS)
+        progress_stall_time = info.modified_time - heartbeat.idle_seconds + timeout_seconds
+        alive_time = info.modified_time + heartbeat.interval_seconds + RETRY_GRACE_SECONDS
+        if heartbeat.is_computing:
+            progress_stall_time = max(progress_stall_time, alive_time)
+        return min(progress_stall_time, alive_time) if heartbeat.is_retry else progress_stall_time
 
     infos = [
         info
         for info in await run.client.list_objects(prefix)
-        if info.key.endswith("/heartbeat.json") and info.modified_time + timeout_seconds > now
+        if info.key.endswith("/heartbeat.json") and info.modified_time > min_time
     ]
     return max(await map_concurrently(read_heartbeat_stall_time, infos), default=-math.inf)

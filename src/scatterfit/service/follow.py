@@ -1,7 +1,7 @@
 """Follows a run until it ends. The run does not depend on its follower."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -10,7 +10,6 @@ from scatterfit.billing import compute_cost
 from scatterfit.concurrency import TaskScope
 from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
-from scatterfit.protocol.failures import TimedFailure
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
@@ -28,22 +27,20 @@ CLIENTS_PER_WORKER_SHARE = 4
 """A client spends less than a worker, so its usage entries must be less uncertain too."""
 
 ProgressCallback = Callable[[RunResult], None]
-FailureSource = Callable[[], Awaitable[Sequence[TimedFailure]]]
 
 
-async def follow_run(
-    agent: Agent,
-    run: Run,
-    on_progress: ProgressCallback,
-    fetch_failures: FailureSource | None = None,
-) -> RunResult:
-    """Return the final status. A store that stays unavailable for the stall timeout is a stall.
-
-    `fetch_failures` returns the failures that the platform reports, for the reason of a stall.
-    """
+async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> RunResult:
+    """Return the final status. A store that stays unavailable for the stall timeout is a stall."""
     control = await find_latest_control(run)
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
-    meter = _create_meter(agent, run, control)
+    earlier_usd = compute_cost(run.client.usage).total  # That is in `control.spent_usd`.
+
+    def get_cost() -> float:
+        return compute_cost(run.client.usage).total - earlier_usd
+
+    share_count = CLIENTS_PER_WORKER_SHARE * control.fleet.worker_count
+    budget_usd = control.get_budget_usd()
+    meter = UsageMeter(run.client, run.keys, agent.agent_id, get_cost, budget_usd, share_count)
 
     async def poll_until_end() -> None:
         nonlocal control
@@ -57,12 +54,12 @@ async def follow_run(
     try:
         async with TaskScope() as scope:
             scope.start(_act_as_watchdog(agent, run))
-            scope.start(_record_stalls(agent, run, lambda: control, fetch_failures))
+            scope.start(_record_stalls(agent, run, lambda: control))
             scope.start(meter.wait_for_limit())  # The workers stop the run.
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
             with suppress(StoreError, TimeoutError):
-                await asyncio.wait_for(meter.write_final_entry(), RECORD_TIMEOUT_SECONDS)
+                await asyncio.wait_for(meter.write_final_entry(get_cost()), RECORD_TIMEOUT_SECONDS)
         return await correct_wall_seconds(run, describe_run(run, control, agent.get_wall_time()))
     except StoreUnavailableError as error:
         cause = f"round {run.get_open_round_index()}: the store was unavailable: {error}"
@@ -97,30 +94,13 @@ async def follow_replay(agent: Agent, run: Run, control: Control) -> None:
         raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
 
 
-def _create_meter(agent: Agent, run: Run, control: Control) -> UsageMeter:
-    """Meter the polls of this client. Its earlier requests are in `control.spent_usd`."""
-    usage = run.client.usage
-    earlier_usd = compute_cost(usage).total
-    return UsageMeter(
-        run.client,
-        run.keys,
-        agent.agent_id,
-        lambda: compute_cost(usage).total - earlier_usd,
-        control.get_budget_usd(),
-        CLIENTS_PER_WORKER_SHARE * control.fleet.worker_count,
-    )
-
-
-async def _record_stalls(
-    agent: Agent, run: Run, get_control: Callable[[], Control], fetch_failures: FailureSource | None
-) -> None:
+async def _record_stalls(agent: Agent, run: Run, get_control: Callable[[], Control]) -> None:
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
     while True:
         control = await wait_for_stall(run, get_control, OBSERVER_MARGIN_SECONDS)
-        failures = await fetch_failures() if fetch_failures else ()
         try:
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
-                reason = await describe_stall(run, control, describe_timeout(control), failures)
+                reason = await describe_stall(run, control, describe_timeout(control))
                 now = agent.get_wall_time()
                 await append_control(
                     run, control, agent.agent_id, now, state="stalled", reason=reason

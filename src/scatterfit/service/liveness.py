@@ -4,9 +4,21 @@ import asyncio
 import time
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.client import fetch_function_usage
-from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
+from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.failures import (
+    QUOTA_FAILURE,
+    TimedFailure,
+    create_invocation_failure,
+    list_latest_messages,
+)
+from scatterfit.protocol.progress import read_round_start_time
+from scatterfit.protocol.run import Run
+from scatterfit.service.status import RunResult
+from scatterfit.worker.diagnosis import LAST_ERROR_LABEL
 
 LAUNCH_SECONDS = 5.0
 
@@ -45,6 +57,15 @@ async def fetch_fleet_report(platform: PlatformConfig, run_id: str) -> FleetRepo
     )
 
 
-async def fetch_platform_failures(platform: PlatformConfig, run_id: str) -> list[TimedFailure]:
-    fleet = await fetch_fleet_report(platform, run_id)
-    return fleet.failures if fleet else []
+async def add_platform_failures(
+    run: Run, result: RunResult, fleet: FleetReport | None
+) -> RunResult:
+    """Complete the diagnosis of a stall with the failures that only the platform has seen."""
+    reason = result.reason or ""
+    if fleet is None or LAST_ERROR_LABEL not in reason:
+        return result
+    start_time = await read_round_start_time(run, await find_latest_control(run))
+    messages = list_latest_messages(fleet.failures, start_time)
+    if not (new_messages := [message for message in messages if message not in reason]):
+        return result
+    return replace(result, reason=f"{reason}; the platform reports: {'; '.join(new_messages)}")

@@ -15,7 +15,7 @@ from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.bill import read_usage, wait_for_workers
 from scatterfit.service.connection import Connection, PlatformSource, open_connection
 from scatterfit.service.lifecycle import cancel_run
-from scatterfit.service.liveness import fetch_fleet_report
+from scatterfit.service.liveness import add_platform_failures, fetch_fleet_report
 from scatterfit.service.logs import LogEntry, read_logs
 from scatterfit.service.orphans import prune_orphans
 from scatterfit.service.pruning import PruneResult, describe_skipped_run, prune_run
@@ -181,4 +181,5 @@ async def read_current_status(connection: Connection, run: Run) -> RunResult:
     fleet = await fetch_fleet_report(connection.platform, run.spec.run_id)
     is_fleet_dead = fleet is not None and not fleet.invocation_count
     platform_start_time = fleet.platform_start_time if fleet else 0.0
-    return await read_status(run, time.time(), is_fleet_dead, platform_start_time)
+    status = await read_status(run, time.time(), is_fleet_dead, platform_start_time)
+    return await add_platform_failures(run, status, fleet)

@@ -1,7 +1,6 @@
 """The state of a run, derived from the store alone."""
 
 import datetime
-from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -11,7 +10,6 @@ from scatterfit.config.model import TrainingConfig
 from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
 from scatterfit.models.schedule import sum_first_epoch
 from scatterfit.protocol.control import Control
-from scatterfit.protocol.failures import TimedFailure
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.progress import read_stall_time
 from scatterfit.protocol.run import Run
@@ -141,11 +139,7 @@ def derive_stall(control: Control, now: float, reason: str) -> Control:
 
 
 async def read_status(
-    run: Run,
-    now: float,
-    is_fleet_dead: bool = False,
-    platform_start_time: float = 0.0,
-    platform_failures: Sequence[TimedFailure] = (),
+    run: Run, now: float, is_fleet_dead: bool = False, platform_start_time: float = 0.0
 ) -> RunResult:
     """Return the status without the bill. A run that makes no progress is stalled.
 
@@ -163,7 +157,7 @@ async def read_status(
         elif await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now:
             cause = describe_timeout(control)
         if cause is not None:
-            reason = await describe_stall(run, control, cause, platform_failures)
+            reason = await describe_stall(run, control, cause)
             control = derive_stall(control, activity.last_time, reason)
     result = await correct_wall_seconds(run, describe_run(run, control, now))
     return msgspec.structs.replace(result, promotion=await read_promotion(run))

@@ -5,7 +5,6 @@ import os
 import tempfile
 import time
 from contextlib import ExitStack, suppress
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -28,7 +27,7 @@ from scatterfit.service.export import export_run, write_export
 from scatterfit.service.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs
 from scatterfit.service.lifecycle import NO_CHANGES, RunChanges, resume_run
-from scatterfit.service.liveness import fetch_fleet_report, fetch_platform_failures
+from scatterfit.service.liveness import add_platform_failures, fetch_fleet_report
 from scatterfit.service.nightly.comparison import compare_runs
 from scatterfit.service.nightly.promotion import promote_run
 from scatterfit.service.nightly.warm_start import may_warm_start, resolve_warm_start
@@ -168,8 +167,11 @@ async def finish_run(
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
     on_progress = on_progress or (lambda _: None)
-    fetch_failures = partial(fetch_platform_failures, connection.platform, run.spec.run_id)
-    result = await follow_run(connection.create_agent(), run, on_progress, fetch_failures)
+    result = await follow_run(connection.create_agent(), run, on_progress)
+    if result.state == "stalled":
+        with suppress(StoreUnavailableError, EmulatorError):
+            fleet = await fetch_fleet_report(connection.platform, run.spec.run_id)
+            result = await add_platform_failures(run, result, fleet)
     on_progress(result)
     await wait_for_workers(connection.platform, run.spec.run_id)
     run.client = connection.client

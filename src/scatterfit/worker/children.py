@@ -15,6 +15,8 @@ class Children:
         self.failed_indices: asyncio.Queue[int] = asyncio.Queue()
         self.failures: list[Failure] = []
         """The failures that are not stored yet."""
+        self.queued_count = 0
+        """The invocations that had to wait for the concurrency quota."""
         self._runtime, self._scope = runtime, scope
 
     async def invoke(self, invocation: Invocation) -> None:
@@ -29,5 +31,6 @@ class Children:
             return
         if failure is not None:
             self.failures.append(failure)
+            self.queued_count += failure.kind == "quota"
             if failure.kind == "invocation":
                 self.failed_indices.put_nowait(invocation.worker_index)

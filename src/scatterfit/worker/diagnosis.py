@@ -1,25 +1,22 @@
 """The reason of a stalled run: the round, the missing shards and the failures behind them."""
 
 import asyncio
-from collections.abc import Sequence
 
 from scatterfit.concurrency import gather
 from scatterfit.protocol.control import Control
-from scatterfit.protocol.failures import Failure, TimedFailure, read_failures, write_failure
+from scatterfit.protocol.failures import Failure, list_latest_messages, read_failures, write_failure
 from scatterfit.protocol.garbage import list_directory
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Task
 from scatterfit.worker.children import Children
 
+LAST_ERROR_LABEL = "last error: "
 MAX_LISTED_SHARD_COUNT = 20
 FAILURE_INTERVAL_SECONDS = 4.0
 
 
-async def describe_stall(
-    run: Run, control: Control, cause: str, platform_failures: Sequence[TimedFailure] = ()
-) -> str:
-    """`platform_failures` are those that the platform reports, besides the stored ones."""
+async def describe_stall(run: Run, control: Control, cause: str) -> str:
     round_index = run.get_open_round_index()
     step = run.topology.get_first_step(round_index)
     present = set(await list_directory(run, f"rounds/{round_index:04}"))
@@ -32,7 +29,7 @@ async def describe_stall(
         missing[MAX_LISTED_SHARD_COUNT:] = [f"and {len(missing) - MAX_LISTED_SHARD_COUNT} more"]
     return (
         f"round {round_index}: {cause}; missing shards: {', '.join(missing) or 'none'}; "
-        f"last error: {await _describe_failures(run, control, platform_failures)}"
+        f"{LAST_ERROR_LABEL}{await _describe_failures(run, control)}"
     )
 
 
@@ -55,18 +52,11 @@ async def store_failures(run: Run, children: Children) -> None:
         await gather(write_failure(run.client, run.keys, failure) for failure in new_failures)
 
 
-async def _describe_failures(
-    run: Run, control: Control, platform_failures: Sequence[TimedFailure]
-) -> str:
-    """Return the latest failure of each kind since the open round started."""
+async def _describe_failures(run: Run, control: Control) -> str:
     start_time = await read_round_start_time(run, control)
-    failures = sorted([*await read_failures(run), *platform_failures], key=lambda item: item.time)
-    messages = {failure.kind: failure.message for time, failure in failures if time >= start_time}
-    if messages:
-        return "; ".join(messages[kind] for kind in sorted(messages, reverse=True))
+    if messages := list_latest_messages(await read_failures(run), start_time):
+        return "; ".join(messages)
     if not await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
-        return "no worker has started: check the function's concurrency quota and its logs"
-    return (
-        "none was recorded: the function's logs show whether workers were killed at "
-        f"workers.memory_mb = {control.fleet.memory_mb}"
-    )
+        return "no worker has started, as when the function fails or its concurrency quota is used"
+    memory_mb = control.fleet.memory_mb
+    return f"no worker recorded one, as after a kill for exceeding workers.memory_mb = {memory_mb}"

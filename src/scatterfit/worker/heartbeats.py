@@ -54,21 +54,18 @@ class HeartbeatWriter:
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         roster = self._roster
+        progress = self._progress
         restart_count = self._supervisor.control.get_restart_count(self._run.get_open_round_index())
         attempt_count = max(map(roster.get_attempt_count, roster.held.values()), default=0)
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
+        is_retry = attempt_count > 1 or restart_count > 0
+        is_advancing = not is_failing and (progress.has_started_task or not is_retry)
+        is_blocked = self._run.client.get_retried_error() is not None
         heartbeat = Heartbeat(
             self._runtime.get_wall_time(),
             interval_seconds,
-            idle_seconds=None if is_failing else self._get_idle_seconds(),
-            is_retry=attempt_count > 1 or restart_count > 0,
+            idle_seconds=progress.idle_seconds if is_advancing else None,
+            is_retry=is_retry,
+            is_computing=not is_blocked and progress.idle_seconds < MIN_BUSY_TIMEOUT_SECONDS,
         )
         await roster.write_heartbeats(heartbeat)
-
-    def _get_idle_seconds(self) -> float:
-        """A computation shows no progress until it ends, so it gets the whole busy timeout."""
-        idle_seconds = self._progress.idle_seconds
-        if self._run.client.get_retried_error() is not None:
-            return idle_seconds
-        timeout_seconds = self._supervisor.control.limits.stall_timeout_seconds
-        return max(0.0, idle_seconds - max(0.0, MIN_BUSY_TIMEOUT_SECONDS - timeout_seconds))

@@ -112,8 +112,8 @@ class UsageMeter:
                 cause = self._client.get_retried_error() or "the store does not respond"
                 raise StoreUnavailableError(f"cannot record usage for limits.max_cost_usd: {cause}")
 
-    async def write_final_entry(self) -> None:
-        await self._write_entry(self._get_cost_usd() + USD_PER_PUT, is_final=True)
+    async def write_final_entry(self, cost_usd: float) -> None:
+        await self._write_entry(cost_usd + USD_PER_PUT, is_final=True)
 
     def _get_due_usd(self) -> float:
         return min(self._write_due_usd, self._read_due_usd)
@@ -144,6 +144,11 @@ class UsageMeter:
         self._stored_entry = entry
         if previous is not None and not is_final:  # Deleting is free, and listing is not.
             await self._client.delete([previous.get_location(self._keys)])
+
+
+def estimate_exit_cost(memory_mb: int) -> float:
+    """Return the cost of an invocation that finds its run ended: a second, and two records."""
+    return memory_mb / 1024 * USD_PER_GB_SECOND + 2 * USD_PER_PUT
 
 
 async def is_budget_spent(run: Run, control: Control) -> bool:

@@ -40,7 +40,12 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.diagnosis import store_failures
 from scatterfit.worker.heartbeats import HeartbeatWriter
 from scatterfit.worker.launch import invoke_workers
-from scatterfit.worker.meter import COLD_START_SECONDS, UsageMeter, describe_cost_limit
+from scatterfit.worker.meter import (
+    COLD_START_SECONDS,
+    UsageMeter,
+    describe_cost_limit,
+    estimate_exit_cost,
+)
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaKeeper
 from scatterfit.worker.roster import Roster
@@ -92,7 +97,7 @@ class _Worker:
             self._client,
             self._keys,
             runtime.agent_id,
-            lambda: compute_cost(self._get_usage(COLD_START_SECONDS)).total,
+            self._get_committed_cost,
             invocation.budget_usd,
             invocation.fleet.worker_count,
             invocation.fleet.memory_mb,
@@ -133,7 +138,7 @@ class _Worker:
         client, keys = self._client, self._keys
         writes = [client.put(keys.get_report(report.invocation_id), encode_record(report))]
         if report.exit_reason != RUN_COMPLETE:  # Nothing reads the usage of a complete run.
-            writes.append(self._meter.write_final_entry())
+            writes.append(self._meter.write_final_entry(self._get_cost()))
         if report.error is not None:
             failure = Failure("worker", report.error.strip().splitlines()[-1])
             writes.append(write_failure(client, keys, failure))
@@ -143,6 +148,14 @@ class _Worker:
         seconds = startup_seconds + self._timeline.get_elapsed_seconds()
         gb_seconds = seconds * self._invocation.fleet.memory_mb / 1024
         return replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds)
+
+    def _get_cost(self) -> float:
+        return compute_cost(self._get_usage(COLD_START_SECONDS)).total
+
+    def _get_committed_cost(self) -> float:
+        """Include the queued invocations, which start and are billed even if the run has ended."""
+        exit_usd = estimate_exit_cost(self._invocation.fleet.memory_mb)
+        return self._get_cost() + self._children.queued_count * exit_usd
 
     async def _enforce_cost_limit(self) -> NoReturn:
         await self._meter.wait_for_limit(must_read_first=self._invocation.elapsed_seconds > 0)

@@ -1,0 +1,103 @@
+"""The bill ends near `max_cost_usd`, and a stall is reported in time and with its cause."""
+
+import math
+import re
+from dataclasses import replace
+
+import pytest
+
+from scatterfit.config.job import LimitsConfig
+from simulation.faults import WRITES, Fault
+from simulation.scenario import Scenario, Workload
+from simulation.world import simulate
+
+LONG_RUN = Scenario(model="sized", round_count=1000, workload=Workload(train_seconds=2))
+COST_CASES = {
+    "requests dominate": (0.003, {"shard_count": 16, "worker_count": 1, "workload": Workload()}),
+    "low quota": (0.008, {"shard_count": 12, "concurrency_quota": 2}),
+    "short lifetime": (0.01, {"lifetime_seconds": 10}),
+    "long tasks": (0.01, {"workload": Workload(train_seconds=100)}),
+    "resumed": (0.01, {"cancel_times": (10.0, 20.0, 30.0)}),
+    "all killed": (0.01, {"faults": tuple(Fault("kill_all", at_seconds=t) for t in (15, 100))}),
+    "outage": (0.01, {"faults": (Fault("slow_down", seconds=100, at_seconds=15),)}),
+    "no writes": (0.01, {"faults": (Fault("full_disk", seconds=100, at_seconds=15),)}),
+}
+
+
+def create_persistent_fault(kind, key, methods=("create",), **fields):
+    return Fault(kind, key, methods, max_count=math.inf, **fields)
+
+
+STALL_CASES = {
+    "slice 500": ([create_persistent_fault("internal_error", "0002/*/slice-0002")], "slice-0002"),
+    "log 503": ([create_persistent_fault("throttle", "input", ("get",))], "input: status 503"),
+    "one shard kills": (
+        [create_persistent_fault("kill", "0002/*/contribution-0001")],
+        "died|memory",
+    ),
+    "cannot start": ([create_persistent_fault("kill", "*", ("start",))], "died"),
+    "events dropped": ([create_persistent_fault("drop", "*", ("invoke",))], "no worker has start"),
+}
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize("case", COST_CASES)
+def test_the_bill_ends_near_the_cost_limit(case, is_attached):
+    max_cost_usd, changes = COST_CASES[case]
+    limits = LimitsConfig(max_cost_usd=max_cost_usd)
+    scenario = replace(LONG_RUN, limits=limits, is_client_attached=is_attached, **changes)
+    world = simulate(replace(scenario, max_resume_count=6))
+    assert "the bill reached limits.max_cost_usd" in world.history.final_reason
+    assert 0.8 <= world.limits.compute_bill() / max_cost_usd <= 1.2
+
+
+def test_a_run_far_below_its_cost_limit_sends_no_request_for_metering():
+    world = simulate(Scenario())
+    assert world.history.final_state == "succeeded"
+    assert not [request for request in world.history.requests if "/usage/" in request.key]
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize("case", STALL_CASES)
+def test_a_stall_is_reported_in_time_and_with_its_cause(case, is_attached):
+    faults, cause = STALL_CASES[case]
+    world = simulate(
+        Scenario(
+            faults=tuple(faults),
+            fault_end_seconds=math.inf,
+            limits=LimitsConfig(stall_timeout_seconds=90, max_attempt_count=100),
+            is_client_attached=is_attached,
+            max_resume_count=0,
+        )
+    )
+    assert world.history.final_state == "stalled"
+    assert re.search(cause, world.history.final_reason.partition("last error:")[2])
+    assert world.limits.max_running_idle_seconds < 90 + 30
+
+
+def test_an_attached_client_reports_a_store_that_refuses_all_writes():
+    fault = create_persistent_fault("internal_error", "*", WRITES, skip_count=30)
+    limits = LimitsConfig(stall_timeout_seconds=60)
+    world = simulate(Scenario(faults=(fault,), limits=limits, max_resume_count=0))
+    assert "status 500" in world.history.final_reason
+    assert world.limits.max_running_idle_seconds < 60 + 30
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize("kill_times", [(), (70,)])
+def test_a_task_that_advances_for_many_stall_timeouts_is_no_stall(kill_times, is_attached):
+    workload = Workload(byte_scale=4096, input_bytes=4e8, chunk_bytes=4e6, train_seconds=100)
+    skew = create_persistent_fault("clock_skew", "*", ("start",), seconds=500)
+    world = simulate(
+        Scenario(
+            model="sized",
+            shard_count=2,
+            round_count=1,
+            workload=workload,
+            faults=(skew, *(Fault("kill", at_seconds=time) for time in kill_times)),
+            limits=LimitsConfig(stall_timeout_seconds=15),
+            is_client_attached=is_attached,
+            max_resume_count=0,
+        )
+    )
+    assert world.history.final_state == "succeeded", world.history.final_reason
