@@ -1,0 +1,48 @@
+"""Repairs with real workers. tests/simulation/test_repair.py has the cases in detail."""
+
+import pytest
+
+import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.errors import RepairError
+from scatterfit.protocol.topology import Step, Task
+from scatterfit.service import submission
+from scatterfit.service.operations import operate_on_run
+from tests.jobs import INSTANT_EMULATOR, write_job
+from tests.service.damage import damage_object
+
+
+@pytest.fixture
+def platform(tmp_path):
+    with open_local_emulator(tmp_path / ".scatterfit", EmulatorConfig(**INSTANT_EMULATOR)) as found:
+        yield found
+
+
+def test_workers_with_another_kernel_version_stall_the_run(tmp_path, platform, monkeypatch):
+    monkeypatch.setattr(submission, "KERNEL_VERSION", 1000)
+    result = scatterfit.train(write_job(tmp_path), platform=platform)
+    assert (result.state, result.exit_status) == ("stalled", 3)
+    assert "needs kernel version 1000" in result.reason
+
+
+def test_final_version_is_repaired_only_while_the_input_exists(tmp_path, platform):
+    job = write_job(tmp_path, training={"shard_count": 2, "round_count": 40}, workers={"count": 1})
+    run_id = scatterfit.submit(job, platform=platform).run_id
+    next(scatterfit.iterate_versions(run_id, platform=platform))
+    assert scatterfit.cancel(run_id, platform=platform).state == "cancelled"
+
+    async def delete_latest_slice(_, run):
+        manifest = (await run.find_latest_commit()).manifest
+        task = Task(min(manifest.round_index, run.spec.round_count), Step.SLICE, 1)
+        generation = (await run.get_commit(task.round_index)).manifest.generation
+        await damage_object(run.client, run.keys.get_output(task, generation), "delete")
+
+    operate_on_run(run_id, platform, delete_latest_slice)
+    result = scatterfit.resume(run_id, platform=platform)
+    assert result.model_digest == scatterfit.train_reference(job).model_digest
+    assert scatterfit.verify(run_id, platform=platform).is_valid
+    operate_on_run(run_id, platform, delete_latest_slice)
+    with pytest.raises(RepairError, match="the file was deleted"):
+        scatterfit.resume(run_id, platform=platform)
+    assert scatterfit.get_status(run_id, platform=platform).state == "succeeded"
