@@ -47,7 +47,10 @@ class DamagedVersionError(CorruptObjectError):
         self.cause = cause
 
     def __str__(self) -> str:
-        return f"version {self.version} of run {self.run_id} is damaged: {self.cause}"
+        return (
+            f"version {self.version} of run {self.run_id} is damaged: {self.cause}; "
+            "`scatterfit resume` of that run repairs its latest version"
+        )
 
 
 class ReplayMismatchError(CorruptObjectError):

@@ -68,15 +68,16 @@ class Supervisor:
 
     async def start_replay(self, error: DamagedVersionError) -> NoReturn:
         """Replace the fleet by one that first computes the damaged version again."""
+        reason = f"version {error.version} is damaged: {error.cause}"
         while True:
             control = self.control
             generation = control.generation + 1
             replay = await plan_next_replay(self._run, control.replay, error.version, generation)
             if replay.attempt_count > MAX_REPLAY_ATTEMPT_COUNT:
-                reason = f"{error}, also after {MAX_REPLAY_ATTEMPT_COUNT} repairs"
+                reason = f"{reason}, also after {MAX_REPLAY_ATTEMPT_COUNT} repairs"
                 await self.end_run("stalled", reason)
             view = await read_replay_view(self._run, replay)
-            await self._relaunch(view, str(error), replay=replay, generation=generation)
+            await self._relaunch(view, reason, replay=replay, generation=generation)
 
     async def expand_fleet(self) -> None:
         """Replace the workers of a long staging pass by the whole fleet."""
