@@ -140,6 +140,17 @@ def test_sort_key_that_is_no_feature_is_found_through_its_ads():
     rows = sort_rows(generate_rows(), CAMPAIGN)[:, [LABEL, AD, SITE]]
     config = replace(CONFIG, categorical=("ad", "site"))
     assert choose_order({"part": rows}, config=config) == (False, True, 1)
+    days = split_rows(replace_ads(generate_rows(), 1), "part-{}", CAMPAIGN)
+    files = {name: rows[:, [LABEL, AD, SITE]] for name, rows in days.items()}
+    assert choose_order(files, config=config) == (False, True, 4)
+
+
+@pytest.mark.parametrize("generation_count", [5, 15, 40])
+def test_ads_with_short_overlapping_lifetimes_keep_file_order(encoding, generation_count):
+    rows = generate_rows()
+    rows[:, AD] %= 12
+    files = split_rows(replace_ads(rows, generation_count), "part-{}")
+    assert choose_order(files, encoding) == (False, False, 1)
 
 
 def test_short_groups_are_shuffled_if_they_also_group_the_labels():

@@ -136,13 +136,14 @@ def _judge_features(
     verdict = _Verdict(True, f"rows are grouped by {names[key_index]!r}")
     if dates is not None:
         return verdict
+    # Files that are sorted alike, such as one for each day, may follow each other in time.
+    between_files = agreements.compute_mean(pairs & ~same_file)[key_index]
+    within_files = agreements.compute_mean(pairs & same_file)[key_index]
+    if is_clustered_in_files[key_index] and 2 * between_files > within_files:
+        return verdict._replace(are_files_periods=True)
     is_recurring = agreements.find_recurring_fields()
     if is_recurring[key_index]:
-        # Files that are sorted alike, such as one for each day, may follow each other in time.
-        between_files = agreements.compute_mean(pairs & ~same_file)[key_index]
-        within_files = agreements.compute_mean(pairs & same_file)[key_index]
-        are_alike = is_clustered_in_files[key_index] and 2 * between_files > within_files
-        return verdict._replace(are_files_periods=bool(are_alike))
+        return verdict
     if (is_ascending_time := is_clustered & is_time & ~is_recurring).any():
         return _Verdict(reason=f"rows are in the order of {names[is_ascending_time.argmax()]!r}")
     holdout_runs = _append_labels(inspection, _sample_holdout(inspection, request))

@@ -24,6 +24,11 @@ FAR_DISTANCE = 1 / 2
 LAST_FRACTION = 1 / 32
 MIN_SORT_KEY_KAPPA = 0.75
 """The fraction of the disagreement between distant rows that is absent between neighbors."""
+MIN_ABRUPTNESS = 0.8
+"""Groups that share no values have 1. Values with overlapping lifetimes have 1/2 to 2/3."""
+MAX_STRAY_ABRUPTNESS = 0.35
+MAX_STRAY_FRACTION = 0.1
+"""Matches that are this rare and scattered come from a shared default, such as a missing value."""
 MIN_AGREEMENT_DIFFERENCE = 0.05
 MIN_Z_SCORE = 5
 MIN_PAIR_COUNT = 16
@@ -58,14 +63,17 @@ class Agreements:
     def find_clustered_fields(self, pairs: Mask) -> Mask:
         """Return the fields in which neighbors agree far more than `pairs` do.
 
-        Either neighbors nearly always agree, as in a sort key, or the values are replaced within a
-        short distance, as are the ads in logs that are sorted by a campaign that is no feature.
+        Either neighbors nearly always agree, as in a sort key, or the values are replaced soon and
+        all at once, as are the ads in logs that are sorted by a campaign that is no feature.
         """
         local, across, is_significant = self._compare(pairs & self.distinct_pairs)
         is_key = is_significant & (local - across >= MIN_SORT_KEY_KAPPA * (1 - across))
         near_pairs = pairs & self.distinct_pairs & (self._distances < NEAR_DISTANCE)
         local, across, is_significant = self._compare(near_pairs)
-        return np.asarray(is_key | (is_significant & (2 * across <= local)))
+        abruptness = self._compute_abruptness(near_pairs)
+        is_stray = (abruptness < MAX_STRAY_ABRUPTNESS) & (across < MAX_STRAY_FRACTION * local)
+        is_abrupt = is_stray | (abruptness >= MIN_ABRUPTNESS)
+        return np.asarray(is_key | (is_significant & is_abrupt & (2 * across <= local)))
 
     def find_recurring_fields(self) -> Mask:
         """Return the fields whose values come back in distant parts of the input."""
@@ -93,6 +101,15 @@ class Agreements:
         """Return the agreement of `pairs` in each field, or zeros if there is no pair."""
         total = self._counts[pairs].sum(axis=0, dtype=np.int64)
         return np.asarray(total / (LAG * max(int(pairs.sum()), 1)))
+
+    def _compute_abruptness(self, pairs: Mask) -> NDArray[np.float64]:
+        """Return the agreement of the pairs that agree at all, relative to that of neighbors."""
+        counts = self._counts[pairs].astype(np.int32)
+        local_counts = np.diagonal(self._counts).T[np.nonzero(pairs)[0]]
+        # Given one matching row, these are the other matches, and those that neighbors would have.
+        other_counts = (counts * (counts - 1)).sum(axis=0, dtype=np.int64)
+        expected_counts = (counts * local_counts).sum(axis=0, dtype=np.int64) * (LAG - 1) / LAG
+        return np.asarray(other_counts / np.maximum(expected_counts, 1))
 
     def _compare(self, pairs: Mask) -> tuple[NDArray[np.float64], NDArray[np.float64], Mask]:
         """Return the agreement within the runs of `pairs`, across them, and where they differ."""
