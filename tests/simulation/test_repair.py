@@ -242,7 +242,8 @@ def test_backup_stands_in_for_a_record_until_resume_restores_it(damage, key):
     ((location, original),) = run.damage(damage, key).items()
     status = run.get_status()
     assert (status.state, status.version) == ("cancelled", 4)
-    assert len(run.list_problems()) == key.startswith("manifests/")
+    (problem,) = run.list_problems()
+    assert key in problem
     run.assert_reference_result(run.resume())
     assert run.objects[location].data == original.data
     assert run.list_problems() == run.list_locations("replays/") == []

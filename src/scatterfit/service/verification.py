@@ -1,14 +1,20 @@
 """Checks the committed versions of a run, from the store alone."""
 
+from contextlib import suppress
+
 import msgspec
 
 from scatterfit.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
-from scatterfit.protocol.backups import read_copy, read_intact_copy
+from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
+from scatterfit.protocol.control import Control
 from scatterfit.protocol.coverage import check_complete
+from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
-from scatterfit.protocol.run import Run
+from scatterfit.protocol.records import Record
+from scatterfit.protocol.run import Run, list_last_index
 from scatterfit.protocol.sections import Payloads, Section
+from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.versions import Version
 
 SLICE_CONCURRENCY = 16
@@ -48,6 +54,7 @@ async def verify_run(run: Run) -> Verification:
         except CorruptObjectError as error:
             result.problems.append(f"round {round_index}: {error}")
         parent = commit
+    result.problems += await _verify_other_records(run)
     result.is_valid = not result.problems
     return result
 
@@ -61,17 +68,36 @@ async def find_last_round_index(run: Run) -> int:
 
 
 async def _read_commit(run: Run, round_index: int, problems: list[str]) -> Commit:
-    """Add to `problems` if the manifest is damaged and its backup is intact."""
-    copies = run.get_manifest_copies(round_index)
-    try:
-        stored = await read_copy(run.client, copies.primary, Manifest)
-        if stored is None:
-            raise CorruptObjectError(f"{copies.primary.key} is missing")
-    except CorruptObjectError as error:
-        if (stored := await read_intact_copy(run.client, copies.backup, Manifest)) is None:
-            raise
-        problems.append(f"round {round_index}: {error}; `resume` restores it from its backup")
+    stored = await _read_record(run, run.get_manifest_copies(round_index), Manifest, problems)
     return create_commit(stored.record, stored.checksum)
+
+
+async def _verify_other_records(run: Run) -> list[str]:
+    """Return a problem for the spec and for each control record that only its backup holds."""
+    problems: list[str] = []
+    await _read_record(run, run.keys.spec_copies, RunSpec, problems)
+    last_epoch = await list_last_index(run.client, run.keys.control_prefix)
+    for epoch in range(last_epoch + 2):  # The newest record may be deleted.
+        with suppress(CorruptObjectError):  # No version depends on a control record.
+            await _read_record(run, run.keys.get_control_copies(epoch), Control, problems)
+    return problems
+
+
+async def _read_record(
+    run: Run, copies: RecordCopies, record_type: type[Record], problems: list[str]
+) -> StoredRecord[Record]:
+    """Add to `problems` if the record is damaged, or raise if its backup is not intact either."""
+    # The backup is read first, because a live run writes it last.
+    backup = await read_intact_copy(run.client, copies.backup, record_type)
+    try:
+        if stored := await read_copy(run.client, copies.primary, record_type):
+            return stored
+        raise CorruptObjectError(f"{copies.primary.key} is missing")
+    except CorruptObjectError as error:
+        if backup is None:
+            raise
+        problems.append(f"{error}; `resume` restores it from its backup")
+        return backup
 
 
 def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest: Manifest) -> None:
