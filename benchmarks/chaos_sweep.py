@@ -80,8 +80,8 @@ def run_case(write_case):
     except Exception:
         print(f"the job in {directory} raised {traceback.format_exc()}", flush=True)
         return {"problems": ["exception"], "fault_counts": {}}
-    kill_count = sum(rule.fault == "kill" for rule in job.emulator.rules)
-    if kill_count and usage.fault_counts.get("kill") != kill_count:
+    kill_count = len(job.emulator.rules)
+    if job.emulator.faults == "none" and usage.fault_counts.get("kill") != kill_count:
         problems.append(f"expected {kill_count} kills, got {usage.fault_counts}")
     if not problems:
         shutil.rmtree(directory)

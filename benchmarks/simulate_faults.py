@@ -4,6 +4,7 @@ Run it from the repository root: `python -m benchmarks.simulate_faults --help`.
 """
 
 import argparse
+import logging
 import sys
 import time
 from collections import Counter
@@ -15,6 +16,7 @@ from simulation.world import simulate
 
 
 def check_seed(seed):
+    logging.disable(logging.WARNING)  # Inspection writes notes about each real job.
     world = simulate(create_chaos_scenario(seed))
     history = world.history
     totals = Counter(

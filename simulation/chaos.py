@@ -17,9 +17,25 @@ REAL_JOB_PROBABILITY = 0.3
 SEVERE_PROBABILITY = 0.25
 FAULT_PROBABILITY = 0.25
 """Each history has a random subset of the faults, so that no kind always masks another."""
+RECORD_KEYS = (
+    "spec.json",
+    "manifests/*",
+    "result.json",
+    "control/*",
+    "backups/*",
+    "liveness/*",
+    "reports/*",
+)
 OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
+SMALL_INPUT_SIZE = "scatterfit.data.dataset.SMALL_INPUT_SIZE"
+SMALL_INPUT_CONSTANTS = {
+    "scatterfit.data.shuffling.MIN_BLOCK_COUNT": 32,
+    "scatterfit.data.compression.BLOCK_SIZE": 16 << 10,
+    "scatterfit.data.staging.BYTES_PER_LIFETIME_SECOND": 1 << 10,
+}
+"""With these, a small file has several blocks and staged parts, and a shuffle few requests."""
 
 
 def create_chaos_scenario(seed: int) -> Scenario:
@@ -28,7 +44,9 @@ def create_chaos_scenario(seed: int) -> Scenario:
     if random.random() < REAL_JOB_PROBABILITY:
         scenario = _add_real_job(scenario, random)
     is_severe = random.random() < SEVERE_PROBABILITY
-    candidates = _list_mild_faults(random) + (_list_severe_faults(random) if is_severe else [])
+    candidates = _list_mild_faults(random)
+    if is_severe:
+        candidates += _list_severe_faults(random) + _list_damage(random, scenario)
     faults = [fault for fault in candidates if random.random() < FAULT_PROBABILITY]
     faults = faults or [random.choice(candidates)]
 
@@ -37,7 +55,6 @@ def create_chaos_scenario(seed: int) -> Scenario:
             random.uniform(1, ACTIVE_SECONDS) for _ in range(2) if random.random() < probability
         )
 
-    is_input_changed = any(fault.kind == "changed_object" for fault in faults)
     return replace(
         scenario,
         faults=tuple(faults),
@@ -49,7 +66,6 @@ def create_chaos_scenario(seed: int) -> Scenario:
         cancel_times=draw_times(0.05),
         resume_times=draw_times(0.05),
         may_stall=is_severe,
-        expected_states=("succeeded", "failed") if is_input_changed else ("succeeded",),
     )
 
 
@@ -79,15 +95,12 @@ def _draw_fleet(seed: int, random: Random) -> Scenario:
 
 
 def _add_real_job(scenario: Scenario, random: Random) -> Scenario:
-    """With these constants, a file has several blocks and parts, and a section several ranges."""
     row_count = random.choice([200, 600])
     job = draw_job(random, scenario.shard_count, scenario.round_count, row_count, INPUT_PREFIX)
     constants = {
         SECTION_READ_SIZE: random.choice([16 << 10, 8 << 20]),
-        "scatterfit.data.shuffling.MIN_BLOCK_COUNT": 32,
-        "scatterfit.data.compression.BLOCK_SIZE": 16 << 10,
-        "scatterfit.data.staging.BYTES_PER_LIFETIME_SECOND": 1 << 10,
-        "scatterfit.data.dataset.SMALL_INPUT_SIZE": random.choice([0, 64 << 20]),
+        **SMALL_INPUT_CONSTANTS,
+        SMALL_INPUT_SIZE: random.choice([0, 64 << 20]),
     }
     return replace(scenario, real_job=job, constants=constants)
 
@@ -125,6 +138,10 @@ def _list_mild_faults(random: Random) -> list[Fault]:
         seconds, time = random.uniform(0, max_seconds), random.uniform(0, ACTIVE_SECONDS)
         return Fault(kind, seconds=seconds, at_seconds=time)
 
+    def create_record_damage(key: str) -> Fault:
+        kind = random.choice(["corrupt_object", "deleted_object"])
+        return Fault(kind, key, at_seconds=random.uniform(1, ACTIVE_SECONDS))
+
     return [
         create_fault("kill", WRITES, 0.08, max_count=2),
         create_fault("kill", (*WRITES, "delete", "invoke"), 0.08, max_count=2, timing="after"),
@@ -145,6 +162,8 @@ def _list_mild_faults(random: Random) -> list[Fault]:
         create_fault("corrupt_upload", WRITES, 0.2),
         create_fault(random.choice(["internal_error", "reset"]), STORE_METHODS, 0.1),
         create_fault("corrupt_object", ("create",), 0.1, max_count=2, key="rounds/*"),
+        create_fault("not_found", ("get",), 0.02, 3, max_count=1),
+        *(create_record_damage(key) for key in random.sample(RECORD_KEYS, 2)),
         create_fault("delayed_visibility", WRITES, 0.3, 3),
         create_event("cut_off", 30),
         Fault("clock_skew", "*", ("start",), random.uniform(-600, 600), 0.4, max_count=math.inf),
@@ -165,5 +184,27 @@ def _list_severe_faults(random: Random) -> list[Fault]:
         Fault("corrupt_object", "rounds/*", probability=0.3, max_count=math.inf),
         Fault(outage, seconds=random.uniform(30, 150), at_seconds=time),
         Fault("kill_all", at_seconds=time),
-        Fault("changed_object", at_seconds=time),
     ]
+
+
+def _list_damage(random: Random, scenario: Scenario) -> list[Fault]:
+    """Return severe faults at rest. What cannot be computed again is restored after a time."""
+
+    def create_damage(key: str, kind: str | None = None, seconds: float = 0.0) -> Fault:
+        kind = kind or random.choice(["corrupt_object", "deleted_object"])
+        if random.random() < 0.5:
+            return Fault(kind, key, seconds=seconds, at_seconds=random.uniform(1, ACTIVE_SECONDS))
+        method = "get" if kind == "not_found" else random.choice(["create", "get"])
+        return Fault(kind, key, (method,), seconds, probability=0.1, max_count=2)
+
+    seconds = random.uniform(5, 60)
+    logs = "input" if scenario.real_job is None else "part-*"
+    faults = [
+        Fault("changed_object", seconds=seconds, at_seconds=random.uniform(0, ACTIVE_SECONDS)),
+        create_damage(logs, "deleted_object", seconds),
+        create_damage("staged/*", seconds=seconds),
+        create_damage("runs/*", "not_found", seconds),
+    ]
+    if not scenario.has_trace_model:
+        faults += [create_damage(key) for key in ("versions/*", "versions/*", "rounds/*")]
+    return faults

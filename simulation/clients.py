@@ -11,19 +11,20 @@ from typing import TYPE_CHECKING, TypeVar
 import xxhash
 
 from scatterfit.errors import (
-    CorruptObjectError,
+    DamagedVersionError,
     RunEndedError,
     StoreUnavailableError,
     VersionPrunedError,
 )
 from scatterfit.protocol.run import Run, open_run
-from scatterfit.service.follow import follow_run
+from scatterfit.service.follow import follow_replay, follow_run
 from scatterfit.service.lifecycle import cancel_run, resume_run
 from scatterfit.service.pruning import prune_run
 from scatterfit.service.reader import wait_for_version
 from scatterfit.service.status import RunResult, read_status
 from scatterfit.service.submission import start_run
 from scatterfit.service.verification import verify_run
+from simulation.faults import OBJECT_FAULTS
 from simulation.history import StatusRead, VersionRead
 from simulation.runtime import SimulatedRuntime
 from simulation.spec import create_spec
@@ -58,10 +59,8 @@ class Clients:
         async def record_error() -> None:
             try:
                 await coroutine
-            except Exception as error:
-                may_fail = "failed" in self._scenario.expected_states
-                if not (may_fail and isinstance(error, CorruptObjectError)):
-                    self._history.errors.append(traceback.format_exc())
+            except Exception:
+                self._history.errors.append(traceback.format_exc())
 
         return self._create_agent().start(record_error())
 
@@ -90,13 +89,27 @@ class Clients:
                 break
             if status.state == "stalled":
                 history.stall_reasons.append(str(status.reason))
-            quiet_time = scenario.fault_end_seconds + scenario.get_max_fault_seconds()
-            delay = max(0.0, quiet_time - self._loop.now) if remaining_count == 1 else 1.0
+            delay = self._get_seconds_to_fault_end() if remaining_count == 1 else 1.0
             await self._run_operation(resume_run, delay)
             await asyncio.sleep(history.visibility_delay_seconds)
         history.final_state = status.state
         if status.state == "succeeded" and scenario.model != "sized":
-            await self._run_operation(self._verify_run, history.visibility_delay_seconds)
+            await self._check_final_version()
+
+    def _get_seconds_to_fault_end(self) -> float:
+        end_time = self._scenario.fault_end_seconds + self._scenario.get_max_fault_seconds()
+        return max(0.0, end_time - self._loop.now)
+
+    async def _check_final_version(self) -> None:
+        """Damage may come at any time, so `resume` gets to repair it after the last fault."""
+        if any(fault.kind in OBJECT_FAULTS for fault in self._scenario.faults):
+            await asyncio.sleep(self._get_seconds_to_fault_end())
+        if self._history.damage:
+            await self._run_operation(self._repair_run)
+        await self._run_operation(self._verify_run, self._history.visibility_delay_seconds)
+
+    async def _repair_run(self, agent: SimulatedRuntime, run: Run) -> None:
+        await follow_replay(agent, run, await resume_run(agent, run))
 
     def _start_concurrent_clients(self) -> None:
         scenario = self._scenario
@@ -153,11 +166,13 @@ class Clients:
         version = first_version
         await asyncio.sleep(agent.random.uniform(0, 5))
         while version <= self._scenario.round_count:
+            is_damaged = False
             try:
                 slices = (await wait_for_version(agent, run, version)).slices
                 checksums = list(map(xxhash.xxh3_128_hexdigest, slices))
-            except VersionPrunedError:
+            except (VersionPrunedError, DamagedVersionError) as error:
                 checksums = None
+                is_damaged = isinstance(error, DamagedVersionError)
             except RunEndedError:
                 await asyncio.sleep(DETACHED_POLL_SECONDS)
                 continue
@@ -167,13 +182,12 @@ class Clients:
                     end_time=self._loop.now,
                     version=version,
                     parameter_checksums=checksums,
+                    is_damaged=is_damaged,
                 )
             )
             version += 1
             await asyncio.sleep(agent.random.expovariate(1.0))
 
     async def _verify_run(self, agent: SimulatedRuntime, run: Run) -> None:
-        verification = await verify_run(run)
-        if not verification.is_valid and "failed" not in self._scenario.expected_states:
-            self._history.errors.append(f"verify: {verification.problems}")
+        self._history.verify_problems = (await verify_run(run)).problems
         await self._follow_versions(agent, run, self._scenario.round_count)

@@ -30,6 +30,7 @@ PLATFORM_FAULTS = {
     "changed_object",
 }
 """A fault that is in neither set changes only the request that triggers it."""
+OBJECT_FAULTS = {"corrupt_object", "deleted_object", "not_found"}
 ERROR_FAULTS = {"internal_error", "reset"}
 
 
@@ -50,13 +51,16 @@ class Fault:
     max_delay_seconds: float = 0.0
     """A process fault begins at a uniform random time up to this long after its trigger."""
     at_seconds: float | None = None
-    """A process fault at a fixed time selects a running worker at random."""
+    """A process fault at a fixed time selects a random worker, and an object fault an object."""
     timing: Literal["before", "after"] = "before"
     """Whether a kill or an error precedes or follows the execution of the request."""
 
     def __post_init__(self) -> None:
         if self.kind not in FAULT_KINDS:
             raise ValueError(f"kind = {self.kind!r} is not a fault")
+
+    def matches_key(self, key: str) -> bool:
+        return self.key == "*" or fnmatchcase(f"/{key}", f"*/{self.key}")
 
     @property
     def is_request_fault(self) -> bool:
@@ -90,14 +94,15 @@ class FaultInjector:
                 continue
             if self._trigger_counts[index] >= fault.max_count:
                 continue
-            if fault.key != "*" and not fnmatchcase(f"/{key}", f"*/{fault.key}"):
+            if not fault.matches_key(key):
                 continue
             self._match_counts[index] += 1
             if self._match_counts[index] <= fault.skip_count:
                 continue
             self._trigger_counts[index] += 1
             if fault.is_request_fault:
-                self.counts[fault.kind] += 1
+                if fault.kind not in OBJECT_FAULTS:  # These count only if they find an object.
+                    self.counts[fault.kind] += 1
                 return fault
             if fault.max_delay_seconds:
                 delay = self._random.uniform(0, fault.max_delay_seconds)
@@ -107,13 +112,15 @@ class FaultInjector:
         return None
 
     def _apply_fault(self, fault: Fault, agent: SimulatedRuntime | None) -> None:
-        if fault.kind in PLATFORM_FAULTS:
+        if fault.kind in OBJECT_FAULTS:
+            self._world.damage.damage_random_object(fault)
+        elif fault.kind in PLATFORM_FAULTS:
             self._apply_platform_fault(fault)
-            return
-        if agent is None and (workers := self._world.functions.list_running_workers()):
-            agent = self._random.choice(workers)
-        if agent is not None and agent.is_alive:
-            self._apply_process_fault(fault, agent)
+        else:
+            if agent is None and (workers := self._world.functions.list_running_workers()):
+                agent = self._random.choice(workers)
+            if agent is not None and agent.is_alive:
+                self._apply_process_fault(fault, agent)
 
     def _apply_process_fault(self, fault: Fault, agent: SimulatedRuntime) -> None:
         self.counts[fault.kind] += 1
@@ -135,7 +142,7 @@ class FaultInjector:
                 for running in list(world.functions.running):
                     running.kill()
             case "changed_object":
-                world.inputs.write_files(revision=1)
+                world.damage.change_logs(fault)
             case _:
                 end_times = world.store.fault_end_times
                 end_time = world.loop.now + fault.seconds

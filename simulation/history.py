@@ -47,13 +47,23 @@ class VersionRead(msgspec.Struct, kw_only=True):
     end_time: float
     version: int
     parameter_checksums: list[str] | None
-    """The XXH3-128 hex digest of each slice's parameters, or None if reported as pruned."""
+    """The XXH3-128 hex digest of each slice's parameters, or None if it could not be read."""
+    is_damaged: bool = False
+    """Whether a version that could not be read was reported as damaged, and not as pruned."""
+
+
+class Damage(msgspec.Struct, kw_only=True):
+    """An object that a fault changed, deleted or hid at rest. No request shows this."""
+
+    key: str
+    time: float
 
 
 class History(msgspec.Struct, kw_only=True):
     run_id: str
     requests: list[Request] = []
     """In the order of execution for each key, and by time. Reads may be omitted."""
+    damage: list[Damage] = []
     status_reads: list[StatusRead] = []
     version_reads: list[VersionRead] = []
     reference_digest: str | None = None
@@ -70,6 +80,8 @@ class History(msgspec.Struct, kw_only=True):
     """The stalls after which the client resumed the run."""
     may_stall: bool = True
     """False if the faults were too mild to justify a stall."""
+    verify_problems: list[str] = []
+    """What `verify` reported after the run had succeeded, and after `resume` had repaired it."""
     running_agents: list[str] = []
     """Workers that were still billed long after the run ended."""
     limit_violations: list[str] = []

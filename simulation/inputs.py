@@ -41,13 +41,14 @@ class InputFiles:
         self._world, self._scenario = world, world.scenario
         self._workload = world.scenario.workload
         self._size = math.ceil(self._workload.chunk_bytes / self._workload.byte_scale)
-        self.files = self.write_files(revision=0)
+        self._content = b"\0" + Random(0).randbytes(self._size - 1)
+        self.files = self._write_files()
 
-    def write_files(self, revision: int) -> list[InputFile]:
+    def _write_files(self) -> list[InputFile]:
         files = []
         for index in range(self._scenario.input_bucket_count):
             location = Location(f"logs-{index}", "input")
-            self._world.store.write_object(location, self._create_content(revision))
+            self._world.store.write_object(location, self._content)
             etag = self._world.store.objects[location].info.etag
             files.append(InputFile("input", self._size, *location, etag))
         return files
@@ -68,12 +69,8 @@ class InputFiles:
 
     def list_reference_batches(self, round_index: int, shard_index: int) -> list[Batch]:
         """Return the rows that a single machine reads from the unchanged input."""
-        content = self._create_content(revision=0)
         chunks = self.list_chunks(round_index, shard_index)
-        return [self.create_batch(c, content[: self.get_stored_size(c)]) for c in chunks]
-
-    def _create_content(self, revision: int) -> bytes:
-        return b"\0" + Random(revision).randbytes(self._size - 1)
+        return [self.create_batch(c, self._content[: self.get_stored_size(c)]) for c in chunks]
 
 
 class SimulatedRowSource:

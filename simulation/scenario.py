@@ -87,6 +87,11 @@ class Scenario:
     expected_states: tuple[str, ...] = ("succeeded",)
     timeout_seconds: float = 7200.0
 
+    @property
+    def has_trace_model(self) -> bool:
+        """Whether every attempt writes other bytes, so that no version can be computed again."""
+        return self.model == "trace" and self.real_job is None
+
     def get_max_fault_seconds(self) -> float:
         """Return the longest time from the trigger of a fault to its end."""
         faults = (fault for fault in self.faults if fault.kind != "clock_skew")

@@ -26,6 +26,7 @@ from scatterfit.errors import (
 )
 from scatterfit.protocol.sections import HEADER_SIZE, MAGIC
 from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
+from simulation.damage import flip_bit
 from simulation.faults import ERROR_FAULTS, READS, WRITES, Fault
 from simulation.history import Method, Request
 from simulation.resources import RateLimit
@@ -91,6 +92,9 @@ class SimulatedStore:
         info = ObjectInfo(location.key, len(data), etag, EPOCH_SECONDS + now)
         self.objects[location] = StoredObject(data, info, now + hidden_seconds)
 
+    def is_visible(self, stored: StoredObject) -> bool:
+        return stored.visible_time <= self._loop.now
+
     def get_simulated_size(self, data: bytes, start: int, end: int) -> int:
         """Return the size that `data[start:end]` stands for. Records and headers are unscaled."""
         size = max(0, min(end, len(data)) - start)
@@ -133,7 +137,11 @@ class SimulatedStore:
             argument = b"".join(list_body_parts(argument))
         status = self._get_refusal(method, location, fault)
         if status is None:
+            if fault and fault.kind == "not_found":
+                self._world.damage.damage_object(location, fault)
             status, result = self._execute_request(method, location, argument, fault)
+            if fault and fault.kind in ("corrupt_object", "deleted_object") and status == 200:
+                self._world.damage.damage_object(location, fault)
         self.request_counts[get_object_kind(location.key), method, status] += 1
         body = argument if method in WRITES and status == 200 else None
         for key in argument if method == "delete" else [location.key]:
@@ -190,8 +198,7 @@ class SimulatedStore:
                 return 412, None
             self.stored_bytes += self.get_simulated_size(argument, 0, len(argument))
             is_hidden = kind == "delayed_visibility" and stored is None
-            data = self._corrupt_byte(argument) if kind == "corrupt_object" else argument
-            self.write_object(location, data, fault.seconds if fault and is_hidden else 0.0)
+            self.write_object(location, argument, fault.seconds if fault and is_hidden else 0.0)
             return 200, None
         if method == "delete":
             for key in argument:
@@ -199,7 +206,7 @@ class SimulatedStore:
             return 200, None
         if method == "list":
             return 200, self._list_objects(location)
-        if stored is None or stored.visible_time > self._loop.now:
+        if stored is None or not self.is_visible(stored):
             return 404, None
         if method == "head":
             return 200, stored.info
@@ -219,24 +226,17 @@ class SimulatedStore:
             stored.info
             for (bucket, key), stored in self.objects.items()
             if bucket == prefix.bucket and key.startswith(prefix.key)
-            if stored.visible_time <= self._loop.now
+            if self.is_visible(stored)
         )
 
     def _corrupt_response(self, body: Buffer) -> Buffer:
         """Never return the same wrong bytes twice, which no number of reads could detect."""
-        changed = self._corrupt_byte(body)
+        changed = flip_bit(body, self._random)
         body_hash = xxhash.xxh3_64_intdigest(changed)
         if body_hash in self._corrupt_body_hashes:
             return body
         self._corrupt_body_hashes.add(body_hash)
         return changed
-
-    def _corrupt_byte(self, data: Buffer) -> bytes:
-        """Change a byte other than 0, since padding is zeros and no checksum covers it."""
-        changed = bytearray(data)
-        if indices := [index for index, value in enumerate(changed) if value]:
-            changed[self._random.choice(indices)] ^= 1 << self._random.randrange(8)
-        return bytes(changed)
 
 
 class StoreConnection:

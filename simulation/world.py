@@ -11,6 +11,7 @@ from unittest.mock import patch
 from scatterfit.billing import RequestCounts, Usage
 from scatterfit.storage.interface import Location
 from simulation.clients import Clients
+from simulation.damage import ObjectDamage
 from simulation.faults import FaultInjector
 from simulation.functions import FunctionPlatform
 from simulation.history import History, Request
@@ -50,7 +51,7 @@ class World:
         delays = [fault.seconds for fault in scenario.faults if fault.kind == "delayed_visibility"]
         self.history = History(
             run_id=RUN_ID,
-            has_trace_model=scenario.model == "trace" and scenario.real_job is None,
+            has_trace_model=scenario.has_trace_model,
             visibility_delay_seconds=max(delays, default=0.0),
             expected_states=scenario.expected_states,
             may_stall=scenario.may_stall,
@@ -68,6 +69,7 @@ class World:
         self.inputs: InputFiles = InputFiles(self)
         self.functions: FunctionPlatform = FunctionPlatform(self)
         self.faults: FaultInjector = FaultInjector(self)
+        self.damage: ObjectDamage = ObjectDamage(self)
         self.clients = Clients(self)
         self.real_job: RealJob | None = None
         if scenario.real_job is not None:

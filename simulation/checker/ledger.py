@@ -1,6 +1,7 @@
 """What the checker knows about the store after each write."""
 
 import math
+import re
 from typing import NamedTuple
 
 import xxhash
@@ -37,6 +38,10 @@ class Ledger:
         """By round index. The result has the index `round_count + 1`."""
         self.success_time = math.inf
         """When a control record first accepted the result."""
+        self.first_replay_generations: dict[int, int] = {}
+        """By round index. From this generation on, a committed round may be computed again."""
+        self.replayed_versions: set[tuple[int, int]] = set()
+        """The version and the generation of each replay record."""
         self.prune_times: dict[int, float] = {}
 
     @property
@@ -56,6 +61,11 @@ class Ledger:
         if not condition:
             self.violations.append(Violation(promise, message))
         return bool(condition)
+
+    def is_damaged(self, pattern: str, time: float = math.inf) -> bool:
+        """Return whether a key that matches `pattern` was damaged at rest by `time`."""
+        damage = self.history.damage
+        return any(item.time <= time and re.search(pattern, item.key) for item in damage)
 
     def get_commit_time(self, round_index: int) -> float:
         return self.commits[round_index].time if round_index in self.commits else math.inf

@@ -1,6 +1,7 @@
 """Checks what clients and readers were told against the commits."""
 
 import math
+import re
 
 import xxhash
 
@@ -43,7 +44,10 @@ def check_version_reads(ledger: Ledger) -> None:
         is_ordered = read.version >= latest_versions.get(read.agent, 0)
         ledger.require(is_ordered, 3, f"{name}, after a later one")
         latest_versions[read.agent] = read.version
-        if read.parameter_checksums is None:
+        if read.is_damaged:
+            is_damaged = ledger.is_damaged(f"versions/{read.version:04}/", read.end_time)
+            ledger.require(is_damaged, 2, f"{name} as damaged, which it was not")
+        elif read.parameter_checksums is None:
             is_pruned = ledger.prune_times.get(read.version, math.inf) <= read.end_time
             ledger.require(is_pruned, 2, f"{name} as pruned, which it was not")
         elif ledger.require(
@@ -52,6 +56,18 @@ def check_version_reads(ledger: Ledger) -> None:
             expected = map(xxhash.xxh3_128_hexdigest, ledger.commits[read.version].parameters)
             is_whole = read.parameter_checksums == list(expected)
             ledger.require(is_whole, 3, f"{name} with other slices than were committed")
+
+
+def check_verification(ledger: Ledger) -> None:
+    """After a repair, only the damaged slices of versions before the last may be reported."""
+    for problem in ledger.history.verify_problems:
+        match = re.match(r"version (\d+), slice (\d+): ", problem)
+        is_justified = (
+            match
+            and int(match[1]) < ledger.round_count
+            and ledger.is_damaged(rf"versions/{int(match[1]):04}/\d+/slice-{int(match[2]):04}")
+        )
+        ledger.require(is_justified, 2, f"verify reported {problem}")
 
 
 def check_liveness(ledger: Ledger) -> None:

@@ -2,13 +2,15 @@
 
 import math
 import re
+from typing import Any
 
 from simulation.checker.commits import check_commit
 from simulation.checker.formats import OUTPUT_KEY, decode_record
 from simulation.checker.ledger import Ledger
+from simulation.checker.replays import check_replay_commit, check_replay_start
 from simulation.history import Request
 
-PERMANENT_KEY = re.compile(r"spec\.json|result\.json|(manifests|control|pruned)/.*")
+PERMANENT_KEY = re.compile(r"spec\.json|result\.json|(manifests|control|pruned|backups|replays)/.*")
 
 
 def replay_writes(ledger: Ledger) -> None:
@@ -39,7 +41,9 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
         version = int(key.removeprefix("manifests/").removesuffix(".json"))
         check_commit(ledger, version, body, request.time)
     elif key.startswith("control/"):
-        _check_control(ledger, decode_record(body).fields["state"], request.time)
+        _check_control(ledger, decode_record(body).fields, request.time)
+    elif key.startswith("replays/") and key.endswith(".json"):
+        check_replay_commit(ledger, decode_record(body).fields)
     elif key.startswith("pruned/"):
         version = int(key.removeprefix("pruned/"))
         ledger.prune_times[version] = request.time
@@ -51,12 +55,17 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
         ledger.require(has_parent, 2, f"{key} was built on an uncommitted version")
         visible_time = ledger.get_commit_time(round_index) + ledger.history.visibility_delay_seconds
         message = f"{request.agent} started after round {round_index} was committed and redid it"
-        ledger.require(first_request_time <= visible_time, 2, message)
+        is_replay = _get_generation(key) >= ledger.first_replay_generations.get(
+            round_index, math.inf
+        )
+        ledger.require(is_replay or first_request_time <= visible_time, 2, message)
     ledger.objects[key] = body
 
 
-def _check_control(ledger: Ledger, state: str, time: float) -> None:
-    if state == "succeeded":
+def _check_control(ledger: Ledger, fields: dict[str, Any], time: float) -> None:
+    if fields.get("replay"):
+        check_replay_start(ledger, fields["replay"], time)
+    if fields["state"] == "succeeded":
         previous_state = _get_last_state(ledger)
         message = f"the run succeeded in the state {previous_state}"
         ledger.require(previous_state in ("running", "stalled"), 5, message)
@@ -69,6 +78,7 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
         ledger.require(False, 2, f"{key} was deleted")
         return
     round_index, step = int(match[1]), match[2]
+    generation = _get_generation(key)
     commit = ledger.commits.get(round_index)
     if commit is None:
         ledger.require(
@@ -76,9 +86,16 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
             4,
             f"{key} was deleted before its round was committed",
         )
-    elif step == "slice" and int(key.split("/")[2]) == commit.manifest.fields.get("generation", 0):
+    elif step == "slice" and (
+        generation == commit.manifest.fields.get("generation", 0)
+        or (round_index, generation) in ledger.replayed_versions
+    ):
         message = f"{key} was deleted, and its version was not pruned"
         ledger.require(round_index in ledger.prune_times, 2, message)
+
+
+def _get_generation(output_key: str) -> int:
+    return int(output_key.split("/")[2])
 
 
 def _get_last_state(ledger: Ledger) -> str | None:

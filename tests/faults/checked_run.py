@@ -3,21 +3,25 @@
 import math
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
 import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_job
 from scatterfit.emulator.client import RunUsage, get_run_usage
 from scatterfit.emulator.faults.log import read_injections
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.emulator.store.history import read_writes
-from scatterfit.errors import RunEndedError
+from scatterfit.errors import DamagedVersionError, RunEndedError
+from scatterfit.service.nightly.warm_start import may_warm_start
 from scatterfit.service.status import RunResult
 from simulation.checker import check_history
-from simulation.history import History, Request, StatusRead, VersionRead
+from simulation.history import Damage, History, Request, StatusRead, VersionRead
+from tests.jobs import INSTANT_EMULATOR
 
 
 class CheckedRun(NamedTuple):
@@ -29,20 +33,23 @@ class CheckedRun(NamedTuple):
 
 
 def read_versions(run_id, platform):
+    """Return the reads and the errors of a reader, which continues after a damaged version."""
     reads = []
-    try:
-        for version in scatterfit.iterate_versions(run_id, platform=platform):
-            checksums = [xxhash.xxh3_128_hexdigest(data) for data in version.slices]
-            read = VersionRead(
-                agent="reader",
-                end_time=time.time(),
-                version=version.number,
-                parameter_checksums=checksums,
-            )
-            reads.append(read)
-    except RunEndedError as error:
-        return reads, [f"the reader gave up: {error}"]
-    return reads, []
+
+    def record_read(version, **fields):
+        reads.append(VersionRead(agent="reader", end_time=time.time(), version=version, **fields))
+
+    while True:
+        try:
+            for version in scatterfit.iterate_versions(run_id, len(reads) + 1, platform=platform):
+                checksums = [xxhash.xxh3_128_hexdigest(data) for data in version.slices]
+                record_read(version.number, parameter_checksums=checksums)
+        except DamagedVersionError as error:
+            record_read(error.version, parameter_checksums=None, is_damaged=True)
+        except RunEndedError as error:
+            return reads, [f"the reader gave up: {error}"]
+        else:
+            return reads, []
 
 
 def train_with_reader(job, platform):
@@ -69,14 +76,40 @@ def train_with_reader(job, platform):
     )
 
 
+def open_fault_free_emulator(job, directory):
+    """Return the context of an emulator with the buckets that `job` will have in `directory`."""
+    config = EmulatorConfig(bucket_count=job.emulator.bucket_count, **INSTANT_EMULATOR)
+    return open_local_emulator(directory, config)
+
+
+def compute_reference_digest(job, directory):
+    with (
+        open_fault_free_emulator(job, directory)
+        if may_warm_start(job)
+        else nullcontext() as platform
+    ):
+        return scatterfit.train_reference(job, platform=platform).model_digest
+
+
+def list_damage(directory, run_id):
+    return [
+        Damage(key=entry.key, time=entry.time)
+        for entry in read_injections(directory / "store", run_id)
+        if entry.fault in ("corrupt_object", "deleted_object")
+    ]
+
+
 def run_checked_job(job_path):
     job, directory = load_job(job_path), job_path.parent / ".scatterfit"
-    reference_digest = scatterfit.train_reference(job).model_digest
+    reference_digest = compute_reference_digest(job, directory)
     config = msgspec.structs.replace(job.emulator, record_history=True)
     with open_local_emulator(directory, config) as platform:
         result, history = train_with_reader(job, platform)
         usage = get_run_usage(platform, result.run_id)
-        problems = list(scatterfit.verify(result.run_id, platform=platform).problems)
+        if result.state == "succeeded" and list_damage(directory, result.run_id):
+            scatterfit.resume(result.run_id, platform=platform)  # It restores damaged records.
+        history.verify_problems = scatterfit.verify(result.run_id, platform=platform).problems
+    history.damage = list_damage(directory, result.run_id)
     history.reference_digest = reference_digest
     history.running_agents = [r.request_id for r in usage.invocations if r.outcome == "running"]
     # Without reads, a worker's first write does not show when it started, so writers are unnamed.
@@ -87,7 +120,7 @@ def run_checked_job(job_path):
     faults = read_injections(directory / "store", result.run_id)
     delays = [entry.seconds for entry in faults if entry.fault == "delayed_visibility"]
     history.visibility_delay_seconds = max(delays, default=0.0)
-    problems += [violation.message for violation in check_history(history)]
+    problems = [violation.message for violation in check_history(history)]
     if result.model_digest != reference_digest:
         problems.append(f"{result.state} without the reference digest: {result.reason}")
     return CheckedRun(result, usage, history, problems)

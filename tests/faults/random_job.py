@@ -5,11 +5,10 @@ from random import Random
 import tomli_w
 
 import scatterfit
-from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.jobs import draw_job, draw_optional_keys
 from simulation.logs import create_log_files
-from tests.jobs import INSTANT_EMULATOR
+from tests.faults.checked_run import open_fault_free_emulator
 
 LARGE_ROW_COUNT = 400_000
 """With 39 fields, this is above the size up to which an input is counted and staged whole."""
@@ -32,6 +31,7 @@ def draw_chaos_job(seed, max_shard_count=64):
         max_attempt_count=[20, 100],
     )
     job.tables["emulator"] = {"faults": "chaos", "seed": seed, **_draw_emulator(random)}
+    job.tables["emulator"]["rules"] = _draw_damage(random, job.tables["training"]["round_count"])
     if random.random() < 0.2:
         job.tables["warm_start_run"] = BASE_RUN_PLACEHOLDER
     is_gated = job.tables["data"]["holdout"] and job.tables["model"]["type"] != "torch"
@@ -54,11 +54,9 @@ def write_random_job(directory, seed, max_shard_count=64):
 
 
 def _train_base_run(path, tables):
-    emulator = INSTANT_EMULATOR | {"bucket_count": tables["emulator"]["bucket_count"]}
-    base_tables = {name: table for name, table in tables.items() if name != "registry"}
-    path.write_text(tomli_w.dumps(base_tables | {"emulator": emulator}))
+    path.write_text(tomli_w.dumps({name: tables[name] for name in tables.keys() - {"registry"}}))
     job = scatterfit.load_job(path)
-    with open_local_emulator(path.parent / ".scatterfit", job.emulator) as platform:
+    with open_fault_free_emulator(job, path.parent / ".scatterfit") as platform:
         return scatterfit.train(job, platform=platform).run_id
 
 
@@ -89,6 +87,36 @@ def _draw_emulator(random):
         "store_process_count": random.choice([1, 2]),
         **optional_keys,
     }
+
+
+def _draw_damage(random, round_count):
+    """Return rules that damage a record and a slice at rest, after their commit.
+
+    They are not part of the preset, after which `verify` must find nothing. The last version is
+    spared, because a replay needs the uploaded logs, which success deletes.
+    """
+    version = random.randint(1, round_count - 1)
+    commit_backup = f"backups/commit-{version:04}"
+    record, backup = random.choice(
+        [
+            ("spec.json", "backups/run"),
+            ("control/0000.json", "backups/epoch-0000"),
+            (f"manifests/{version:04}.json", commit_backup),
+        ]
+    )
+    faults = ["corrupt_object", "deleted_object"]
+    rules = [
+        {"fault": random.choice(faults), "method": "GET", "key": record, "after": backup},
+        {
+            "fault": random.choice(faults),
+            "method": "GET",
+            "key": f"versions/{version:04}/",
+            "after": commit_backup,
+        },
+    ]
+    if random.random() < 0.5:  # A replacement needs the slices that the live worker has in memory.
+        rules.append({"fault": "kill", "key": f"rounds/{version + 1:04}/", "after": commit_backup})
+    return rules
 
 
 def _draw_registry(random):

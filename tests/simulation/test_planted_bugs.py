@@ -12,25 +12,12 @@ from scatterfit.protocol.topology import Step, Topology
 from scatterfit.service import reader
 from scatterfit.worker import steps
 from scatterfit.worker.replica import ReplicaKeeper
-from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, StoreConnection
 from simulation.world import simulate
 
 BASE = Scenario(shard_count=4, round_count=3, is_client_attached=False, reader_count=1)
-
-
-@pytest.fixture
-def expect_violation(monkeypatch):
-    def check_bug(scenario, patches, promise, text):
-        assert check_history(simulate(scenario).history) == []
-        for patch in patches:
-            monkeypatch.setattr(*patch)
-        violations = check_history(simulate(replace(scenario, timeout_seconds=200)).history)
-        assert [v for v in violations if v.promise == promise and text in v.message], violations
-
-    return check_bug
 
 
 def test_unconditional_writes(expect_violation):

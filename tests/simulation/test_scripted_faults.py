@@ -124,9 +124,15 @@ def test_a_corrupt_object_restarts_the_round_in_the_next_generation():
     assert list_writes(world, "versions/0002/1/")
 
 
-def test_changed_input_fails_the_run():
-    fault = Fault("changed_object", "manifests/0001.json")
-    simulate_and_check(ONE_LEVEL, fault, round_count=8, expected_states=("failed",))
+def test_changed_input_stalls_the_run_until_it_is_restored():
+    fault = Fault("changed_object", "manifests/0001.json", seconds=60)
+    world = simulate_and_check(ONE_LEVEL, fault, round_count=8, model="sum", may_stall=True)
+    assert "the file changed during the run" in world.history.stall_reasons[0]
+
+
+def test_brief_404_of_the_input_only_delays_the_run():
+    world = simulate_and_check(ONE_LEVEL, Fault("not_found", "input", ("get",), seconds=3))
+    assert world.faults.counts["not_found"] == 1
 
 
 def test_every_event_arrives_twice_and_many_responses_are_lost():

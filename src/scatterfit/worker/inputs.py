@@ -8,12 +8,12 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.interface import InputFile
 from scatterfit.errors import (
     InputUnavailableError,
-    InvalidInputError,
     ObjectChangedError,
     StoreUnavailableError,
 )
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -34,9 +34,11 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
     async def read_once() -> Buffer:
         location = Location(file.bucket, file.key)
         try:
-            data = await client.get_confirmed(location, range(start, end), if_match=file.etag)
+            data = await wait_briefly(
+                lambda: client.get_confirmed(location, range(start, end), if_match=file.etag)
+            )
         except ObjectChangedError:
-            raise InvalidInputError(f"{file.name}: the file changed during the run") from None
+            raise InputUnavailableError(f"{file.name}: the file changed during the run") from None
         if data is None:
             raise InputUnavailableError(f"{file.name}: the file was deleted during the run")
         if len(data) != end - start:

@@ -288,7 +288,7 @@ class _Worker:
         max_attempt_count = supervisor.control.limits.max_attempt_count
         self._scope.start(worker.roster.take_over_failed_children(max_attempt_count))
         corrupt_rounds = []
-        while not run.is_finished():
+        while await self._has_open_round(run):
             worker.roster.release_superseded()
             if run.latest is not None:
                 await supervisor.expand_fleet()
@@ -318,6 +318,12 @@ class _Worker:
         if 0 in worker.roster.held:
             await self._conclude_run(run, supervisor.control)
         raise WorkerExit(RUN_COMPLETE)
+
+    async def _has_open_round(self, run: Run) -> bool:
+        replay = self._invocation.replay
+        if replay is not None and run.get_open_round_index() == replay.last_round_index + 1:
+            await run.find_latest_commit()  # The rounds after a replay may be committed already.
+        return not run.is_finished()
 
     async def _conclude_run(self, run: Run, control: Control) -> None:
         """Accept the committed result and delete the intermediate objects, unless cancelled."""

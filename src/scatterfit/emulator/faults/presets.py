@@ -7,6 +7,7 @@ from scatterfit.config.faults import FaultRule
 
 _MANIFEST = r"/manifests/\d+\.json$"
 _LOG_KEY = r"^(?!runs/)|^runs/[^/]+/inputs/"
+_DATA_KEY = r"^runs/[^/]+/(inputs|staged|rounds|versions)/"
 _INTERMEDIATE_KEY = r"^runs/[^/]+/rounds/\d+/"
 
 
@@ -37,6 +38,7 @@ CHAOS_RULES = (
     _create_store_rule("truncated_body", 0.01, key="", count=16),
     _create_store_rule("corrupt_body", 0.01, count=4),
     _create_store_rule("corrupt_body", 0.03, key=_LOG_KEY, count=2),
+    _create_store_rule("not_found", 0.01, key=_DATA_KEY, seconds=0.1, max_seconds=1.5, count=2),
     _create_store_rule("corrupt_upload", 0.04, method="ANY", count=8),
     _create_invoke_rule("throttle", 0.1),
     _create_invoke_rule("drop", 0.05, key="worker", backoff_seconds=8),
