@@ -7,13 +7,14 @@ import argparse
 import itertools
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from simulation.limit_scenarios import FAULT_PROFILES, SHAPES, create_cost_scenario
 from simulation.world import simulate
 
 
-def measure_cost_ratio(case):
-    scenario = create_cost_scenario(*case)
+def measure_cost_ratio(seconds, case):
+    scenario = create_cost_scenario(*case, seconds)
     world = simulate(scenario)
     history = world.history
     violations = history.limit_violations + [error.splitlines()[-1] for error in history.errors]
@@ -25,6 +26,9 @@ def measure_cost_ratio(case):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed-count", type=int, default=5, help="for each shape and profile")
+    parser.add_argument(
+        "--seconds", type=float, default=90, help="the fleet time that the limit buys"
+    )
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
     parser.add_argument("--faults", nargs="+", choices=FAULT_PROFILES, default=FAULT_PROFILES)
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
@@ -32,7 +36,8 @@ def main():
     seeds = range(options.seed_count)
     cases = list(itertools.product(options.shapes, options.faults, seeds))
     with ProcessPoolExecutor(options.processes) as executor:
-        outcomes = dict(zip(cases, executor.map(measure_cost_ratio, cases), strict=True))
+        results = executor.map(partial(measure_cost_ratio, options.seconds), cases)
+        outcomes = dict(zip(cases, results, strict=True))
     print("The lowest and the highest bill, as a multiple of max_cost_usd:\n")
     print("| Fleet |", " | ".join(options.faults), "|\n|" + " --- |" * (1 + len(options.faults)))
     for shape in options.shapes:

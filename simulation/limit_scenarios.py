@@ -31,15 +31,12 @@ SHAPES = {
     ),
 }
 FAULT_PROFILES = ("none", "kills", "kill_all", "outages", "full_disk", "cancels")
-FLEET_SECONDS = (30, 60, 120)
-"""The limit pays for about this much time of the whole fleet."""
 
 
-def create_cost_scenario(shape: str, fault_profile: str, seed: int) -> Scenario:
-    """Return a run that is too long for its cost limit."""
+def create_cost_scenario(shape: str, fault_profile: str, seed: int, seconds: float) -> Scenario:
+    """Return an endless run whose limit pays for about `seconds` of its running workers."""
     random = Random(f"{shape}/{fault_profile}/{seed}")
     scenario = SHAPES[shape]
-    seconds = random.choice(FLEET_SECONDS)
     event_times = [random.uniform(1, 4 * seconds) for _ in range(6)]
     event_times[0] = random.uniform(1, seconds / 2)
     return replace(

@@ -83,6 +83,14 @@ def test_an_attached_client_reports_a_store_that_refuses_all_writes():
     assert world.limits.max_running_idle_seconds < 60 + 30
 
 
+def test_an_outage_that_begins_during_a_stall_does_not_delay_its_report():
+    outage = Fault("slow_down", seconds=500, at_seconds=80)
+    faults = (create_persistent_fault("drop", "*", ("invoke",)), outage)
+    world = simulate(Scenario(faults=faults, max_resume_count=0))
+    assert "status 503" in world.history.final_reason
+    assert world.limits.max_running_idle_seconds < 120 + 30
+
+
 @pytest.mark.parametrize("is_attached", [True, False])
 @pytest.mark.parametrize("kill_times", [(), (70,)])
 def test_a_task_that_advances_for_many_stall_timeouts_is_no_stall(kill_times, is_attached):

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.billing import compute_cost
-from scatterfit.concurrency import TaskScope
+from scatterfit.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded
@@ -21,7 +21,11 @@ from scatterfit.worker.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout, 
 from scatterfit.worker.watchdog import check_run
 
 POLL_INTERVAL_SECONDS = 0.15
+MAX_POLL_INTERVAL_SECONDS = 2.0
+POLL_DELAY_FRACTION = 0.03
+"""Polls are billed, so they get rarer in a long round, at this fraction of its duration."""
 WATCHDOG_INTERVAL_SECONDS = 5.0
+MIN_REFRESH_SECONDS = 15.0
 RECORD_TIMEOUT_SECONDS = 5.0
 CLIENTS_PER_WORKER_SHARE = 4
 """A client spends less than a worker, so its usage entries must be less uncertain too."""
@@ -45,9 +49,13 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
     async def poll_until_end() -> None:
         nonlocal control
         await run.find_latest_commit()
+        first_seen_times: dict[int, float] = {}
         while control.state == "running" and not has_succeeded(run, control):
             on_progress(describe_run(run, control, agent.get_wall_time()))
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            now = get_monotonic_time()
+            round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
+            interval = min(POLL_DELAY_FRACTION * round_seconds, MAX_POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(max(POLL_INTERVAL_SECONDS, interval))
             control = await find_latest_control(run, control)
             await run.find_latest_commit()
 
@@ -96,17 +104,20 @@ async def follow_replay(agent: Agent, run: Run, control: Control) -> None:
 
 async def _record_stalls(agent: Agent, run: Run, get_control: Callable[[], Control]) -> None:
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
-    while True:
-        control = await wait_for_stall(run, get_control, OBSERVER_MARGIN_SECONDS)
-        try:
+    refresh_seconds = max(MIN_REFRESH_SECONDS, get_control().limits.stall_timeout_seconds / 4)
+    try:
+        while True:
+            control = await wait_for_stall(
+                run, get_control, OBSERVER_MARGIN_SECONDS, refresh_seconds
+            )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
                 reason = await describe_stall(run, control, describe_timeout(control))
                 now = agent.get_wall_time()
                 await append_control(
                     run, control, agent.agent_id, now, state="stalled", reason=reason
                 )
-        except TimeoutError:
-            raise StoreUnavailableError(run.client.get_retried_error() or "no response") from None
+    except TimeoutError:
+        raise StoreUnavailableError(run.client.get_retried_error() or "no response") from None
 
 
 async def _act_as_watchdog(agent: Agent, run: Run) -> None:

@@ -29,7 +29,7 @@ MIN_ALLOWANCE_USD = 4 * USD_PER_PUT
 MIN_OUTAGE_SECONDS = 1.5
 OUTAGE_GRACE_FRACTION = 0.125
 """A worker exits once an entry is overdue by both this time and this fraction of an allowance."""
-UNRECORDED_SECONDS = 1.0
+UNRECORDED_SECONDS = 1.5
 """The function time that an open entry adds, because an outage takes that long to notice."""
 START_DELAY_SECONDS = 0.5
 """A duplicate or stale invocation exits within this time, and needs no listing."""
@@ -68,7 +68,7 @@ class UsageMeter:
         self._early_write_due_usd = self._write_due_usd
         self._read_due_usd = self._write_due_usd
         self._update_seconds = 0.0
-        """How long the current listing and write have taken."""
+        """The time since this agent was last up to date with its listings and entries."""
         self._entry_count = 0
         self._stored_entry: UsageEntry | None = None
 
@@ -81,7 +81,6 @@ class UsageMeter:
             self._read_due_usd = 0.0
         await asyncio.sleep(START_DELAY_SECONDS)
         while True:
-            self._update_seconds = 0.0
             if self._get_cost_usd() >= self._read_due_usd and await self._check_limit():
                 return
             cost_usd = self._get_cost_usd()
@@ -94,6 +93,7 @@ class UsageMeter:
                 await self._write_entry(expected_usd, is_final=False)
                 self._write_due_usd = cost_usd + self._allowance_usd
                 self._early_write_due_usd = cost_usd + self._allowance_usd / 4
+            self._update_seconds = 0.0
             slack_usd = self._get_due_usd() - cost_usd
             await asyncio.sleep(min(max(slack_usd / MAX_USD_PER_SECOND, MIN_TICK_SECONDS), 1.0))
 
