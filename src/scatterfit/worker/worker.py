@@ -58,7 +58,7 @@ from scatterfit.worker.timing import Durations, Progress, Timeline
 
 EXIT_MARGIN_SECONDS = 0.4
 REPORT_TIMEOUT_SECONDS = 2.0
-OUTAGE_REPORT_TIMEOUT_SECONDS = 0.5
+OUTAGE_REPORT_TIMEOUT_SECONDS = 0.25
 STOP_TIMEOUT_SECONDS = 2.0
 MAX_GENERATIONS_PER_ROUND = 8
 RUN_COMPLETE = "the run is complete"
@@ -155,7 +155,8 @@ class _Worker:
     def _get_committed_cost(self) -> float:
         """Include the queued invocations, which start and are billed even if the run has ended."""
         exit_usd = estimate_exit_cost(self._invocation.fleet.memory_mb)
-        return self._get_cost() + self._children.queued_count * exit_usd
+        # A replacement is queued behind the event of the worker that it replaces.
+        return self._get_cost() + 2 * self._children.queued_count * exit_usd
 
     async def _enforce_cost_limit(self) -> NoReturn:
         await self._meter.wait_for_limit(must_read_first=self._invocation.elapsed_seconds > 0)
