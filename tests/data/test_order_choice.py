@@ -60,8 +60,8 @@ def choose_order(*arguments, **keywords):
     return order.interleaves_labels, order.shuffles_blocks, len(order.period_starts)
 
 
-def split_rows(rows, template, sort_column=None):
-    parts = np.array_split(rows, 4)
+def split_rows(rows, template, sort_column=None, file_count=4):
+    parts = np.array_split(rows, file_count)
     if sort_column is not None:
         parts = [sort_rows(part, sort_column) for part in parts]
     return {template.format(index + 1): part for index, part in enumerate(parts)}
@@ -92,7 +92,7 @@ def encoding(request, monkeypatch):
 def test_unsorted_and_drifting_logs_are_inspected_as_in_file_order(
     encoding, template, generation_count
 ):
-    files = split_rows(replace_ads(generate_rows(), generation_count), template)
+    files = split_rows(replace_ads(generate_rows(), generation_count), template, file_count=9)
     assert inspect_rows(files, encoding) == inspect_rows(files, encoding, order=FILE_ORDER)
 
 
@@ -136,13 +136,13 @@ def test_logs_sorted_by_campaign_are_shuffled_within_periods(encoding):
     assert choose_order({"part": sort_rows(sorted_rows, LABEL)}, encoding) == (True, True, 1)
 
 
-def test_sort_key_that_is_no_feature_is_found_through_its_ads():
+def test_sort_key_that_is_no_feature_is_found_through_its_ads(encoding):
     rows = sort_rows(generate_rows(), CAMPAIGN)[:, [LABEL, AD, SITE]]
     config = replace(CONFIG, categorical=("ad", "site"))
-    assert choose_order({"part": rows}, config=config) == (False, True, 1)
+    assert choose_order({"part": rows}, encoding, config) == (False, True, 1)
     days = split_rows(replace_ads(generate_rows(), 1), "part-{}", CAMPAIGN)
     files = {name: rows[:, [LABEL, AD, SITE]] for name, rows in days.items()}
-    assert choose_order(files, config=config) == (False, True, 4)
+    assert choose_order(files, encoding, config) == (False, True, 4)
 
 
 @pytest.mark.parametrize("generation_count", [5, 15, 40])

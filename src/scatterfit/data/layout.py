@@ -150,15 +150,19 @@ def build_layout(dataset: Dataset, staged: Sequence[bytes]) -> Layout:
         raise create_empty_input_error(dataset.files)
     segments.sort(key=lambda segment: (locate_stream(segment), segment.file_index))
     offsets = (0, *accumulate(map(get_size, segments)))
-    periods: dict[int, tuple[Stream, ...]] = {}
-    start = 0
+    stream_sizes: dict[int, list[int]] = {}
     for (period_index, _), members in groupby(segments, locate_stream):
-        size = sum(map(get_size, members))
-        block_order = _order_blocks(dataset, size, offsets[-1], len(periods))
-        stream = Stream(start, start + size, block_order)
-        periods[period_index] = (*periods.get(period_index, ()), stream)
-        start += size
-    return Layout(dataset, tuple(segments), offsets, skipped_row_count, tuple(periods.values()))
+        stream_sizes.setdefault(period_index, []).append(sum(map(get_size, members)))
+    periods = []
+    start = 0
+    for index, sizes in enumerate(stream_sizes.values()):
+        # Rare positive rows get as many blocks as the others. With blocks of the same size, a
+        # window would have the clicks of a few campaigns and the other rows of many.
+        block_order = _order_blocks(dataset, sum(sizes), offsets[-1], index)
+        bounds = pairwise(accumulate(sizes, initial=start))
+        periods.append(tuple(Stream(first, last, block_order) for first, last in bounds))
+        start += sum(sizes)
+    return Layout(dataset, tuple(segments), offsets, skipped_row_count, tuple(periods))
 
 
 def list_chunks(layout: Layout, start: Fraction, end: Fraction) -> Sequence[AnyChunk]:
@@ -257,7 +261,7 @@ def _read_chunks(layout: Layout, chunks: Sequence[Chunk], storage: InputStorage)
 
 
 def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> list[int]:
-    """Return the block order of a stream of `size` bytes. `index` varies the seed."""
+    """Return the block order of a period of `size` bytes. `index` varies the seed."""
     if not dataset.order.shuffles_blocks and dataset.shuffle_seed is None:
         return [0]
     from scatterfit.data.shuffling import shuffle_blocks, shuffle_legacy_blocks

@@ -19,6 +19,7 @@ from scatterfit.data.sortedness import MIN_PAIR_COUNT, Agreements, Mask, are_lab
 from scatterfit.data.statistics import Counts, Inspection
 
 MIN_RUN_COUNT = 8
+MIN_POSITION_COUNT = 8
 MIN_SINGLE_LABEL_RUN_COUNT = 4
 
 _TIME_COLUMN = re.compile(
@@ -91,9 +92,15 @@ def _needs_interleaving(inspection: Inspection, samples: Samples) -> bool:
 
 
 def _may_be_sorted(inspection: Inspection, samples: Samples) -> bool:
-    """A constant field counts: the samples may be the heads of files that are sorted alike."""
+    """Return whether the first samples of a large input leave a doubt about its features.
+
+    So do the heads of a few compressed files or row groups, and a constant field: the samples may
+    be the heads of files that are sorted alike.
+    """
     if not samples.runs:
         return False
+    if len({run.position for run in samples.runs}) < MIN_POSITION_COUNT:
+        return True
     agreements = Agreements(_append_labels(inspection, samples.runs))
     is_suspect = agreements.find_clustered_fields(agreements.distinct_pairs)
     is_suspect |= agreements.find_constant_fields()

@@ -127,7 +127,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
 def _count_blocks(dataset: Dataset) -> int:
     if dataset.is_resident or not dataset.order.shuffles_blocks:
         return 0
-    return max(MIN_BLOCK_COUNT, dataset.summary.row_count * dataset.row_size // BLOCK_SIZE)
+    count = max(MIN_BLOCK_COUNT, dataset.summary.row_count * dataset.row_size // BLOCK_SIZE)
+    return count * (1 + dataset.order.interleaves_labels)
 
 
 def _count_segments(schema: Schema, record_size: int) -> int:
