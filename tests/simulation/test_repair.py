@@ -312,7 +312,7 @@ def test_control_record_without_a_backup_does_not_block_a_run(damage, key, state
     run.assert_reference_result(run.resume())
 
 
-@pytest.mark.parametrize("damage", ["delete"])
+@with_each_damage
 def test_deleted_or_replaced_log_stalls_the_run_until_it_is_restored(damage):
     run = SimulatedRun(ONE_LEVEL)
     inputs = run.damage(damage, "input")
