@@ -95,6 +95,21 @@ def test_every_interval_has_its_share_of_rare_positive_rows(monkeypatch, shuffle
     assert all(6 <= sum(row[0] for row in interval) <= 8 for interval in intervals)
 
 
+def test_logs_sorted_by_label_and_key_give_an_interval_both_labels_of_most_keys(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.dataset.MAX_RESIDENT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.shuffling.MIN_BLOCK_COUNT", 32)
+    lines = [
+        f"{label},1,{key},a\n" * count
+        for label, count in [(0, 3880), (1, 120)]
+        for key in range(20)
+    ]
+    storage = MemoryStorage(("clicked,price,ad_id,site\n" + "".join(lines)).encode())
+    order = RowOrder(interleaves_labels=True, shuffles_blocks=True)
+    layout = create_layout(storage, 1, CONFIG, order=order)
+    rows = read_intervals(layout, storage, [Fraction(7, 8)])[1]
+    assert len({(row[0], row[2]) for row in rows}) == 2 * 20
+
+
 def test_stored_run_with_shuffle_seed_keeps_its_released_order():
     storage = MemoryStorage(ENCODERS["csv"](generate_rows(3000)))
     dataset = replace(inspect_files(storage.files, CONFIG, storage), shuffle_seed=5)

@@ -260,15 +260,15 @@ def _read_chunks(layout: Layout, chunks: Sequence[Chunk], storage: InputStorage)
     return concatenate_batches(list(batches), layout.dataset.columns)
 
 
-def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> list[int]:
+def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> Sequence[int]:
     """Return the block order of a period of `size` bytes. `index` varies the seed."""
     if not dataset.order.shuffles_blocks and dataset.shuffle_seed is None:
         return [0]
-    from scatterfit.data.shuffling import shuffle_blocks, shuffle_legacy_blocks
+    from scatterfit.data.shuffling import count_blocks, shuffle_blocks, shuffle_legacy_blocks
 
     if dataset.shuffle_seed is not None:
         return shuffle_legacy_blocks(input_size, dataset.shuffle_seed)
-    return shuffle_blocks(size, input_size, (dataset.order.seed, index))
+    return shuffle_blocks(count_blocks(dataset) * size // input_size, (dataset.order.seed, index))
 
 
 def _iterate_windows(

@@ -3,6 +3,7 @@
 `RandomState` is the generator whose output NumPy guarantees never to change.
 """
 
+from array import array
 from collections.abc import Sequence
 from dataclasses import replace
 from itertools import accumulate, pairwise
@@ -11,30 +12,42 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.interface import RowBatch
 
 BLOCK_SIZE = 256 << 10
 """The bytes of text in a block of a large input, which takes one request."""
 MIN_BLOCK_COUNT = 4096
 """Of the whole input, so that the contributions of a modest one still have several blocks each."""
+INTERLEAVED_BLOCK_ROW_COUNT = 128
+"""If labels are interleaved too, a block gives its campaign rows of one label only. The model
+overreacts to more of them: see journal/input-order.md."""
 STRATUM_ORDER = tuple(int(f"{index:05b}"[::-1], 2) for index in range(32))
 """Bit reversal, in which any few consecutive strata are far apart."""
 LEGACY_BLOCK_SIZE = 512 << 10
 LEGACY_MIN_BLOCK_COUNT = 1024
 
 
-def shuffle_blocks(size: int, input_size: int, seeds: Sequence[int]) -> list[int]:
-    """Return a permutation of the equal blocks of `size` out of `input_size` bytes of text.
+def count_blocks(dataset: Dataset) -> int:
+    """Return the approximate number of shuffled blocks in all periods, or 0 if there are none."""
+    if dataset.is_resident or not dataset.order.shuffles_blocks:
+        return 0
+    block_size = BLOCK_SIZE
+    if dataset.order.interleaves_labels:
+        block_size = INTERLEAVED_BLOCK_ROW_COUNT * dataset.row_size
+    return max(MIN_BLOCK_COUNT, dataset.summary.row_count * dataset.row_size // block_size)
+
+
+def shuffle_blocks(block_count: int, seeds: Sequence[int]) -> Sequence[int]:
+    """Return a permutation of about `block_count` blocks, and of at least one for each stratum.
 
     The blocks come from consecutive strata in turn, so that every stretch of the permutation is a
     stratified sample. Within a stratum they are random, which no periodic input can alias with.
     """
-    block_count = max(size // BLOCK_SIZE, MIN_BLOCK_COUNT * size // input_size)
     stratum_size = max(1, block_count // len(STRATUM_ORDER))
     generator = _create_generator(seeds)
     strata = [index * stratum_size + generator.permutation(stratum_size) for index in STRATUM_ORDER]
-    order: list[int] = np.column_stack(strata).ravel().tolist()
-    return order
+    return array("I", np.column_stack(strata).astype(np.uint32).tobytes())
 
 
 def shuffle_legacy_blocks(input_size: int, seed: int) -> list[int]:

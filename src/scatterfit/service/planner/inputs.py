@@ -9,7 +9,7 @@ from scatterfit.data.interface import InputFile, InputSummary
 from scatterfit.data.layout import CHUNK_SIZE
 from scatterfit.data.order import FILE_ORDER, RowOrder
 from scatterfit.data.schema import Schema
-from scatterfit.data.shuffling import BLOCK_SIZE, MIN_BLOCK_COUNT
+from scatterfit.data.shuffling import count_blocks
 from scatterfit.service.planner.skew import Skew, assume_skew
 from scatterfit.worker.inputs import Inputs
 
@@ -108,7 +108,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     return DatasetProfile(
         row_count=row_count,
         record_size=record_size,
-        segment_count=segment_count + _count_blocks(dataset),
+        segment_count=segment_count
+        + count_blocks(dataset) * (1 + dataset.order.interleaves_labels),
         resident_bytes=dataset.is_resident * row_count * record_size,
         row_group_fraction=sum(size**2 for size in group_sizes) / row_count**2,
         has_parquet_files=any(schema.format == "parquet" for schema in dataset.schemas),
@@ -122,13 +123,6 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         staging_unit_count=len(unit_sizes),
         max_unit_fraction=max(unit_sizes) / sum(unit_sizes) if unit_sizes else 0.0,
     )
-
-
-def _count_blocks(dataset: Dataset) -> int:
-    if dataset.is_resident or not dataset.order.shuffles_blocks:
-        return 0
-    count = max(MIN_BLOCK_COUNT, dataset.summary.row_count * dataset.row_size // BLOCK_SIZE)
-    return count * (1 + dataset.order.interleaves_labels)
 
 
 def _count_segments(schema: Schema, record_size: int) -> int:
