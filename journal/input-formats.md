@@ -60,5 +60,5 @@ position, while a fraction is known only at the end.
 
 A full shuffle would need a pass that rewrites the input. Permuting blocks of 512 KiB needs none and
 costs one GET per block, $0.04 for 46 GB (computed at list prices). Rows of one block stay together.
-It is off by default because the natural order ends with the newest rows. Its effect on quality was
-not measured.
+It is off by default because the natural order ends with the newest rows. input-order.md has what
+replaced this, and its effect on quality.

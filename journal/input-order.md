@@ -1,0 +1,78 @@
+# The order of rows
+
+## The problem
+
+- Logs partitioned by the label trained to a mean prediction of 0.9995 and a log loss of 5.16 instead
+  of 0.515, with exit status 0. Logs sorted by campaign lost part of the gain, and Frappe sorted by
+  item lost all of it.
+- With `shuffle = true`, rows were permuted per chunk and seeded by the segment's index. Segments were
+  staged parts, whose size follows the lifetime and crashes. So the digest did too.
+- Shuffling everything is no answer. With full drift (sparse crosses, 300,000 rows), a shuffle retains
+  67 to 70% of the gain of time order, and on large inputs it takes a request for each block.
+
+All figures are measured, once each, on a loaded machine, with `python -m benchmarks.order.compare` or
+its generators. Retained is relative to one shard on the unsorted rows. Its noise is 1 to 2 points.
+
+## The mechanism
+
+A window is an interval of positions. Its rows and its seed follow from the spec, whichever parts hold
+them. A stored run with the old `shuffle_seed` keeps the old order, or it would repeat and miss rows.
+
+| Option | Result |
+| --- | --- |
+| Shuffle blocks, also for sorted labels | Rejected by calculation. At 3% clicks, a window of 32 blocks has 0, 1 or 2 blocks of clicks, and the model follows the click rate within about 5,000 rows |
+| Staging separates the labels, and each window takes its share of both | Chosen. Within 0.5% of the unsorted loss in every layout tried. It keeps each label's time order, so drift is still followed: 98% retained without dates, 101% with them |
+| 1,024, 4,096 or 16,384 blocks | MovieLens-1M by item, 8 shards: 90.0, 96.0, 99.7%; 32 shards: 89.3, 94.0, 97.9%. Blocks for each contribution are what counts |
+| 4,096 blocks on a small input | 21 s instead of 4.4 s on the emulator, and no progress at a lifetime of 10 s: a staged part is read in units of 1,024 rows |
+| A small input stays in memory and is shuffled by row | Chosen up to 64 MiB. 4.9 s, and 102.7% on that MovieLens case |
+| Threads for the blocks of local files | 5.8 s instead of 0.45 s for 4,096 blocks. Only a store gets threads |
+
+### Sorted by label and by campaign
+
+This is the weak case. Separating the labels means that a block gives its campaign only clicks, or none.
+
+| Blocks | Rows | Retained |
+| --- | --- | --- |
+| Of equal size for both labels | 600,000 | −15% (1 shard), 73% (8) |
+| The same number for both labels, 146 rows | 600,000 | 96%, 96% |
+| 2,440 rows | 10M | 52%, −126% |
+| 610 rows | 10M | 95% (1 shard) |
+| 250 rows | 10M | 98.6% (1 shard) |
+| 128 rows (chosen) | 10M | 98.9%, 97.6% |
+
+The first guess was that only the number of blocks for each campaign matters. It is their size. Two
+requests for 128 rows are $10 for 1.68 billion rows (projected, at list prices). Untried and better:
+align both labels by the sort key, or scatter rows while staging.
+
+## The decision
+
+Inspection already reads 16 samples of a large input and all of a small one. Runs of 128 rows from them
+give each field's agreement: the probability that two rows at some distance have the same value.
+
+- **Labels** are sorted if they change less than half as often as in random order.
+- **A sort key** agrees between rows 64 apart and not between distant ones. At a distance of 1, the rows
+  of one request or session would count as sorted.
+- That missed Frappe by item, whose groups are shorter. Its labels looked sorted, and interleaving them
+  alone retained −2.5%. With grouped labels, adjacent rows are now compared.
+- **A key that is no feature** shows as values that vanish within an eighth of the input. So do ads with
+  short lifetimes, which the first version shuffled. They differ in abruptness: two runs of sorted logs
+  share all values or none (1), and overlapping lifetimes give 1/2 to 2/3. Values that are all replaced
+  at once, such as an unnamed day column, cannot be told from a sort key without other evidence.
+- **The holdout** must be closer to the last runs than to all runs in Euclidean distance. Agreement alone
+  would be misled by a large last campaign.
+- **Heads of files mislead.** One gzip file that was sorted by campaign passed as unsorted, because its
+  head had several campaigns. Fewer than eight sample positions now always start the survey.
+- **The click rate** from 16 samples of sorted logs is 0 or several times too high. The survey takes 256
+  jittered samples for each label directory and scans up to four compressed files or row groups.
+
+Of 40 random workloads of the generator with 100,000 rows, none of the 20 in time order was mixed or got
+an extra read, 14 of them with drift. Of the 20 sorted by campaign, the 10 with a skew above 0.7 were
+found. The other 10 have too few rows for each campaign, and keep file order.
+
+## What is left
+
+- A global sort by campaign destroys time order. Under full drift the shuffle retains 70%, and file order
+  76%, because a stable sort ends each campaign with its newest rows.
+- One shard does better on MovieLens-1M in sorted order (103.5 to 104.5%) than shuffled (100%).
+- Frappe by item, forced through the path of a large input, retains 94% with 1 shard and 90% with 8.
+- A timestamp counts only if it is a categorical feature or a coarse number. Other columns are not decoded.
