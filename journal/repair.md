@@ -30,6 +30,10 @@ download of about 250 MB per version, by each worker that notices the damage. A 
 that the previous version is intact, and a further failure doubles the distance. Only the prune
 markers are read in advance.
 
+Random histories with damage found one livelock, in 3 of 450. A new worker waited 4.5 s for the
+missing deltas and 4.5 s for the missing parameters, so with a lifetime of 10 s none ever started a
+replay. Only the read of the parameters waits now.
+
 A manifest holds its commit time, so it cannot be recomputed bit for bit. Its substitute carries
 `original_digest`, taken from its child. The substitute is stored only after the next round has
 reproduced its committed digests. Otherwise a model that is not reproducible on this CPU could

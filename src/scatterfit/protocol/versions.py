@@ -34,12 +34,14 @@ class Version:
         self._run = run
         self._parent = parent
 
-    async def read_section(self, slice_index: int, section_index: int) -> Buffer:
+    async def read_section(
+        self, slice_index: int, section_index: int, waits_if_missing: bool = True
+    ) -> Buffer:
         async def read_sections(outputs: RoundOutputs, task: Task) -> list[Section] | None:
             section = await outputs.read_section(task, section_index)
             return None if section is None else [section]
 
-        return (await self._read_committed(slice_index, read_sections))[0].payload
+        return (await self._read_committed(slice_index, read_sections, waits_if_missing))[0].payload
 
     async def read_state(self, slice_index: int) -> SliceState:
         """Return buffers that belong to the caller. A small slice takes a single request."""
@@ -57,7 +59,9 @@ class Version:
             slice_index, lambda outputs, task: outputs.read_object(task, expected_size)
         )
 
-    async def _read_committed(self, slice_index: int, read: SliceRead) -> list[Section]:
+    async def _read_committed(
+        self, slice_index: int, read: SliceRead, waits_if_missing: bool = True
+    ) -> list[Section]:
         """Read the slice that the manifest names, or else a copy that a replay has written."""
         version = self.manifest.round_index
         task = Task(version, Step.SLICE, slice_index)
@@ -85,7 +89,8 @@ class Version:
                 raise DamagedVersionError(self.manifest.run_id, version, corruption)
             return None
 
-        if sections := await wait_briefly(read_any_generation):
+        attempt = wait_briefly(read_any_generation) if waits_if_missing else read_any_generation()
+        if sections := await attempt:
             return sections
         cause = f"{self.outputs.get_location(task).key} is missing"
         raise DamagedVersionError(self.manifest.run_id, version, cause)

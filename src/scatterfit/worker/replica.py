@@ -69,7 +69,8 @@ class ReplicaKeeper:
                 self._version = target
             else:
                 next_version = await open_version(self._run, version + 1)
-                # Without these deltas, the next step loads the parameters of the target.
+                # Without these deltas, the next step loads the parameters of the target. Only that
+                # step waits for a missing slice, since two waits could outlast a short lifetime.
                 with suppress(DamagedVersionError):
                     await self._apply_deltas(self._replica.result(), next_version)
                     self._version = version + 1
@@ -122,7 +123,10 @@ class ReplicaKeeper:
                 deltas = [section.payload for section in sections]
             else:  # The bundle is collected or corrupt, and the slices hold the same deltas.
                 deltas = await map_concurrently(
-                    lambda index: version.read_section(index, DELTA_SECTION), slices
+                    lambda index: version.read_section(
+                        index, DELTA_SECTION, waits_if_missing=False
+                    ),
+                    slices,
                 )
 
             def apply_all() -> None:
