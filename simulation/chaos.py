@@ -206,5 +206,5 @@ def _list_damage(random: Random, scenario: Scenario) -> list[Fault]:
         create_damage("runs/*", "not_found", seconds),
     ]
     if not scenario.has_trace_model:
-        faults += [create_damage(key) for key in ("versions/*", "versions/*", "rounds/*")]
+        faults += [create_damage(key) for key in ("versions/*", "versions/*", "rounds/0*")]
     return faults

@@ -31,6 +31,11 @@ def replay_writes(ledger: Ledger) -> None:
 def _check_write(ledger: Ledger, key: str, request: Request, first_request_time: float) -> None:
     body = request.body or b""
     if key in ledger.objects:
+        is_reopened = request.method == "create" and ledger.is_damaged(re.escape(key), request.time)
+        if is_reopened and PERMANENT_KEY.fullmatch(key):
+            # No store can refuse a late writer after a deletion. The first record still counts,
+            # so reads are checked against it, and only its bytes may be put back.
+            return
         is_same = ledger.objects[key] == body
         ledger.require(is_same, 4, f"{request.agent} overwrote {key}")
     elif key == "spec.json":

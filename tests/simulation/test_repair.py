@@ -365,3 +365,14 @@ def test_failure_that_the_first_release_recorded_resumes_if_it_is_repairable(rea
     control = msgspec.structs.replace(control, state="failed", reason=reason, decides_outcome=False)
     run.world.store.write_object(run.list_locations("control/0001")[0], encode_record(control))
     assert run.resume().state == state
+
+
+def test_record_of_a_late_writer_in_a_deleted_key_does_not_count():
+    """The writer dies before it finds the backup and puts the cancellation back."""
+    run = SimulatedRun(ONE_LEVEL)
+    run.cancel_at_version(2)
+    cancellation = run.operate(lambda _, stored_run: find_latest_control(stored_run))
+    late_record = msgspec.structs.replace(cancellation, state="running")
+    (location,) = run.damage("delete", f"control/{cancellation.epoch:04}")
+    run.world.store.write_object(location, encode_record(late_record))
+    assert run.get_status().state == "cancelled"

@@ -91,11 +91,17 @@ async def create_both_copies(
         )
     if await client.create(copies.backup, stored.data):
         return stored
-    backup = await read_intact_copy(client, copies.backup, record_type)
-    if backup is None or backup.checksum == stored.checksum:
-        return stored
-    await client.put(copies.primary, backup.data)
+    backup = await prefer_backup(client, copies, stored)
+    if backup.checksum != stored.checksum:
+        await client.put(copies.primary, backup.data)
     return backup
+
+
+async def prefer_backup(
+    client: StoreClient, copies: RecordCopies, stored: StoredRecord[Record]
+) -> StoredRecord[Record]:
+    """Return the backup of `stored`, if any. It differs if a late writer reused a deleted key."""
+    return await read_intact_copy(client, copies.backup, type(stored.record)) or stored
 
 
 async def complete_backup(client: StoreClient, copies: RecordCopies, data: bytes) -> None:

@@ -10,7 +10,7 @@ import msgspec
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.errors import CorruptObjectError
-from scatterfit.protocol.backups import create_both_copies, read_either_copy
+from scatterfit.protocol.backups import create_both_copies, prefer_backup, read_either_copy
 from scatterfit.protocol.records import find_last_record, wait_until_visible
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run, list_last_index
@@ -85,6 +85,8 @@ async def read_control(run: Run, epoch: int, is_poll: bool = False) -> Control |
         return await _derive_lost_control(run, epoch, str(error))
     if stored is None:
         return None
+    if not run.is_worker:
+        stored = await prefer_backup(run.client, copies, stored)
     control = stored.record
     is_released_failure = control.state == "failed" and not control.decides_outcome
     if is_released_failure and REPAIRABLE_FAILURE.match(control.reason):

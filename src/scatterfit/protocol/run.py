@@ -5,7 +5,12 @@ from functools import partial
 
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.grid import create_grid
-from scatterfit.protocol.backups import complete_backup, create_both_copies, read_either_copy
+from scatterfit.protocol.backups import (
+    complete_backup,
+    create_both_copies,
+    prefer_backup,
+    read_either_copy,
+)
 from scatterfit.protocol.keys import KeyLayout, RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.records import encode_record, find_last_record, wait_until_visible
@@ -31,6 +36,7 @@ class Run:
         """Whether searches save the requests that only find a deleted record sooner."""
         self._commits: dict[int, Commit] = {}
         self._has_listed_manifests = False
+        self._written_round_index: int | None = None
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
         is_result = round_index == self.topology.result_round_index
@@ -48,6 +54,9 @@ class Run:
         if round_index not in self._commits and round_index <= self.topology.result_round_index:
             copies = self.get_manifest_copies(round_index)
             if stored := await read_either_copy(self.client, copies, Manifest, is_poll):
+                # A worker that is late may be reading the manifest that it has just written.
+                if not self.is_worker or round_index == self._written_round_index:
+                    stored = await prefer_backup(self.client, copies, stored)
                 if not self.is_worker and round_index >= self.get_open_round_index():
                     # Its writer may have exited first. A version that was reported must stay.
                     await complete_backup(self.client, copies, stored.data)
@@ -90,6 +99,7 @@ class Run:
     async def commit(self, manifest: Manifest) -> Commit:
         """Commit `manifest` unless its round is committed, and return the commit that counts."""
         copies = self.get_manifest_copies(manifest.round_index)
+        self._written_round_index = manifest.round_index
         stored = await create_both_copies(self.client, copies, manifest)
         commit = create_commit(stored.record, stored.checksum)
         self._add_commit(manifest.round_index, commit)
