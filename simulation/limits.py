@@ -25,11 +25,19 @@ class LimitMonitor:
         watchdog are not part of a run's bill."""
         self.progress_time = 0.0
         """The time of the last stored output, commit or resume."""
-        self.max_running_idle_seconds = 0.0
-        """The longest time without progress at which a client still saw the run as running."""
+        self._running_reads: list[tuple[float, float]] = []
+        """When a client saw the run as running, and the seconds without progress by then."""
         self._world = world
+        workload = world.scenario.workload
+        self._task_seconds = max(workload.train_seconds, workload.stage_seconds)
+        """The work inside a task is progress too, and the store does not see it."""
         self._restart_time = 0.0
         self._request_counts: Counter[str] = Counter()
+
+    @property
+    def max_running_idle_seconds(self) -> float:
+        """The longest time without progress at which a client still saw the run as running."""
+        return max((idle_seconds for _, idle_seconds in self._running_reads), default=0.0)
 
     def observe_request(self, request: Request) -> None:
         is_billed = request.agent.startswith("worker") or request.agent in self.billed_clients
@@ -43,13 +51,16 @@ class LimitMonitor:
                 self._restart_time = request.time
         elif is_launch or PROGRESS_KEY.search(request.key):
             self.progress_time = request.time
+            # During the task that stored this output, the run was running again.
+            start_time = request.time - (0.0 if is_launch else self._task_seconds)
+            while self._running_reads and self._running_reads[-1][0] > start_time:
+                self._running_reads.pop()
 
     def observe_running_state(self, time: float) -> None:
         """Note that a client had not reported a stall by `time`."""
         # The watchdog restarts a fleet once however late it is, which ends a derived stall.
         if time > self._restart_time + MAX_STALL_DELAY_SECONDS:
-            idle_seconds = time - self.progress_time
-            self.max_running_idle_seconds = max(self.max_running_idle_seconds, idle_seconds)
+            self._running_reads.append((time, time - self.progress_time))
 
     def compute_bill(self) -> float:
         world, counts = self._world, self._request_counts
@@ -78,9 +89,7 @@ class LimitMonitor:
         ratio = self.compute_bill() / scenario.limits.max_cost_usd
         if ratio > MAX_COST_RATIO or (ratio < MIN_COST_RATIO and self.is_stopped_for_cost()):
             violations.append(f"the run ended at {ratio:.2f} times max_cost_usd")
-        # The work inside a task is progress too, and the store does not see it.
-        task_seconds = max(scenario.workload.train_seconds, scenario.workload.stage_seconds)
-        timeout_seconds = scenario.limits.stall_timeout_seconds + task_seconds
+        timeout_seconds = scenario.limits.stall_timeout_seconds + self._task_seconds
         if self.max_running_idle_seconds > timeout_seconds + MAX_STALL_DELAY_SECONDS:
             violations.append(f"still running {self.max_running_idle_seconds:.0f} s after progress")
         return violations
