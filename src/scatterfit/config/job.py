@@ -51,7 +51,7 @@ class LimitsConfig(Table, frozen=True, kw_only=True):
     """The time within which the settings that a job leaves open should finish it. It stops no
     run. If `training.shard_count` is open, it changes that count and thus the model's bits."""
     max_cost_usd: PositiveFloat = 10.0
-    """The bound on the bill, estimated from the elapsed time and the fleet size."""
+    """The bound on the bill of the whole run: metered function time, requests and storage."""
     stall_timeout_seconds: PositiveFloat = 120.0
     """The longest time without progress."""
     max_attempt_count: Annotated[int, msgspec.Meta(ge=2, le=100)] = 10

@@ -1,0 +1,84 @@
+# Limits that hold
+
+Dollars are computed at list prices. "Measured" means real processes on 4 shared, loaded cores.
+
+## Problem
+
+`max_cost_usd` was compared with fleet size × elapsed time × 1.25. With 24 shards per worker,
+requests were 88% of the bill, which reached 7 times the limit. Under a quota the estimate counted
+workers that never ran. In simulation, the old rule ended at 3.7 times the limit when requests
+dominate, 0.34 under a quota, 1.6 with a 10 s lifetime and 2.4 in an outage.
+
+The stall timeout counted from the last write of any kind. Heartbeats of a worker that only retried
+a PUT, claims and restarts all reset it, so stalls came 6 to 31 times late. A killed worker writes
+no report, so the cause was "none was reported".
+
+## Cost: options
+
+| Option | Verdict |
+| --- | --- |
+| Add the planner's request count to the estimate | Rejected on paper: polls, faults and quotas are what the plan does not know |
+| Sum usage along the merge tree into the manifest | Rejected on paper: free, but blind in a round that never commits, and to killed workers |
+| A record per worker, read by GET | Rejected on paper: 300 GETs for each reader and check |
+| Amounts in keys, read by one LIST | Chosen |
+
+An agent writes an entry whenever it has spent an allowance, a share of 12% of the budget. It lists
+when it has spent its share of 60% of the remainder, so the number of listings is logarithmic. A
+killed agent has spent between none and all of its allowance, and its entry states the middle.
+Allowances shrink with the square of the number of open entries, so the errors of any number of
+deaths sum to at most about 12%. A fleet below 0.2% of its limit sends nothing.
+
+## Cost: what went wrong
+
+All figures are simulated, as multiples of the limit.
+
+| Version | Result |
+| --- | --- |
+| A worker exits 3 s and a quarter allowance after a write is due, and waits 2 s for its report | 0.96 to 1.06 without faults, but up to 1.46 in outages for 4 workers |
+| An early write when requests fail, exit after 1.5 s, and 1 s added to each open entry | Up to 1.25 for 4 workers, and 2.14 for one |
+| 1.5 s added, and the wait counted from the start of the invocation | Up to 1.09 at 90 s of fleet time, 1.31 at 30 s |
+| Queued events not counted | 1.21 under a quota with no fault: they start after the stop, only to exit |
+| Two exits reserved for each invocation that met the quota | 0.90 to 1.04 |
+
+The store cannot tell a fleet that was killed from one that sat out the start of an outage. The
+1.5 s splits that difference, and the rest is an error of about ±1.5 s per worker and event. It is
+why small limits miss. Under a quota the whole queue starts in an outage, one event after another,
+and nothing records it: 12 workers with a quota of 2 reached 1.50 times a limit worth 15 s of the
+requested fleet, and 2.26 times one worth 5 s.
+
+Clients are not negligible. An attached client polls for a quarter of the
+price of a 1,024 MB worker, also while the fleet is dead. The client has entries of its own and
+polls less often in a long round. Clients also counted 5xx
+responses, which are free.
+
+Measured: 1.03 where the old rule reached 7, 0.95 at a limit of 81% of the plan, 0.96 and 0.97 under
+`chaos`. Across three outages of 38 s, a run finished at 0.88.
+
+## Stalls
+
+Progress is now read from the store, on the store's clock: the commit, the round's outputs, and the
+idle time that heartbeats state. Separate progress markers were rejected on paper, since one every
+4 s costs 7% of a small worker and heartbeats are written anyway.
+
+A retry of a long task looks healthy until it fails again. Counting it as progress lets a crash loop
+run on, and ignoring it stalls a run after one unlucky kill. So it only postpones the report while
+it works, and only up to the third attempt or the first restart.
+
+| Measured, timeout of 15 s | Seconds from the launch to the report |
+| --- | --- |
+| 500 on one slice's PUT | 25 |
+| 503 on the logs | 25 |
+| The handler cannot be imported | 31 attached, 16 by `status` |
+| 128 MB of memory, a silent computation counted as progress | 98 |
+| The same, when it only postpones the report | 51 |
+
+At 128 MB a worker has 0.07 vCPU, and loads its kernels for most of that time before it is killed.
+An earlier report would have had no cause to name.
+
+The simulation found that an outage which begins late in a stall restarted the client's retry
+timeout: 178 s with a timeout of 120. The client now refreshes its view of progress four times per
+timeout, and gives up 8 s after a stall is due.
+
+Invoking every first fleet synchronously would name every failure on AWS. It was not built, because
+it changes the launch path of every job. The watchdog watches worker 0 of a restart instead, which
+is in time at the default timeout.
