@@ -3,10 +3,13 @@
 import os
 import subprocess
 import sys
+from importlib.util import find_spec
+from itertools import count, filterfalse
 from pathlib import Path
 
 import pytest
 
+from scatterfit.config.model import TORCH_TYPES
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
 from simulation.history import read_history, write_history
@@ -30,20 +33,29 @@ def run_script(script, *arguments, hash_seed="0"):
     return subprocess.check_output(command, cwd=ROOT, env=environment, text=True).split()
 
 
+def needs_torch(seed):
+    job = create_chaos_scenario(seed).real_job
+    return job is not None and job.tables["model"]["type"] in TORCH_TYPES
+
+
 @pytest.mark.parametrize("first_seed", range(0, 200, SEEDS_PER_TEST))
 def test_random_faults_violate_no_promise(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        if needs_torch(seed) and not find_spec("torch"):
+            continue
         assert check_history(simulate(create_chaos_scenario(seed)).history) == [], seed
 
 
 def test_a_seed_replays_in_any_process_order_and_hash_seed():
-    digests = run_script(REPLAY_SCRIPT, *range(6), hash_seed="1")
-    assert len(set(digests)) == 6
-    assert run_script(REPLAY_SCRIPT, *reversed(range(6)), hash_seed="2") == digests[::-1]
+    seeds = [seed for seed in range(10) if not needs_torch(seed)]
+    assert any(create_chaos_scenario(seed).real_job for seed in seeds)
+    digests = run_script(REPLAY_SCRIPT, *seeds, hash_seed="1")
+    assert len(set(digests)) == len(seeds)
+    assert run_script(REPLAY_SCRIPT, *reversed(seeds), hash_seed="2") == digests[::-1]
 
 
 def test_a_history_survives_its_file_format(tmp_path):
-    history = simulate(create_chaos_scenario(0)).history
+    history = simulate(create_chaos_scenario(next(filterfalse(needs_torch, count())))).history
     write_history(history, tmp_path / "history")
     assert read_history(tmp_path / "history") == history
 

@@ -9,6 +9,7 @@ import pytest
 from scatterfit.config.job import Job, convert_table
 from scatterfit.config.table import Table
 from simulation.chaos import create_chaos_scenario
+from simulation.faults import FAULT_KINDS
 from tests.faults.random_job import draw_chaos_job
 
 SEEDS = range(1000)
@@ -69,6 +70,11 @@ def test_chaos_on_real_processes_varies_every_key():
 
 def test_the_simulation_varies_every_key():
     assert list_constant_keys(draw_simulated_jobs(), EXCLUDED_KEYS | UNSIMULATED_KEYS) == []
+
+
+def test_the_simulation_draws_every_fault_of_the_emulator():
+    kinds = {fault.kind for seed in SEEDS for fault in create_chaos_scenario(seed).faults}
+    assert kinds == set(FAULT_KINDS)
 
 
 def test_a_key_that_is_never_drawn_is_reported():
