@@ -38,6 +38,8 @@ sweep adds those faults as rules.
 | A worker that had missed a deleted control record wrote `succeeded` into its key. Clients believed that until the writer put the backup's bytes back | Clients prefer the backup of a control record or manifest |
 | A late worker read back its own manifest from a deleted key, and stalled the run with a broken chain | It prefers the backup of the round that it has written |
 | One 404 of a log stalled the run | The read waits 4.5 s, like that of a slice |
+| With the first control record deleted, a restart counted as the start of the round, so a stall was reported 18 s later | The time is taken from the backup |
+| A heartbeat that arrives late dates its progress by its arrival, which postpones a stall by its delay: 3 of 3,000 histories | Open |
 
 ## Wrong guesses
 
@@ -45,5 +47,7 @@ sweep adds those faults as rules.
   that waits to be restored now gets no second fault.
 - Deleting the write probe between its two requests made the submission refuse the bucket. That is
   right, since it cannot be told from a store that ignores conditional writes.
+- `max_attempt_count = 3` with a quota of 1 and a 10 s lifetime stalls without any fault, as
+  configured. That limit is now drawn only where the quota admits every worker.
 - Five shuffled epochs over 80 MB with a 15 s lifetime did not commit a round in two minutes on two
   shared cores. Large inputs now get one epoch and the full lifetime.

@@ -13,6 +13,7 @@ from scatterfit.errors import (
     WorkerImageError,
 )
 from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
 from scatterfit.service.follow import follow_replay, follow_run
@@ -376,3 +377,12 @@ def test_record_of_a_late_writer_in_a_deleted_key_does_not_count():
     (location,) = run.damage("delete", f"control/{cancellation.epoch:04}")
     run.world.store.write_object(location, encode_record(late_record))
     assert run.get_status().state == "cancelled"
+
+
+def test_deleted_first_record_does_not_let_a_restart_postpone_the_stall():
+    run = SimulatedRun(STAGED)
+    first = run.operate(lambda _, stored_run: find_latest_control(stored_run))
+    restart = msgspec.structs.replace(first, epoch=1, time=first.time + 100)
+    run.damage("delete", "control/0000")
+    start_time = run.operate(lambda _, stored_run: read_round_start_time(stored_run, restart))
+    assert start_time == pytest.approx(first.time, abs=1)

@@ -11,6 +11,7 @@ from scatterfit.concurrency import gather, map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.control import Control
+from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import read_record, wait_until_visible
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
@@ -30,11 +31,15 @@ async def read_store_time(run: Run) -> float:
 
 async def read_round_start_time(run: Run, control: Control) -> float:
     """Return the time of the latest commit, submission or resume. A restart does not count."""
-    stated_times = {run.keys.get_control(control.start_epoch): control.time}
+    stated_times = {run.keys.get_control_copies(control.start_epoch): control.time}
     if (commit := run.latest) is not None:
-        stated_times[run.get_manifest_location(commit.round_index)] = commit.manifest.commit_time
-    infos = await gather(run.client.head(location) for location in stated_times)
-    # A record that is deleted or not visible yet has only the time that its writer states.
+        stated_times[run.get_manifest_copies(commit.round_index)] = commit.manifest.commit_time
+
+    async def read_info(copies: RecordCopies) -> ObjectInfo | None:
+        return await run.client.head(copies.primary) or await run.client.head(copies.backup)
+
+    infos = await gather(map(read_info, stated_times))
+    # A record with no visible copy has only the time that its writer states.
     pairs = zip(stated_times.values(), infos, strict=True)
     return max(time if info is None else info.modified_time for time, info in pairs)
 
