@@ -39,7 +39,8 @@ sweep adds those faults as rules.
 | A late worker read back its own manifest from a deleted key, and stalled the run with a broken chain | It prefers the backup of the round that it has written |
 | One 404 of a log stalled the run | The read waits 4.5 s, like that of a slice |
 | With the first control record deleted, a restart counted as the start of the round, so a stall was reported 18 s later | The time is taken from the backup |
-| A heartbeat that arrives late dates its progress by its arrival, which postpones a stall by its delay: 3 of 3,000 histories | Open |
+| A heartbeat that arrives late dates its progress by its arrival, which postponed a stall by its delay: 2 of 3,000 histories | It states the age of its writer's claim, whose time the store knows |
+| A worker that is paused for 29 s and dies after its next heartbeat postpones a stall by the pause: 1 of 3,000 | Open |
 
 ## Wrong guesses
 

@@ -109,3 +109,27 @@ def test_a_task_that_advances_for_many_stall_timeouts_is_no_stall(kill_times, is
         )
     )
     assert world.history.final_state == "succeeded", world.history.final_reason
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_heartbeat_that_arrives_late_does_not_postpone_the_stall(seed):
+    """The seed decides when the watchdog runs, whose first restart postpones a stall too."""
+    faults = (
+        Fault("late_write", "heartbeat.json", ("put",), seconds=30, max_count=math.inf),
+        Fault("kill", methods=("start",), max_count=math.inf, skip_count=1),
+        Fault("kill_all", at_seconds=4.5),
+    )
+    scenario = Scenario(
+        seed=seed,
+        shard_count=1,
+        workload=Workload(train_seconds=4),
+        limits=LimitsConfig(stall_timeout_seconds=20),
+        faults=faults,
+        is_client_attached=False,
+        max_resume_count=0,
+    )
+    history = simulate(scenario).history
+    assert any(
+        r.key.endswith("heartbeat.json") and r.body and r.time > 30 for r in history.requests
+    )
+    assert (history.final_state, history.limit_violations) == ("stalled", [])

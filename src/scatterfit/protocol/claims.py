@@ -39,6 +39,10 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """Whether the writer repeats a task whose first attempt failed."""
     is_computing: bool = False
     """Whether the writer is in a computation, which shows no progress until it ends."""
+    claim_attempt: int | None = None
+    """The writer's claim, whose time on the store's clock dates a heartbeat that arrives late."""
+    claim_age_seconds: float = 0.0
+    """The time since the writer began to store that claim."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:

@@ -76,10 +76,21 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
     return stall_time
 
 
+def _get_send_time(
+    info: ObjectInfo, heartbeat: Heartbeat, modified_times: dict[str, float]
+) -> float:
+    """Return the latest time at which a heartbeat can have been sent, however late it arrived."""
+    claim_key = info.key.replace("/heartbeat.json", f"/claim-{heartbeat.claim_attempt}.json")
+    claim_time = modified_times.get(claim_key, math.inf) + 1  # S3 keeps whole seconds.
+    return min(info.modified_time, claim_time + heartbeat.claim_age_seconds)
+
+
 async def _search_heartbeats(run: Run, now: float, timeout_seconds: float) -> float:
     """Return the latest stall time that follows from the heartbeats that can still matter."""
     prefix = run.keys.liveness_prefix
     min_time = now - timeout_seconds - RETRY_GRACE_SECONDS
+    listing = await run.client.list_objects(prefix)
+    modified_times = {info.key: info.modified_time for info in listing}
 
     async def read_heartbeat_stall_time(info: ObjectInfo) -> float:
         try:
@@ -88,15 +99,16 @@ async def _search_heartbeats(run: Run, now: float, timeout_seconds: float) -> fl
             return -math.inf
         if heartbeat is None or heartbeat.idle_seconds is None:
             return -math.inf
-        progress_stall_time = info.modified_time - heartbeat.idle_seconds + timeout_seconds
-        alive_time = info.modified_time + heartbeat.interval_seconds + RETRY_GRACE_SECONDS
+        send_time = _get_send_time(info, heartbeat, modified_times)
+        progress_stall_time = send_time - heartbeat.idle_seconds + timeout_seconds
+        alive_time = send_time + heartbeat.interval_seconds + RETRY_GRACE_SECONDS
         if heartbeat.is_computing:
             progress_stall_time = max(progress_stall_time, alive_time)
         return min(progress_stall_time, alive_time) if heartbeat.is_retry else progress_stall_time
 
     infos = [
         info
-        for info in await run.client.list_objects(prefix)
+        for info in listing
         if info.key.endswith("/heartbeat.json") and info.modified_time > min_time
     ]
     return max(await map_concurrently(read_heartbeat_stall_time, infos), default=-math.inf)

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from scatterfit.concurrency import TaskScope, gather
+from scatterfit.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.errors import FunctionError
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
 from scatterfit.protocol.run import Run
@@ -40,6 +40,7 @@ class Roster:
         self.on_takeover: Callable[[int], None] | None = None
         """Set while a round is serving the indices in `held`."""
         self._children = children
+        self._claim_times: dict[int, float] = {}
         self._superseded: set[int] = set()
         self._is_handing_over = False
         self._runtime, self._run, self._invocation = runtime, run, invocation
@@ -105,7 +106,16 @@ class Roster:
             raise WorkerExit("handed over" if self._is_handing_over else "superseded")
 
     async def write_heartbeats(self, heartbeat: Heartbeat) -> None:
-        await gather(self.claims.write_heartbeat(index, heartbeat) for index in list(self.held))
+        now = get_monotonic_time()
+        heartbeats = {
+            index: replace(
+                heartbeat,
+                claim_attempt=claim.attempt,
+                claim_age_seconds=now - self._claim_times[index],
+            )
+            for index, claim in self.held.items()
+        }
+        await gather(self.claims.write_heartbeat(*item) for item in heartbeats.items())
 
     def get_attempt_count(self, previous: Claim | None) -> int:
         """Return how many attempts on the index of `previous` have failed in the open round."""
@@ -147,8 +157,10 @@ class Roster:
             round_index=self._run.get_open_round_index(),
             round_attempt_count=1 if is_first_attempt else self.get_attempt_count(previous) + 1,
         )
+        start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)
         if has_won:
+            self._claim_times[worker_index] = start_time
             self.held[worker_index] = claim
             self._superseded.discard(worker_index)
         return has_won
