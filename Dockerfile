@@ -1,4 +1,4 @@
-# The worker image. See docs/aws.md. tests/service/deployment/test_image.py runs the ENV, the
+# The worker image. See docs/guides/aws.md. tests/platforms/aws/test_image.py runs the ENV, the
 # last RUN, the ENTRYPOINT and the CMD of this file.
 
 # Empty, unless `--build-context user-code=DIR` replaces it.

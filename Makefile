@@ -45,7 +45,7 @@ lint: install-torch
 
 install: $(INSTALLED)
 
-# On Linux, PyPI's build brings several GB of CUDA libraries: see docs/pytorch.md for the CPU build.
+# On Linux, PyPI's build brings several GB of CUDA libraries: see docs/guides/pytorch.md for the CPU build.
 install-torch: install
 	@$(BIN)/pip show --quiet torch 2>/dev/null || \
 		$(BIN)/pip install --quiet --disable-pip-version-check torch==2.13.0

@@ -1,4 +1,4 @@
-"""The Calder job on several machines. docs/several-machines.md has the sequence of commands."""
+"""The Calder job on several machines. docs/guides/several-machines.md has the commands."""
 
 import argparse
 import json
@@ -18,17 +18,17 @@ import scatterfit
 from benchmarks.calder_logs import LogLayout, estimate_row_count, generate_bucket
 from benchmarks.cold_start import list_start_seconds
 from benchmarks.main_job import print_figures, read_round_seconds
-from scatterfit.concurrency import gather, run_coroutine
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
+from scatterfit.core.concurrency import gather, run_coroutine
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
 from scatterfit.emulator.daemon import STORE_DIRECTORY_NAME, write_platform_file
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.reports import read_reports
 from scatterfit.service.connection import Connection, load_platform
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.report.steps import compute_step_table, format_step_table
 from scatterfit.storage.interface import Location
-from scatterfit.worker.inputs import Inputs
 
 HOST_TIMEOUT_SECONDS = 60
 

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.concurrency import get_core_count
-from scatterfit.data.synthetic import CHUNK_ROW_COUNT, Workload, generate_text
+from scatterfit.core.concurrency import get_core_count
+from scatterfit.data.synthetic.logs import CHUNK_ROW_COUNT, Workload, generate_text
 from scatterfit.emulator.store import create_bucket
 from scatterfit.emulator.store.disk import Bucket, StagedFile
 
@@ -58,7 +58,8 @@ def generate_bucket(layout: LogLayout, store_directory: Path, bucket_name: str) 
     """Write the missing files of one bucket durably, delete all others, and return its bytes."""
     create_bucket(store_directory, bucket_name)
     (store_directory / "staging").mkdir(exist_ok=True)
-    bucket, workload = Bucket(store_directory, bucket_name), Workload(seed=layout.seed)
+    bucket = Bucket(store_directory, bucket_name)
+    workload = Workload(seed=layout.seed)
     files = layout.list_files(False) + layout.list_files(True)
     files = [file for file in files if file.bucket == bucket_name]
     bucket.delete_objects(list(set(bucket.iterate_keys("")) - {file.key for file in files}))

@@ -19,7 +19,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from scatterfit.config.job import load_job
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
 from scatterfit.protocol.topology import Step, Topology
 from tests.faults.checked_run import run_checked_job
 from tests.faults.random_job import write_random_job

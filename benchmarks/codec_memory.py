@@ -29,7 +29,9 @@ def measure_peak_megabytes(arguments: argparse.Namespace) -> float:
     budget = plan_memory_budget(load_job(job), 1, MEMORY_MB)
     # The whole budget, which only staged rows take. Parsed text takes about two thirds.
     prefetched_rows = np.ones(budget.prefetch_bytes, np.uint8)
-    replica, state, history = model.create_replica(), None, []
+    replica = model.create_replica()
+    state = None
+    history = []
     for round_index in range(2):
         rows = range(round_index * arguments.row_count, (round_index + 1) * arguments.row_count)
         result = replica.train_shard(

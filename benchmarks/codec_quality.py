@@ -17,12 +17,12 @@ from codec_round import BATCH_ROW_COUNT, VARIANTS, generate_batches, summarize_w
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.interface import RowBatch
-from scatterfit.data.synthetic_workload import Workload
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.schedule import Interval
+from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.schedule import Interval
 from scatterfit.reference import Reader, run_rounds
 
 WORKLOAD = Workload(seed=11)
@@ -32,13 +32,15 @@ HOLDOUT_ROW_COUNT = 3_000_000
 def create_reader(directory: Path, row_count: int, is_holdout: bool, thread_count: int) -> Reader:
     path = directory / f"{'holdout' if is_holdout else 'train'}-{row_count}.npy"
     if not path.exists():
-        shape, temporary_path = (row_count, 1 + WORKLOAD.field_count), path.with_suffix(".tmp")
+        shape = (row_count, 1 + WORKLOAD.field_count)
+        temporary_path = path.with_suffix(".tmp")
         matrix = np.lib.format.open_memmap(temporary_path, "w+", np.uint32, shape)
 
         def write_batch(start: int) -> None:
             rows = range(start, min(start + BATCH_ROW_COUNT, row_count))
             (batch,) = generate_batches(WORKLOAD, rows, row_count, is_holdout)
-            matrix[start : rows.stop, 0], matrix[start : rows.stop, 1:] = batch.labels, batch.hashes
+            matrix[start : rows.stop, 0] = batch.labels
+            matrix[start : rows.stop, 1:] = batch.hashes
 
         with ThreadPoolExecutor(thread_count) as executor:
             list(executor.map(write_batch, range(0, row_count, BATCH_ROW_COUNT)))

@@ -16,16 +16,16 @@ from contextlib import contextmanager
 from statistics import median
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.columns import Columns
-from scatterfit.data.criteo import parse_lines
-from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.data.synthetic_rows import generate_text
-from scatterfit.data.synthetic_workload import Workload
-from scatterfit.grid import Grid, create_grid
-from scatterfit.models.columns import EncodingSettings
+from scatterfit.core.grid import Grid, create_grid
+from scatterfit.core.model import Model, sum_statistics
+from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.features.columns import Columns
+from scatterfit.data.synthetic.rows import generate_text
+from scatterfit.data.synthetic.workload import Workload
+from scatterfit.data.text.criteo import parse_lines
+from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import compile_kernels, create_model
-from scatterfit.models.interface import Model, sum_statistics
 from scatterfit.worker.allocator import retain_freed_memory
 
 BATCH_ROW_COUNT = 20_000
@@ -59,7 +59,8 @@ def summarize_workload(workload: Workload, row_count: int) -> InputSummary:
 def create_workload_model(
     arguments: argparse.Namespace,
 ) -> tuple[Model, Grid, Workload, InputSummary]:
-    shard_count, workload = arguments.shard_count, Workload(seed=5)
+    shard_count = arguments.shard_count
+    workload = Workload(seed=5)
     summary = summarize_workload(workload, 12 * shard_count * arguments.row_count)
     grid = create_grid(shard_count)
     configs = resolve_model(
@@ -75,7 +76,8 @@ def create_workload_model(
 def measure_round(arguments: argparse.Namespace) -> dict:
     retain_freed_memory()
     model, grid, workload, summary = create_workload_model(arguments)
-    row_count, seconds = arguments.row_count, defaultdict(list)
+    row_count = arguments.row_count
+    seconds = defaultdict(list)
 
     @contextmanager
     def record_time(step: str) -> Iterator[None]:
@@ -91,7 +93,8 @@ def measure_round(arguments: argparse.Namespace) -> dict:
     with record_time("create version 0"):
         replica = model.create_replica()
         assert replica.learner.arrays  # Fills the table, as in every round after the first.
-    contributions, training_ends = [], []
+    contributions = []
+    training_ends = []
     for shard_index in grid.shard_groups[0]:
         rows = range(shard_index * row_count, (shard_index + 1) * row_count)
         batches = iterate_batches(

@@ -80,7 +80,8 @@ def list_start_seconds(reports, records, worker_count):
 
     Reports and records share no id, so they are paired in the order of their starts.
     """
-    first_rows, contributions = [], []
+    first_rows = []
+    contributions = []
     start_times = sorted(record.start_time for record in records)[:worker_count]
     reports = sorted(reports, key=lambda report: report.start_time)
     for report, start_time in zip(reports, start_times, strict=False):

@@ -61,7 +61,8 @@ def main():
     parser.add_argument("--embedding-rates", type=float, nargs="*", default=[0.03, 0.06])
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
-        logs, emulator = Path(name, "logs"), Path(name, "emulator")
+        logs = Path(name, "logs")
+        emulator = Path(name, "emulator")
         workload = scatterfit.Workload(seed=arguments.seed)
         scatterfit.generate_logs(logs, arguments.row_count, workload=workload)
         sequential_improvement = tune_sequential_pass(arguments, logs)

@@ -36,7 +36,8 @@ async def start_emulator(directory, settings):
     """Yield a worker's store client, and a function that fetches the server's report."""
     listener = socket.create_server(("127.0.0.1", 0))
     worker = issue_worker_credentials(ROOT, WorkerIdentity(0, *listener.getsockname()))
-    run_id, start_time = str(time.time_ns()), time.monotonic()
+    run_id = str(time.time_ns())
+    start_time = time.monotonic()
     with emulator.start_store_server(directory, ROOT, settings, process_count=PROCESS_COUNT) as s:
         print(f"(server started in {time.monotonic() - start_time:.2f} s)")
         async with await start_link_arbiter(listener):
@@ -46,7 +47,9 @@ async def start_emulator(directory, settings):
 
 async def run_load(send_request, concurrency, seconds):
     """Return the latencies of successful requests, the throttled count and the elapsed time."""
-    latencies, counts, start_time = [], collections.Counter(), time.monotonic()
+    latencies = []
+    counts = collections.Counter()
+    start_time = time.monotonic()
 
     async def send_requests(index):
         while (request_time := time.monotonic()) < start_time + seconds:

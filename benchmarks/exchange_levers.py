@@ -12,7 +12,7 @@ from itertools import pairwise
 from unittest.mock import patch
 
 from benchmarks import simulate_job
-from scatterfit.billing import compute_cost
+from scatterfit.core.billing import compute_cost
 from simulation.world import simulate
 
 FLOAT32 = "--contribution-mb 59 --partial-sum-mb 19 --delta-mb 250 --slice-mb 2 --byte-scale 1024"

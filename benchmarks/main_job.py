@@ -85,7 +85,8 @@ def print_figures(result, usage, round_seconds):
 def main():
     arguments = create_parser().parse_args()
     with tempfile.TemporaryDirectory() as name:
-        logs, emulator = Path(name, "logs"), Path(name, "emulator")
+        logs = Path(name, "logs")
+        emulator = Path(name, "emulator")
         workload = scatterfit.Workload(seed=arguments.seed)
         scatterfit.generate_logs(logs, arguments.row_count, workload=workload)
         with open_local_emulator(emulator, EmulatorConfig(**arguments.emulator)) as platform:

@@ -24,12 +24,12 @@ import zstandard
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.dataset import inspect_files
-from scatterfit.data.layout import build_layout, list_chunks, read_chunk
+from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.listing import list_local_files
 from scatterfit.data.local import LocalStorage
-from scatterfit.data.staging import stage_shard
-from scatterfit.data.synthetic import generate_text
-from scatterfit.data.synthetic_workload import Workload
+from scatterfit.data.staging.shards import stage_shard
+from scatterfit.data.synthetic.logs import generate_text
+from scatterfit.data.synthetic.workload import Workload
 
 CONFIG = DataConfig(train=())
 NAMES = ["label", *CONFIG.list_field_names()]
@@ -62,7 +62,7 @@ def read_with_library(source, name):
 
 def iterate_rows(dataset, lifetime_seconds):
     storage = MemoryParts()
-    layout = build_layout(dataset, [stage_shard(dataset, 0, 1, storage, lifetime_seconds)])
+    layout = build_input_index(dataset, [stage_shard(dataset, 0, 1, storage, lifetime_seconds)])
     for chunk in list_chunks(layout, Fraction(0), Fraction(1)):
         yield read_chunk(layout, chunk, storage)
 

@@ -49,7 +49,9 @@ def format_comparison(plan, result, usage):
 
 def format_steps(plan, usage, reports):
     """Measured: the mean duration of an activity, and when it last ends in a typical round."""
-    durations, ends, starts = defaultdict(list), defaultdict(dict), {}
+    durations = defaultdict(list)
+    ends = defaultdict(dict)
+    starts = {}
     for report in reports:
         for index, activity, start, end, *_ in report.spans:
             starts[index] = min(starts.get(index, float("inf")), report.start_time + start)

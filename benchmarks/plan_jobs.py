@@ -79,7 +79,8 @@ VALIDATION_JOBS = {
 def generate_job_logs(job, directory):
     """Write new logs for `job` to `train` and `holdout` in `directory`."""
     workload = scatterfit.Workload(seed=secrets.randbelow(2**32), **job.workload or {})
-    row_count, is_gzip = job.row_millions * 10**6, job.format == "tsv.gz"
+    row_count = job.row_millions * 10**6
+    is_gzip = job.format == "tsv.gz"
     scatterfit.generate_logs(directory, row_count, workload=workload, compress=is_gzip)
     if not job.format.startswith("tsv"):
         with ThreadPoolExecutor(CONVERSION_THREAD_COUNT) as executor:

@@ -14,7 +14,7 @@ import polars as pl
 from parse_throughput import read_with_library
 
 import scatterfit
-from scatterfit.data.synthetic import generate_text
+from scatterfit.data.synthetic.logs import generate_text
 
 ROW_COUNT = 300_000
 REPEAT_COUNT = 3
@@ -26,7 +26,8 @@ def main():
         path = Path(directory, "criteo")
         path.write_bytes(generate_text(workload, 0, ROW_COUNT, ROW_COUNT))
         scatterfit.train_reference({"data": {"train": path}}, directory)
-        model, table = scatterfit.load_model(directory), read_with_library(path, "criteo")
+        model = scatterfit.load_model(directory)
+        table = read_with_library(path, "criteo")
         expected = model.predict(path)
         sources = {"Criteo file": path, "Arrow": table, "pandas": table.to_pandas()}
         sources |= {"polars": pl.from_arrow(table), "One Arrow row": table[:1]}
@@ -38,7 +39,9 @@ def main():
                 start_time = time.perf_counter()
                 model.predict(source)
                 durations.append((time.perf_counter() - start_time) * 1e6 / len(predictions))
-            median, low, high = statistics.median(durations), min(durations), max(durations)
+            median = statistics.median(durations)
+            low = min(durations)
+            high = max(durations)
             print(f"| {name} | {median:,.2f} | {low:,.2f} to {high:,.2f} |")
 
 

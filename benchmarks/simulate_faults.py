@@ -39,7 +39,11 @@ def replay_seed(seed):
     for request in world.history.requests:
         if request.method in ("create", "put", "delete"):
             print(
-                f"{request.time:9.3f}", request.agent, request.method, request.key, request.status
+                f"{request.time:9.3f}",
+                request.launcher,
+                request.method,
+                request.key,
+                request.status,
             )
     for runtime in world.functions.started:
         reason = runtime.report and (runtime.report.error or runtime.report.exit_reason)
@@ -58,7 +62,10 @@ def main():
         replay_seed(options.replay)
         return
     seeds = range(options.first_seed, options.first_seed + options.count)
-    totals, fault_counts, failed_count, start_time = Counter(), Counter(), 0, time.monotonic()
+    totals = Counter()
+    fault_counts = Counter()
+    failed_count = 0
+    start_time = time.monotonic()
     with ProcessPoolExecutor(options.processes) as executor:
         for seed, outcome in zip(seeds, executor.map(check_seed, seeds, chunksize=5), strict=True):
             violations, counts, faults = outcome

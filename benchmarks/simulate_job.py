@@ -9,9 +9,9 @@ import statistics
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from scatterfit.billing import USD_PER_GET, USD_PER_PUT, compute_cost
 from scatterfit.config.job import LimitsConfig
-from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.billing import USD_PER_GET, USD_PER_PUT, compute_cost
+from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
@@ -94,8 +94,10 @@ def create_scenario(options):
 def print_rounds(world):
     print("round   end s  seconds     GET   PUT    503  functions $  requests $")
     for index, (before, after) in enumerate(pairwise(world.commit_snapshots), 1):
-        old, new = before.usage.requests, after.usage.requests
-        old_cost, new_cost = compute_cost(before.usage), compute_cost(after.usage)
+        old = before.usage.requests
+        new = after.usage.requests
+        old_cost = compute_cost(before.usage)
+        new_cost = compute_cost(after.usage)
         print(
             f"{index:5} {after.time:7.2f} {after.time - before.time:8.2f} {new.get - old.get:7} "
             f"{new.put - old.put:5} {new.throttled - old.throttled:6} "
@@ -123,7 +125,8 @@ def print_requests(request_counts):
 def print_spans(world, round_indices):
     """Print when each activity starts and ends, relative to the previous commit."""
     for round_index in round_indices:
-        origin, spans = world.commit_snapshots[round_index - 1].time, defaultdict(list)
+        origin = world.commit_snapshots[round_index - 1].time
+        spans = defaultdict(list)
         for runtime in world.functions.started:
             offset = runtime.handler_start_time - origin
             for span in runtime.report.spans if runtime.report else ():
@@ -143,7 +146,8 @@ def print_spans(world, round_indices):
 
 
 def print_summary(world):
-    usage, workers = world.take_snapshot().usage, world.functions.started
+    usage = world.take_snapshot().usage
+    workers = world.functions.started
     cost = compute_cost(usage)
     exits = Counter(w.report.exit_reason if w.report else "killed" for w in workers if w.invocation)
     print(f"\nexits: {dict(exits)}; faults: {dict(world.faults.counts)}", *world.history.errors[:1])
@@ -158,7 +162,8 @@ def print_summary(world):
 def create_parser():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, (default, description) in OPTIONS.items():
-        flag, text = f"--{name.replace('_', '-')}", f"{description} (default: {default})"
+        flag = f"--{name.replace('_', '-')}"
+        text = f"{description} (default: {default})"
         parser.add_argument(flag, type=type(default), default=default, help=text)
     parser.add_argument("--spans", type=int, nargs="*", default=[1, 3], help="rounds to detail")
     return parser

@@ -21,13 +21,13 @@ from random import Random
 import numpy as np
 import uvloop
 
-from scatterfit.billing import compute_cost
-from scatterfit.concurrency import map_concurrently
 from scatterfit.config.platform import StoreConfig
+from scatterfit.core.billing import compute_cost
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.grid import split_evenly
 from scatterfit.emulator.auth import WorkerIdentity, generate_credentials, issue_worker_credentials
 from scatterfit.emulator.link import start_link_arbiter
 from scatterfit.emulator.store import create_bucket, fetch_store_report, start_store_server
-from scatterfit.grid import split_evenly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
@@ -39,7 +39,8 @@ MEMORY_GB = 3008 / 1024
 class TextbookWorker:
     def __init__(self, arguments, store, credentials, index):
         self.client = StoreClient(S3Store(store, credentials), Random(), retry_timeout_seconds=600)
-        self.buckets, self.index = store.buckets, index
+        self.buckets = store.buckets
+        self.index = index
         self.slices = split_evenly(arguments.parameter_count, arguments.shard_count)
         self.update = np.full(arguments.parameter_count, index + 1, np.float32)
 
@@ -68,7 +69,8 @@ class TextbookWorker:
 
     async def receive_all(self, prefix, stripe, consume):
         """List `prefix` until it has one object per worker, and read each as it appears."""
-        seen, delay = set(), 0.2
+        seen = set()
+        delay = 0.2
 
         async def receive_object(info):
             location = self.get_location(info.key, stripe)

@@ -1,4 +1,4 @@
-"""Writes docs/job-file.md from the settings classes: `python docs/write_job_reference.py`."""
+"""Writes the job file reference from the settings classes. Run it with `python`."""
 
 import ast
 import inspect
@@ -10,7 +10,7 @@ import msgspec.inspect as types
 
 from scatterfit.config.job import Job
 
-PAGE_PATH = Path(__file__).with_name("job-file.md")
+PAGE_PATH = Path(__file__).parent / "reference" / "job-file.md"
 INTRODUCTION = """# The job file
 
 <!-- Written by docs/write_job_reference.py from the classes in src/scatterfit/config. -->
@@ -63,7 +63,8 @@ def describe_type(option):
     if isinstance(option, types.LiteralType):
         return ", ".join(f"`{json.dumps(value)}`" for value in option.values)
     name = TYPE_NAMES[type(option)]
-    lower, upper = getattr(option, "ge", None), getattr(option, "le", None)
+    lower = getattr(option, "ge", None)
+    upper = getattr(option, "le", None)
     return (
         f"{name}, {lower:g} to {upper:g}" if lower is not None and upper and upper < 1e6 else name
     )

@@ -6,7 +6,7 @@ All figures are measured on a shared 32-core virtual machine, where they vary by
 
 Before it loads a cached kernel, Numba imports and installs all its compiler registries. Loading needs only its runtime. Skipping the rest took the kernels from 0.58–0.75 s (four runs) to 0.21–0.25 s (three runs). Pausing the garbage collector during imports took the sum with all imports from 0.96, 1.03 and 1.05 s to 0.78, 0.98 and 0.63 s, run alternately.
 
-The same subclass of Numba's cache names each file after a digest of all imported modules, and accepts a read-only directory. It uses private attributes of Numba, which `tests/test_kernel_cache.py` covers. Checking only the kernel's own file, as Numba does, had left stale code after edits to inlined functions.
+The same subclass of Numba's cache names each file after a digest of all imported modules, and accepts a read-only directory. It uses private attributes of Numba, which `tests/kernels/test_cache.py` covers. Checking only the kernel's own file, as Numba does, had left stale code after edits to inlined functions.
 
 ## Overlapping the start
 
@@ -50,7 +50,7 @@ Not built:
 
 ## The packed table
 
-The floor above assumed that a hash bucket has its own row from the start. But version 0 is a function of the seed, so round 1 needs only the rows that a shard touches, and they can be anywhere. `models/lazy_table.py` gives each hash bucket the next unused row of the table at its first occurrence. A first batch then touches about 10 MB of the table and an index of 25 MB, in place of 400 MB. The index holds a hash that selects the row, so the training kernel did not change. After the contribution is encoded, the index is freed and the table is filled, during the barriers.
+The floor above assumed that a hash bucket has its own row from the start. But version 0 is a function of the seed, so round 1 needs only the rows that a shard touches, and they can be anywhere. `models/fm/lazy_table.py` gives each hash bucket the next unused row of the table at its first occurrence. A first batch then touches about 10 MB of the table and an index of 25 MB, in place of 400 MB. The index holds a hash that selects the row, so the training kernel did not change. After the contribution is encoded, the index is freed and the table is filled, during the barriers.
 
 | Option | Why not |
 | --- | --- |

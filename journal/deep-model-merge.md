@@ -46,4 +46,4 @@ With these settings and 24 rounds, 16M new rows and 50M parameters retained only
 | 48 rounds, momenta 0.85 and 0.8 | 8.261 | 95.4% |
 | 48 rounds, dense rate 0.004, embedding rate 0.04 | 8.352 | 96.5% |
 
-So large shards default to 48 rounds, which doubles the requests and the stored versions. docs/pytorch.md has the check on new logs. Not studied: more than 32 shards, and the row sampling and bfloat16 values of the hashed models, which are off for embedding tables.
+So large shards default to 48 rounds, which doubles the requests and the stored versions. docs/guides/pytorch.md has the check on new logs. Not studied: more than 32 shards, and the row sampling and bfloat16 values of the hashed models, which are off for embedding tables.

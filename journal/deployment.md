@@ -1,6 +1,6 @@
 # Deployment
 
-Nothing here ran on AWS or Docker. `docs/aws.md` lists the substitutes.
+Nothing here ran on AWS or Docker. `docs/guides/aws.md` lists the substitutes.
 
 ## Retained buckets
 

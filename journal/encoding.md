@@ -58,4 +58,4 @@ Measured on a shared machine, single runs unless stated otherwise. All steps wor
 | Spread the prefetches of a tile over the column passes when adding | 1.36 s in all | 1.42 s: no gain on this CPU |
 | Encode sections on 2 threads | | Later measured and removed: `training-kernel.md` |
 
-At 78 MB/s, today's 28.4 MB take 0.36 s. The rest of the distance to the roofline is 0.19 s of CPU time (`docs/encoding.md`), most of it restoring and encoding, where a million random cache lines are read twice.
+At 78 MB/s, today's 28.4 MB take 0.36 s. The rest of the distance to the roofline is 0.19 s of CPU time (`docs/reference/encoding.md`), most of it restoring and encoding, where a million random cache lines are read twice.

@@ -6,7 +6,7 @@ On loaded cores, `verify` ended with SIGABRT in 5 of 60 calls, after it had prin
 
 obstore runs requests on Tokio threads. Such a thread delivers a result with `loop.call_soon_threadsafe`, which releases the GIL while it writes to the loop's wake-up socket. The main thread takes the result, ends the program and starts to finalize the interpreter. When the Tokio thread asks for the GIL again, CPython ends it with `pthread_exit`. That unwinds its Rust frames, and the process aborts. Any program whose last step is a store request can end like this, not only `verify`.
 
-A script that makes eight HEAD requests and exits reproduces it, with six copies on two cores and the Tokio threads at a lower priority. `tests/test_concurrency.py` makes it deterministic by holding the thread inside the call.
+A script that makes eight HEAD requests and exits reproduces it, with six copies on two cores and the Tokio threads at a lower priority. `tests/core/test_concurrency.py` makes it deterministic by holding the thread inside the call.
 
 ## Options
 

@@ -51,7 +51,7 @@ workers' timelines (`python -m benchmarks.plan_accuracy --steps c1 c2 ...`).
 | Load the kernels | 0.43 to 0.71 s | 0.55 s |
 | Load PyTorch's CUDA build | 3.3 to 4.3 s, and 460 MB more than the CPU build | 3.8 s |
 
-The costs of CSV, Parquet and decompression follow from the throughput table in `docs/input.md`. Only
+The costs of CSV, Parquet and decompression follow from the throughput table in `docs/reference/input.md`. Only
 gzip was checked in whole jobs. Handovers, warm starts and the sharing of few cores are modeled but
 not calibrated, and the one run on 6 pinned cores was 16% slower than predicted.
 

@@ -8,7 +8,7 @@ Changing two merge constants for large inputs by 2 and 10 times passed all model
 
 The jobs have 6,000 rows. To select the constants of larger inputs, they replace the row count in the summary that `create_model` gets. Replacing it earlier, in the data set, failed: staging compares it with the rows that it reads.
 
-Measured by mutation: each of the 54 constants that `ClickScale.interpolate` selects, and 19 constants at module level, was multiplied by 2 and by 10. A constant of 0 became 0.02 and 0.1. The first set of jobs detected 142 of these 146 changes. `DELTA_ROW_FRACTION` and `MAX_SHIFT` are limits that no job reached. A log with 100 fields of unique values and one whose click rate jumps now reach them.
+Measured by mutation: each of the 54 constants that `ClickCountWeights.interpolate` selects, and 19 constants at module level, was multiplied by 2 and by 10. A constant of 0 became 0.02 and 0.1. The first set of jobs detected 142 of these 146 changes. `DELTA_ROW_FRACTION` and `MAX_SHIFT` are limits that no job reached. A log with 100 fields of unique values and one whose click rate jumps now reach them.
 
 PyTorch's bits depend on the CPU. A digest for each CPU type would be skipped on most machines, so these jobs pin the holdout metrics. The largest measured differences between its SSE, AVX2 and AVX-512 kernels were:
 

@@ -26,7 +26,7 @@ Faults proceed in parallel: 400 MB took 1.2 and 1.5 s on one thread, 0.9 and 0.8
 
 A quantized version is bfloat16, and a shard leaves the accumulators unchanged. So the 8 old parameters of an `fm` row fit in its 4 spare columns, and the old weight of a `linear` row in the lower half of its accumulator. They are inverted, so that 0 means untouched. A bitmap replaces the sorted list of touched rows. The digests of both types are unchanged. Training a shard of 460,000 rows went from 0.32 to 0.23 s, since the parent is in the same cache line.
 
-The first version was slower than the log: Numba kept atomic reference counts in inlined functions with several returns, hence `borrowing_kernel`. Setting the bitmap inside the training loop was also suspected, and now follows each batch; its gain was within the noise.
+The first version was slower than the log: Numba kept atomic reference counts in inlined functions with several returns, hence `inline_kernel_without_refcounts`. Setting the bitmap inside the training loop was also suspected, and now follows each batch; its gain was within the noise.
 
 The prefetch buffer, simulated with 100 workers and rounds of 190 MB per worker, two seeds each:
 

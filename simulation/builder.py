@@ -2,7 +2,7 @@
 
 from torch import Tensor, nn
 
-from scatterfit.data.interface import InputSummary
+from scatterfit.core.rows import InputSummary
 
 LOSSES = {
     "binary": nn.BCEWithLogitsLoss,

@@ -31,9 +31,9 @@ SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 SMALL_INPUT_SIZE = "scatterfit.data.dataset.SMALL_INPUT_SIZE"
 SMALL_INPUT_CONSTANTS = {
-    "scatterfit.data.shuffling.MIN_BLOCK_COUNT": 32,
+    "scatterfit.data.order.shuffling.MIN_BLOCK_COUNT": 32,
     "scatterfit.data.compression.BLOCK_SIZE": 16 << 10,
-    "scatterfit.data.staging.BYTES_PER_LIFETIME_SECOND": 1 << 10,
+    "scatterfit.data.staging.shards.BYTES_PER_LIFETIME_SECOND": 1 << 10,
 }
 """With these, a small file has several blocks and staged parts, and a shuffle few requests."""
 
@@ -137,7 +137,8 @@ def _list_mild_faults(random: Random) -> list[Fault]:
         )
 
     def create_event(kind: str, max_seconds: float = 0.0) -> Fault:
-        seconds, time = random.uniform(0, max_seconds), random.uniform(0, ACTIVE_SECONDS)
+        seconds = random.uniform(0, max_seconds)
+        time = random.uniform(0, ACTIVE_SECONDS)
         return Fault(kind, seconds=seconds, at_seconds=time)
 
     def create_record_damage(key: str) -> Fault:

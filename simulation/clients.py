@@ -44,8 +44,10 @@ class Clients:
 
     def __init__(self, world: World) -> None:
         self.agents: list[SimulatedRuntime] = []
-        self._world, self._loop = world, world.loop
-        self._scenario, self._history = world.scenario, world.history
+        self._world = world
+        self._loop = world.loop
+        self._scenario = world.scenario
+        self._history = world.history
 
     def start_all(self) -> asyncio.Task[None]:
         """Return the submitter's task, which ends after the run."""
@@ -76,7 +78,9 @@ class Clients:
                 return await operation(agent, run)
 
     async def _submit_and_follow(self) -> None:
-        scenario, history, agent = self._scenario, self._history, self.agents[0]
+        scenario = self._scenario
+        history = self._history
+        agent = self.agents[0]
         client = agent.create_client()
         client.retry_timeout_seconds = SUBMISSION_TIMEOUT_SECONDS
         await start_run(agent, client, create_spec(self._world, agent.get_wall_time()))

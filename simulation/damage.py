@@ -6,7 +6,7 @@ import re
 from random import Random
 from typing import TYPE_CHECKING
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 from scatterfit.storage.interface import Location
 from simulation.faults import Fault
 from simulation.history import Damage

@@ -19,7 +19,7 @@ READS = ("get", "head", "list")
 STORE_METHODS = (*WRITES, *READS, "delete")
 
 FAULT_KINDS = (*FAULT_METHODS, "kill_all")
-"""The emulator's faults, and the death of all invocations. docs/simulation.md has their effects."""
+"""The faults of the emulator, and the death of all invocations. See docs/design/simulation.md."""
 PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew"}
 PLATFORM_FAULTS = {
     "kill_all",
@@ -72,7 +72,8 @@ class FaultInjector:
     def __init__(self, world: World) -> None:
         self.counts: Counter[str] = Counter()
         """The number of injected faults of each kind."""
-        self._world, self._random = world, world.create_random("faults")
+        self._world = world
+        self._random = world.create_random("faults")
         self._match_counts: Counter[int] = Counter()
         self._trigger_counts: Counter[int] = Counter()
         self._rules: dict[str, list[tuple[int, Fault]]] = defaultdict(list)

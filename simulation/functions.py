@@ -9,7 +9,8 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from scatterfit.errors import FunctionError, ScatterfitError
-from scatterfit.worker import watchdog, worker
+from scatterfit.fleet import watchdog
+from scatterfit.worker import worker
 from scatterfit.worker.runtime import Invocation
 from simulation.runtime import SimulatedRuntime
 
@@ -29,7 +30,8 @@ class FunctionPlatform:
         self.started: list[SimulatedRuntime] = []
         self.running: list[SimulatedRuntime] = []
         self.is_stopped = False
-        self._world, self._loop = world, world.loop
+        self._world = world
+        self._loop = world.loop
         self._random = world.create_random("functions")
         self._queue: deque[Invocation | None] = deque()
         """None is an event of the watchdog's schedule."""

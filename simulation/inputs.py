@@ -8,12 +8,12 @@ from collections.abc import Callable, Sequence
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
-from scatterfit.buffers import Buffer
-from scatterfit.data.interface import InputFile
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import InputFile
 from scatterfit.errors import ModelError
+from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
-from scatterfit.worker.inputs import read_input_range
 
 if TYPE_CHECKING:
     from simulation.runtime import SimulatedRuntime
@@ -38,7 +38,8 @@ class InputFiles:
     """One file per input bucket. Every chunk reads the start of a file."""
 
     def __init__(self, world: World) -> None:
-        self._world, self._scenario = world, world.scenario
+        self._world = world
+        self._scenario = world.scenario
         self._workload = world.scenario.workload
         self._size = math.ceil(self._workload.chunk_bytes / self._workload.byte_scale)
         self._content = b"\0" + Random(0).randbytes(self._size - 1)
@@ -54,7 +55,8 @@ class InputFiles:
         return files
 
     def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
-        workload, is_training = self._workload, round_index <= self._scenario.round_count
+        workload = self._workload
+        is_training = round_index <= self._scenario.round_count
         size = workload.input_bytes if is_training else workload.holdout_bytes
         count = math.ceil(size / workload.chunk_bytes)
         labels = ((round_index, shard_index, index) for index in range(count))
@@ -75,8 +77,10 @@ class InputFiles:
 
 class SimulatedRowSource:
     def __init__(self, runtime: SimulatedRuntime, run: Run) -> None:
-        self._runtime, self._run = runtime, run
-        self._inputs, self._workload = runtime.world.inputs, runtime.world.scenario.workload
+        self._runtime = runtime
+        self._run = run
+        self._inputs = runtime.world.inputs
+        self._workload = runtime.world.scenario.workload
 
     async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
         await self._runtime.processor.consume(self._workload.stage_seconds)

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, get_args
 
 from scatterfit.config.data import Format, Quoting
 from scatterfit.config.model import TORCH_TYPES
-from scatterfit.data.synthetic_workload import Workload
+from scatterfit.data.synthetic.workload import Workload
 from simulation.logs import Compression, LogSettings
 
 Table = dict[str, Any]

@@ -4,8 +4,8 @@ import math
 from dataclasses import replace
 from random import Random
 
-from scatterfit.billing import USD_PER_GB_SECOND, USD_PER_GET, USD_PER_PUT
 from scatterfit.config.job import LimitsConfig
+from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_GET, USD_PER_PUT
 from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 

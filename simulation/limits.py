@@ -6,7 +6,7 @@ import re
 from collections import Counter
 from typing import TYPE_CHECKING
 
-from scatterfit.billing import RequestCounts, Usage, compute_cost
+from scatterfit.core.billing import RequestCounts, Usage, compute_cost
 from simulation.history import Request
 
 if TYPE_CHECKING:
@@ -63,7 +63,8 @@ class LimitMonitor:
             self._running_reads.append((time, time - self.progress_time))
 
     def compute_bill(self) -> float:
-        world, counts = self._world, self._request_counts
+        world = self._world
+        counts = self._request_counts
         workers = [runtime for runtime in world.functions.started if runtime.invocation]
         usage = Usage(
             requests=RequestCounts(

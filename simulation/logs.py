@@ -11,8 +11,8 @@ import pyarrow.parquet
 import zstandard
 
 from scatterfit.config.data import Format
-from scatterfit.data.synthetic_rows import generate_text
-from scatterfit.data.synthetic_workload import Workload
+from scatterfit.data.synthetic.rows import generate_text
+from scatterfit.data.synthetic.workload import Workload
 
 Compression = Literal["none", "gzip", "zstd"]
 MALFORMED_ROW = b"malformed\n"

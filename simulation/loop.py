@@ -95,7 +95,8 @@ class VirtualLoop:
 
     def run_until(self, is_complete: Callable[[], bool], deadline: float) -> bool:
         """Run until `is_complete()` or the virtual time `deadline`. Return `is_complete()`."""
-        ready, timers = self._ready, self._timers
+        ready = self._ready
+        timers = self._timers
         asyncio._set_running_loop(self._event_loop)
         try:
             while True:
@@ -126,7 +127,8 @@ class Process:
     """A group of tasks. After `kill`, they unwind, and `check_alive` keeps them from acting."""
 
     def __init__(self, loop: VirtualLoop, name: str) -> None:
-        self.loop, self.name = loop, name
+        self.loop = loop
+        self.name = name
         self.is_alive = True
         self.pause_count = 0
         self.held_handles: list[Handle] = []
@@ -142,7 +144,8 @@ class Process:
             raise asyncio.CancelledError
 
     def kill(self) -> None:
-        self.is_alive, self.pause_count = False, 0
+        self.is_alive = False
+        self.pause_count = 0
         self._resume()
         for task in list(self.tasks):
             task.cancel()

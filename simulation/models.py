@@ -1,4 +1,4 @@
-"""Toy models. Each implements `scatterfit.models.interface.Model` and charges CPU time."""
+"""Toy models. Each implements `scatterfit.core.model.Model` and charges CPU time."""
 
 from __future__ import annotations
 
@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING
 
 import xxhash
 
-from scatterfit.buffers import Buffer
-from scatterfit.grid import Grid
-from scatterfit.models.interface import Contribution, Metrics, SliceState, Statistics
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.grid import Grid
+from scatterfit.core.model import Contribution, Metrics, SliceState, Statistics
 from simulation.inputs import Batch
 from simulation.scenario import Workload
 
@@ -30,7 +30,9 @@ class AppendingReplica:
     """The parameters of a slice are the concatenation of its deltas."""
 
     def __init__(self, model: ToyModel) -> None:
-        self._model, self._runtime, self._workload = model, model.runtime, model.workload
+        self._model = model
+        self._runtime = model.runtime
+        self._workload = model.workload
         self._slices = [b""] * model.grid.shard_count
 
     def load_slice(self, slice_index: int, parameters: Buffer) -> None:
@@ -45,7 +47,8 @@ class AppendingReplica:
         self, batches: Iterable[Batch], shard_index: int, history: Sequence[Statistics]
     ) -> Contribution:
         self._runtime.charge_cpu(self._workload.encode_seconds)
-        checksums, parent = [batch.checksum for batch in batches], int(self.compute_digest(), 16)
+        checksums = [batch.checksum for batch in batches]
+        parent = int(self.compute_digest(), 16)
         sections = self._model.create_sections(len(history) + 1, shard_index, parent, checksums)
         # Two more rows give every contribution both classes.
         return Contribution(sections, Statistics(row_count=len(checksums) + 2, positive_count=1))
@@ -61,7 +64,9 @@ class ToyModel(ABC):
     max_kept_size: int | None = None
 
     def __init__(self, grid: Grid, workload: Workload, runtime: SimulatedRuntime) -> None:
-        self.grid, self.workload, self.runtime = grid, workload, runtime
+        self.grid = grid
+        self.workload = workload
+        self.runtime = runtime
 
     @abstractmethod
     def create_sections(
@@ -188,7 +193,8 @@ def compute_reference_digest(
     """Return the digest of `SumModel` from its formula, with no grid and no replica."""
     slices = [b""] * shard_count
     for round_index in range(1, round_count + 1):
-        parent, total = xxhash.xxh3_64_intdigest(b"".join(slices)), 0
+        parent = xxhash.xxh3_64_intdigest(b"".join(slices))
+        total = 0
         for shard_index in range(shard_count):
             checksums = [batch.checksum for batch in list_batches(round_index, shard_index)]
             total += hash_values(round_index, shard_index, parent, checksums)

@@ -12,22 +12,22 @@ from typing import TYPE_CHECKING, Any, cast
 from unittest.mock import patch
 
 from scatterfit import reference
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import ThreadBridge, gather
 from scatterfit.config.job import Job, load_job
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge, gather
+from scatterfit.core.grid import create_grid
+from scatterfit.core.model import Model
+from scatterfit.core.rows import InputFile
 from scatterfit.data import reading
-from scatterfit.data.interface import InputFile
 from scatterfit.errors import ModelError
-from scatterfit.grid import create_grid
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface import Model
+from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.run import Run
 from scatterfit.service.defaults import resolve_computation
 from scatterfit.service.inputs import ClientStorage, inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
-from scatterfit.worker.inputs import Inputs, StoreInputStorage
 from scatterfit.worker.rows import StoreRowSource
 from scatterfit.worker.runtime import Result
 from simulation.jobs import RandomJob
@@ -64,7 +64,8 @@ class RealJob:
         return create_model(job.model, job.training, self.inputs.train.summary, run.topology.grid)
 
     async def _compute_reference_digest(self, client: StoreClient) -> str | None:
-        job, train = self.job, self.inputs.train
+        job = self.job
+        train = self.inputs.train
         with tempfile.TemporaryDirectory() as part_directory, ThreadBridge() as bridge:
             storage = ClientStorage(client, bridge, part_directory)
             arguments = (job.model, job.training, train.summary, train, self.inputs.holdout)

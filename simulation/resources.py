@@ -15,7 +15,9 @@ class SharedResource:
 
     def __init__(self, loop: VirtualLoop, capacity: float, max_rate: float = math.inf) -> None:
         self.total_amount = 0.0
-        self._loop, self._capacity, self._max_rate = loop, capacity, max_rate
+        self._loop = loop
+        self._capacity = capacity
+        self._max_rate = max_rate
         self._served = self._rate = self._update_time = 0.0
         self._users: list[tuple[float, int, asyncio.Future[None]]] = []
         self._sequence = itertools.count()
@@ -77,7 +79,8 @@ class RateLimit:
 
     def try_acquire(self, now: float) -> bool:
         refill = (now - self._update_time) * self._rate
-        self._token_count, self._update_time = min(self._rate, self._token_count + refill), now
+        self._token_count = min(self._rate, self._token_count + refill)
+        self._update_time = now
         if self._token_count < 1:
             return False
         self._token_count -= 1

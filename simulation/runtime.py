@@ -1,4 +1,4 @@
-"""The `Runtime` of a simulated invocation, which also serves as the `Agent` of a client."""
+"""The `Runtime` of a simulated invocation. It is also the `WorkerLauncher` of a client."""
 
 from __future__ import annotations
 
@@ -6,9 +6,9 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, cast
 
-from scatterfit.billing import MEMORY_MB_PER_VCPU, WORKER_BYTES_PER_SECOND
-from scatterfit.data.interface import RowBatch
-from scatterfit.models.interface import Model
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU, WORKER_BYTES_PER_SECOND
+from scatterfit.core.model import Model
+from scatterfit.core.rows import RowBatch
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
@@ -42,7 +42,9 @@ class SimulatedRuntime(Process):
         is_function: bool = False,
     ) -> None:
         super().__init__(world.loop, name)
-        self.world, self.agent_id, self.invocation = world, name, invocation
+        self.world = world
+        self.launcher_id = name
+        self.invocation = invocation
         self.is_function = is_function
         self.buckets: Sequence[str] = world.buckets
         self.random = world.create_random(name)
@@ -58,7 +60,8 @@ class SimulatedRuntime(Process):
         self.report: InvocationReport | None = None
         self.has_died: asyncio.Future[bool] = world.loop.create_future()
         self.clock_offset_seconds = self.cut_off_end_time = self._charged_seconds = 0.0
-        self._serial_lock, self._invoker_lock = asyncio.Lock(), asyncio.Lock()
+        self._serial_lock = asyncio.Lock()
+        self._invoker_lock = asyncio.Lock()
         self._has_invoker = not is_function
         self.has_kernels = asyncio.Event()
 
@@ -125,7 +128,8 @@ class SimulatedRuntime(Process):
     async def run_on_rows(
         self, function: Callable[[Iterable[RowBatch]], Result], batches: AsyncIterator[RowBatch]
     ) -> Result:
-        workload, received = self.world.scenario.workload, []
+        workload = self.world.scenario.workload
+        received = []
         async with self._serial_lock:
             async for batch in batches:
                 fraction = batch.round_fraction if isinstance(batch, Batch) else REAL_BATCH_FRACTION

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from scatterfit.config.job import LimitsConfig
-from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.faults import Fault
 from simulation.jobs import RandomJob
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, WorkersConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.models.interface import KERNEL_VERSION
+from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service import submission
 

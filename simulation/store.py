@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 import xxhash
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 from scatterfit.emulator.store.latency import (
     READ_QUANTILES_MS,
     WRITE_QUANTILES_MS,
@@ -76,7 +76,9 @@ class SimulatedStore:
         self.request_counts: Counter[tuple[str, str, int]] = Counter()
         """By object kind, method and status."""
         self.stored_bytes = 0
-        self._world, self._loop, self._random = world, world.loop, world.create_random("store")
+        self._world = world
+        self._loop = world.loop
+        self._random = world.create_random("store")
         self.corrupts_bodies = any(fault.kind == "corrupt_body" for fault in scenario.faults)
         self._corrupt_body_hashes: set[int] = set()
         self._scale = scenario.workload.byte_scale
@@ -88,7 +90,8 @@ class SimulatedStore:
         )
 
     def write_object(self, location: Location, data: bytes, hidden_seconds: float = 0.0) -> None:
-        etag, now = f'"{xxhash.xxh3_64_hexdigest(data)}"', self._loop.now
+        etag = f'"{xxhash.xxh3_64_hexdigest(data)}"'
+        now = self._loop.now
         info = ObjectInfo(location.key, len(data), etag, EPOCH_SECONDS + now)
         self.objects[location] = StoredObject(data, info, now + hidden_seconds)
 
@@ -147,7 +150,7 @@ class SimulatedStore:
         for key in argument if method == "delete" else [location.key]:
             self._world.record_request(
                 Request(
-                    agent=agent.agent_id,
+                    agent=agent.launcher_id,
                     method=method,
                     bucket=location.bucket,
                     key=key,
@@ -192,7 +195,8 @@ class SimulatedStore:
     def _execute_request(
         self, method: Method, location: Location, argument: Any, fault: Fault | None
     ) -> tuple[int, object]:
-        kind, stored = fault and fault.kind, self.objects.get(location)
+        kind = fault and fault.kind
+        stored = self.objects.get(location)
         if method in WRITES:
             if method == "create" and stored is not None:
                 return 412, None

@@ -8,7 +8,7 @@ from random import Random
 from typing import NamedTuple
 from unittest.mock import patch
 
-from scatterfit.billing import RequestCounts, Usage
+from scatterfit.core.billing import RequestCounts, Usage
 from scatterfit.storage.interface import Location
 from simulation.clients import Clients
 from simulation.damage import ObjectDamage
@@ -30,7 +30,7 @@ SCALED_CONSTANTS = (
     ("scatterfit.storage.hedging", "WORKER_BYTES_PER_SECOND"),
     ("scatterfit.worker.replica", "DELTA_LATENCY_BYTES"),
     ("scatterfit.protocol.outputs", "MIN_SLOT_SIZE"),
-    ("scatterfit.worker.supervisor", "MIN_PROGRESS_BYTES"),
+    ("scatterfit.worker.liveness.supervisor", "MIN_PROGRESS_BYTES"),
 )
 """The constants that production code compares with the length of a real buffer."""
 
@@ -110,7 +110,9 @@ class World:
         return Snapshot(self.loop.now, usage, self.store.request_counts.copy())
 
     def run_to_end(self) -> None:
-        loop, functions, scenario = self.loop, self.functions, self.scenario
+        loop = self.loop
+        functions = self.functions
+        scenario = self.scenario
         submitter = self.clients.start_all()
         loop.run_until(submitter.done, scenario.timeout_seconds)
         for agent in self.clients.agents:

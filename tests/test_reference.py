@@ -3,15 +3,15 @@ import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.core.grid import create_grid
+from scatterfit.core.model import sum_statistics
 from scatterfit.data.dataset import inspect_files
 from scatterfit.data.listing import list_local_files
 from scatterfit.data.local import LocalStorage
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.grid import create_grid
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.export import export_model, load_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface import sum_statistics
 from scatterfit.reference import choose_thread_count, run_reference
 from tests.models.helpers import train_rounds
 

@@ -16,12 +16,12 @@ from concurrent.futures import ThreadPoolExecutor
 from benchmarks.peers import sample
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.criteo import parse_lines
-from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.core.schedule import Interval
+from scatterfit.data.text.criteo import parse_lines
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import compile_kernels, create_model
-from scatterfit.models.schedule import Interval
 from scatterfit.reference import run_rounds
 
 PREFETCH_COUNT = 4
@@ -31,7 +31,9 @@ class SampleReader:
     """Generates and parses rows on the threads of `executor`, and times both steps."""
 
     def __init__(self, arguments, executor: ThreadPoolExecutor) -> None:
-        self._arguments, self._executor, self._lock = arguments, executor, threading.Lock()
+        self._arguments = arguments
+        self._executor = executor
+        self._lock = threading.Lock()
         self.totals = Counter()
         self.evaluation_start_time = None
 

@@ -8,7 +8,7 @@ A rented core is taken to be as fast as the measured one, and download and train
 from typing import NamedTuple
 
 from benchmarks.peers.sample import TOTAL_ROW_COUNT
-from scatterfit.billing import USD_PER_GET
+from scatterfit.core.billing import USD_PER_GET
 
 INPUT_BYTES = 400e9
 REQUEST_BYTES = 8 * 2**20

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from scatterfit.data.columns import Columns
-from scatterfit.data.criteo import parse_lines
-from scatterfit.data.interface import RowBatch
-from scatterfit.data.synthetic import Workload, compute_true_probabilities, generate_text
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.columns import Columns
+from scatterfit.data.synthetic.logs import Workload, compute_true_probabilities, generate_text
+from scatterfit.data.text.criteo import parse_lines
 
 WORKLOAD = Workload(seed=20270107)
 COLUMNS = Columns(WORKLOAD.field_count, WORKLOAD.numeric_field_count)

@@ -23,7 +23,7 @@ from pyspark.sql import SparkSession
 from pyspark.sql.types import DoubleType, StructField, StructType
 
 from benchmarks.peers import sample
-from scatterfit.data.interface import RowBatch
+from scatterfit.core.rows import RowBatch
 
 SCHEMA = StructType([StructField("label", DoubleType()), StructField("features", VectorUDT())])
 

@@ -32,7 +32,8 @@ def measure_sequential(model_type: str, row_count: int) -> dict:
 def measure_shard(model_type: str, row_count: int) -> dict:
     arguments = create_arguments(row_count, f"--type={model_type}", f"--shard-count={SHARD_COUNT}")
     model = one_machine.prepare_model(arguments, sample.TOTAL_ROW_COUNT)[0]
-    count, start_time = max(1, round(row_count / CONTRIBUTION_ROW_COUNT)), time.process_time()
+    count = max(1, round(row_count / CONTRIBUTION_ROW_COUNT))
+    start_time = time.process_time()
     replica = model.create_replica()
     assert replica.learner.arrays  # Fills the table, as in every round after the first.
     with ThreadPoolExecutor(1) as executor:
@@ -46,7 +47,8 @@ def measure_shard(model_type: str, row_count: int) -> dict:
 
 def measure_peer(options: str, row_count: int) -> dict:
     arguments = ["--loss_function", "logistic", *options.split()]
-    batches, namespaces = sample.iterate_batches(range(row_count)), "f" * sample.COLUMNS.field_count
+    batches = sample.iterate_batches(range(row_count))
+    namespaces = "f" * sample.COLUMNS.field_count
     return {"cpu_seconds": vowpal_wabbit.run_process(arguments, batches, namespaces)["cpu_seconds"]}
 
 

@@ -18,8 +18,8 @@ import numba
 import numpy as np
 
 from benchmarks.peers import sample
-from scatterfit.data.interface import RowBatch
-from scatterfit.data.synthetic_distribution import build_distribution
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.synthetic.distribution import build_distribution
 
 MAX_BIT_COUNT = 26
 DIGIT_COUNT = 8
@@ -40,7 +40,8 @@ def list_entity_namespaces() -> str:
 
 def create_template(namespaces: str) -> tuple[np.ndarray, np.ndarray]:
     """Return a line of zeros in Vowpal Wabbit's format, and the offset of each field's digits."""
-    line, offsets = "-1", np.zeros(len(namespaces), np.int64)
+    line = "-1"
+    offsets = np.zeros(len(namespaces), np.int64)
     for name in sorted(set(namespaces)):
         line += f" |{name}"
         for index in np.flatnonzero(np.array(list(namespaces)) == name):
@@ -69,7 +70,8 @@ def run_process(options: list[str], batches: Iterable[RowBatch], namespaces: str
     command = [sys.executable, "-c", DRIVER, "--quiet", "-d", "/dev/stdin", *options]
     # NumPy requests huge pages for scatterfit's table. This does the same for the peer's.
     environment = os.environ | {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
-    template, format_seconds = create_template(namespaces), 0.0
+    template = create_template(namespaces)
+    format_seconds = 0.0
     before = resource.getrusage(resource.RUSAGE_CHILDREN)
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment, pipesize=2**20

@@ -13,18 +13,18 @@ import numpy as np
 
 from benchmarks.quality import workloads
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary
+from scatterfit.core.rows import InputSummary
+from scatterfit.core.schedule import list_shard_intervals
 from scatterfit.errors import ModelError
-from scatterfit.models import undo_log
-from scatterfit.models.arrays import allocate_rows
+from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.defaults import resolve_model
-from scatterfit.models.initialization import initialize_values
-from scatterfit.models.logits import compute_logits
+from scatterfit.models.fm import undo_log
+from scatterfit.models.fm.initialization import initialize_values
+from scatterfit.models.fm.logits import compute_logits
+from scatterfit.models.fm.shape import FM_SHAPE
+from scatterfit.models.fm.step_sizes import derive_step_settings
+from scatterfit.models.fm.training import train_batch
 from scatterfit.models.metrics import combine_evaluations, evaluate_logits
-from scatterfit.models.schedule import list_shard_intervals
-from scatterfit.models.shape import FM_SHAPE
-from scatterfit.models.step_sizes import derive_step_settings
-from scatterfit.models.training import train_batch
 
 MOMENTA = {"mean": 0.0, "momentum": 0.8, "saturation": 0.5}
 COLUMN_GROUPS = [0, 1, 1, 1, 1, 1, 1, 1, 0, 1]
@@ -48,13 +48,16 @@ def train_shard(table, batches, settings, collinearity, totals):
 def measure_improvement(rule, workload, shard_count, round_count, row_count):
     summary = InputSummary(workload.field_count, 0, row_count, workload.click_rate)
     _, sequential = resolve_model(MODEL, TrainingConfig(shard_count=1), summary)
-    settings, collinearity = derive_step_settings(sequential, summary), 1.5 * workload.field_count
+    settings = derive_step_settings(sequential, summary)
+    collinearity = 1.5 * workload.field_count
     table = allocate_rows(MODEL.parameter_count // 8, FM_SHAPE.column_count)
     initialize_values(table, range(len(table)), FM_SHAPE, 0)
-    velocity, read = np.zeros((len(table), 8)), workloads.create_reader(workload, row_count, False)
+    velocity = np.zeros((len(table), 8))
+    read = workloads.create_reader(workload, row_count, False)
     training = TrainingConfig(shard_count=shard_count, round_count=round_count)
     for round_index in range(1, round_count + 1):
-        totals, scale = np.zeros((len(table), 14)), 1 / shard_count
+        totals = np.zeros((len(table), 14))
+        scale = 1 / shard_count
         for shard_index in range(shard_count):
             batches = read(list_shard_intervals(training, round_index, shard_index))
             train_shard(table, batches, settings, collinearity, totals)

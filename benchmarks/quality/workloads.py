@@ -8,21 +8,22 @@ import numpy as np
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.columns import Columns
-from scatterfit.data.criteo import parse_lines
-from scatterfit.data.interface import InputSummary
-from scatterfit.data.synthetic_rows import compute_true_probabilities, generate_text
-from scatterfit.data.synthetic_workload import Workload
+from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import InputSummary
+from scatterfit.data.features.columns import Columns
+from scatterfit.data.synthetic.rows import compute_true_probabilities, generate_text
+from scatterfit.data.synthetic.workload import Workload
+from scatterfit.data.text.criteo import parse_lines
 from scatterfit.errors import ModelError
-from scatterfit.grid import create_grid
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.logits import compute_logits
-from scatterfit.models.shape import ROW_SHAPES
+from scatterfit.models.fm.logits import compute_logits
+from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.reference import run_rounds
 
 BATCH_ROW_COUNT = 16_000
-HOLDOUT_ROW_COUNT, EXPECTATION_ROW_COUNT = 2_000_000, 400_000
+HOLDOUT_ROW_COUNT = 2_000_000
+EXPECTATION_ROW_COUNT = 400_000
 
 
 def define_workload(seed, numeric_count, categorical_count, click_rate, **settings):
@@ -117,15 +118,14 @@ def describe_holdout(workload, row_count):
 
 def measure_expected_improvement(workload, replica, model, count):
     tensors = replica.learner.export_tensors()
-    table, bias = tensors["parameters"].copy(), float(tensors["bias"][0])
+    table = tensors["parameters"].copy()
+    bias = float(tensors["bias"][0])
     batches = generate_batches(workload, range(count), count, True)
     logits = np.concatenate(
         [compute_logits(table, ROW_SHAPES[model.type], bias, batch) for batch in batches]
     )
-    probabilities, logits = (
-        compute_true_probabilities(workload, 0, count, count, True),
-        logits.astype(float),
-    )
+    probabilities = compute_true_probabilities(workload, 0, count, count, True)
+    logits = logits.astype(float)
     return np.mean(
         np.logaddexp(0, bias) - np.logaddexp(0, logits) + probabilities * (logits - bias)
     )
@@ -153,7 +153,8 @@ def train_model(
     except ModelError:
         return Result(-math.inf, -math.inf, math.nan, math.inf, training)
     base_loss, rate_ratio = describe_holdout(workload, holdout_count)
-    loss, calibration = result.metrics.log_loss, result.metrics.calibration or math.nan
+    loss = result.metrics.log_loss
+    calibration = result.metrics.calibration or math.nan
     expected = measure_expected_improvement(
         workload, result.replica, model, min(holdout_count, EXPECTATION_ROW_COUNT)
     )

@@ -10,7 +10,8 @@ TYPICAL_DEVIATION_MINUTES = 10
 class DeliveryModel(nn.Module):
     def __init__(self, summary, hash_bucket_count, hidden_width):
         super().__init__()
-        self.numeric_count, self.mean_minutes = summary.numeric_count, summary.positive_rate
+        self.numeric_count = summary.numeric_count
+        self.mean_minutes = summary.positive_rate
         categorical_count = summary.field_count - summary.numeric_count
         self.embedding = nn.Embedding(hash_bucket_count, EMBEDDING_WIDTH)
         nn.init.normal_(self.embedding.weight, std=0.01)

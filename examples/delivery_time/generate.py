@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 
 COLUMNS = ["minutes", "distance_km", "item_count", "hour", "restaurant", "courier"]
-RESTAURANT_COUNT, COURIER_COUNT = 2000, 500
+RESTAURANT_COUNT = 2000
+COURIER_COUNT = 500
 
 
 def generate_rows(row_count):
@@ -15,7 +16,8 @@ def generate_rows(row_count):
     restaurants = random.zipf(1.2, row_count) % RESTAURANT_COUNT
     couriers = random.integers(COURIER_COUNT, size=row_count)
     distances = random.gamma(3, 1, row_count).round(2)
-    item_counts, hours = 1 + random.poisson(2, row_count), random.integers(10, 23, row_count)
+    item_counts = 1 + random.poisson(2, row_count)
+    hours = random.integers(10, 23, row_count)
     preparation = random.uniform(5, 25, RESTAURANT_COUNT)[restaurants] + item_counts
     pace = random.uniform(2, 5, COURIER_COUNT)[couriers] * np.where(abs(hours - 18) <= 1, 1.4, 1)
     minutes = (preparation + distances * pace + random.normal(0, 3, row_count)).round(1)

@@ -15,8 +15,10 @@ from simulation.checker.ledger import Commit, Ledger
 
 
 def check_commit(ledger: Ledger, round_index: int, body: bytes, time: float) -> None:
-    manifest, parent = decode_record(body), ledger.commits.get(round_index - 1)
-    name, parameters = f"manifest {round_index}", []
+    manifest = decode_record(body)
+    parent = ledger.commits.get(round_index - 1)
+    name = f"manifest {round_index}"
+    parameters = []
     if ledger.require(round_index == 0 or parent, 2, f"{name} precedes its parent"):
         parent_digest = parent.manifest.digest if parent else ledger.get_spec().digest
         ledger.require(manifest.fields["parent_digest"] == parent_digest, 2, f"{name} is unchained")
@@ -90,7 +92,8 @@ def _check_trace(
 
 def _check_result(ledger: Ledger, fields: dict[str, Any], parent: Commit) -> None:
     _read_outputs(ledger, ledger.round_count + 1, fields, "evaluation", parent)
-    evaluation, expected = fields["evaluation"], ledger.history.reference_digest
+    evaluation = fields["evaluation"]
+    expected = ledger.history.reference_digest
     if ledger.history.has_trace_model:
         expected = f"{parent.compute_fingerprint():016x}"
         is_uniform = evaluation["metrics"]["log_loss"] == 1

@@ -51,16 +51,19 @@ def decode_record(data: bytes) -> Record:
 
 def decode_output(data: bytes) -> Output:
     """Find the slots by their headers, so that no slot size has to be known."""
-    offsets, headers = [], []
+    offsets = []
+    headers = []
     for match in re.finditer(b"SCFT", data[: -HEADER_PREFIX.size]):
         _, _, size, checksum = HEADER_PREFIX.unpack_from(data, match.start())
         start = match.start() + HEADER_PREFIX.size
         if xxhash.xxh3_64_intdigest(data[start : start + size]) == checksum:
             offsets.append(match.start())
             headers.append(msgspec.msgpack.decode(data[start : start + size]))
-    payloads, slot_ends = [], [*offsets[1:], headers[0][7]]
+    payloads = []
+    slot_ends = [*offsets[1:], headers[0][7]]
     for offset, slot_end, header in zip(offsets, slot_ends, headers, strict=True):
-        size, overflow_offset = header[5], header[7]
+        size = header[5]
+        overflow_offset = header[7]
         inline = data[offset + HEADER_SIZE : slot_end][:size]
         payloads.append(inline + data[overflow_offset : overflow_offset + size - len(inline)])
     identity, (shard_start, shard_end, contribution_hash, statistics) = headers[0][:2]

@@ -71,7 +71,8 @@ def check_verification(ledger: Ledger) -> None:
 
 
 def check_liveness(ledger: Ledger) -> None:
-    history, state = ledger.history, ledger.history.final_state
+    history = ledger.history
+    state = ledger.history.final_state
     message = f"the run ended as {state}, expected one of {history.expected_states}"
     ledger.require(state in history.expected_states, 5, message)
     has_result = ledger.spec is not None and ledger.round_count + 1 in ledger.commits

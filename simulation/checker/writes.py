@@ -14,7 +14,8 @@ PERMANENT_KEY = re.compile(r"spec\.json|result\.json|(manifests|control|pruned|b
 
 
 def replay_writes(ledger: Ledger) -> None:
-    prefix, first_request_times = f"runs/{ledger.history.run_id}/", {"": -math.inf}
+    prefix = f"runs/{ledger.history.run_id}/"
+    first_request_times = {"": -math.inf}
     for request in ledger.history.requests:
         first_time = first_request_times.setdefault(request.agent, request.time)
         if request.status != 200 or not request.key.startswith(prefix):
@@ -82,7 +83,8 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
     if match is None:
         ledger.require(False, 2, f"{key} was deleted")
         return
-    round_index, step = int(match[1]), match[2]
+    round_index = int(match[1])
+    step = match[2]
     generation = _get_generation(key)
     commit = ledger.commits.get(round_index)
     if commit is None:

@@ -6,21 +6,22 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from scatterfit.config.job import Job as Job
     from scatterfit.config.job import load_job as load_job
-    from scatterfit.data.synthetic import generate_logs as generate_logs
-    from scatterfit.data.synthetic_workload import Workload as Workload
+    from scatterfit.data.synthetic.logs import generate_logs as generate_logs
+    from scatterfit.data.synthetic.workload import Workload as Workload
     from scatterfit.errors import InvalidInputError as InvalidInputError
     from scatterfit.errors import InvalidJobError as InvalidJobError
     from scatterfit.errors import ScatterfitError as ScatterfitError
     from scatterfit.models.export import load_model as load_model
-    from scatterfit.service.deployment.operations import deploy as deploy
-    from scatterfit.service.deployment.operations import remove_deployment as remove_deployment
-    from scatterfit.service.deployment.settings import Deployment as Deployment
+    from scatterfit.nightly.operations import export_promoted as export_promoted
+    from scatterfit.nightly.operations import list_models as list_models
+    from scatterfit.nightly.operations import list_schedules as list_schedules
+    from scatterfit.nightly.operations import schedule as schedule
+    from scatterfit.nightly.operations import unschedule as unschedule
+    from scatterfit.planner.plans import Plan as Plan
+    from scatterfit.platforms.aws.operations import deploy as deploy
+    from scatterfit.platforms.aws.operations import remove_deployment as remove_deployment
+    from scatterfit.platforms.aws.settings import Deployment as Deployment
     from scatterfit.service.lifecycle import RunChanges as RunChanges
-    from scatterfit.service.nightly.operations import export_promoted as export_promoted
-    from scatterfit.service.nightly.operations import list_models as list_models
-    from scatterfit.service.nightly.operations import list_schedules as list_schedules
-    from scatterfit.service.nightly.operations import schedule as schedule
-    from scatterfit.service.nightly.operations import unschedule as unschedule
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
     from scatterfit.service.operations import get_logs as get_logs
@@ -30,8 +31,7 @@ if TYPE_CHECKING:
     from scatterfit.service.operations import prune as prune
     from scatterfit.service.operations import prune_all as prune_all
     from scatterfit.service.operations import verify as verify
-    from scatterfit.service.planner.operations import plan as plan
-    from scatterfit.service.planner.plans import Plan as Plan
+    from scatterfit.service.planning import plan as plan
     from scatterfit.service.report.page import write_report as write_report
     from scatterfit.service.status import RunResult as RunResult
     from scatterfit.service.training import resume as resume
@@ -42,14 +42,14 @@ if TYPE_CHECKING:
 # Every worker imports this package at its cold start, so the API loads on first use.
 _NAMES_BY_MODULE = {
     "config.job": ["Job", "load_job"],
-    "data.synthetic": ["generate_logs"],
-    "data.synthetic_workload": ["Workload"],
+    "data.synthetic.logs": ["generate_logs"],
+    "data.synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.export": ["load_model"],
-    "service.deployment.operations": ["deploy", "remove_deployment"],
-    "service.deployment.settings": ["Deployment"],
+    "platforms.aws.operations": ["deploy", "remove_deployment"],
+    "platforms.aws.settings": ["Deployment"],
     "service.lifecycle": ["RunChanges"],
-    "service.nightly.operations": [
+    "nightly.operations": [
         "export_promoted",
         "list_models",
         "list_schedules",
@@ -67,8 +67,8 @@ _NAMES_BY_MODULE = {
         "prune_all",
         "verify",
     ],
-    "service.planner.operations": ["plan"],
-    "service.planner.plans": ["Plan"],
+    "service.planning": ["plan"],
+    "planner.plans": ["Plan"],
     "service.report.page": ["write_report"],
     "service.status": ["RunResult"],
     "service.training": ["resume", "submit", "train", "train_reference"],

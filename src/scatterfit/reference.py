@@ -8,18 +8,13 @@ from itertools import islice
 from queue import SimpleQueue
 from typing import TypeVar
 
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import get_core_count
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.dataset import Dataset
-from scatterfit.data.interface import InputStorage, InputSummary, RowBatch
-from scatterfit.data.layout import build_layout, list_chunks, read_chunk
-from scatterfit.data.schema import check_skipped_row_count
-from scatterfit.data.staging import stage_shard
-from scatterfit.grid import Grid, create_grid
-from scatterfit.models.factory import create_model
-from scatterfit.models.interface import (
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import get_core_count
+from scatterfit.core.grid import Grid, create_grid
+from scatterfit.core.label_counts import check_trained_labels
+from scatterfit.core.model import (
     Contribution,
     Metrics,
     Model,
@@ -28,15 +23,20 @@ from scatterfit.models.interface import (
     Statistics,
     sum_statistics,
 )
-from scatterfit.models.label_counts import check_trained_labels
-from scatterfit.models.schedule import (
+from scatterfit.core.rows import InputStorage, InputSummary, RowBatch
+from scatterfit.core.schedule import (
     Interval,
     get_holdout_interval,
     list_check_intervals,
     list_shard_intervals,
     sum_first_epoch,
 )
-from scatterfit.models.skipped_rows import SkippedRowCounter
+from scatterfit.core.skipped_rows import SkippedRowCounter
+from scatterfit.data.dataset import Dataset
+from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
+from scatterfit.data.schema import check_skipped_row_count
+from scatterfit.data.staging.shards import stage_shard
+from scatterfit.models.factory import create_model
 from scatterfit.models.warm_start import BaseVersion, apply_warm_start
 
 MEMORY_PER_THREAD = 2**28
@@ -149,7 +149,7 @@ def _create_reader(
                 yield read_chunk(layout, chunk, storage)
 
     shards = range(grid.shard_count if dataset.needs_staging else 0)
-    layout = build_layout(dataset, list(executor.map(stage_input, shards)))
+    layout = build_input_index(dataset, list(executor.map(stage_input, shards)))
     return read_intervals
 
 
@@ -162,7 +162,10 @@ class _Run:
     def __init__(
         self, model: Model, grid: Grid, trainers: Executor, mergers: Executor, replica_count: int
     ) -> None:
-        self._model, self._grid, self._trainers, self._mergers = model, grid, trainers, mergers
+        self._model = model
+        self._grid = grid
+        self._trainers = trainers
+        self._mergers = mergers
         self._states: list[SliceState | None] = [None] * grid.shard_count
         self.history: list[Statistics] = []
         self.replicas = list(trainers.map(lambda _: model.create_replica(), range(replica_count)))
@@ -220,7 +223,8 @@ class _Run:
 
     def _sum_sections(self, contributions: list[Sequence[Buffer]]) -> list[Buffer]:
         """Return the partial sum of one shard group for every slice."""
-        indices, columns = range(len(self._grid.slice_groups)), zip(*contributions, strict=True)
+        indices = range(len(self._grid.slice_groups))
+        columns = zip(*contributions, strict=True)
         groups = self._mergers.map(self._model.sum_sections, indices, columns)
         return [partial_sum for group in groups for partial_sum in group]
 

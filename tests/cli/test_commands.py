@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from scatterfit.cli import display
-from scatterfit.models.interface import Metrics
+from scatterfit.core.model import Metrics
 from scatterfit.service.status import RunResult
 from tests.jobs import COMMAND, run_command, run_json_command, write_job
 

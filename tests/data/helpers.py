@@ -1,4 +1,4 @@
-"""Rows, files and an independent implementation of docs/feature-hashing.md."""
+"""Rows, files and an independent implementation of docs/reference/feature-hashing.md."""
 
 import math
 import random
@@ -10,11 +10,11 @@ from itertools import pairwise
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.columns import get_columns
+from scatterfit.core.rows import InputFile
 from scatterfit.data.dataset import inspect_files
-from scatterfit.data.interface import InputFile
-from scatterfit.data.layout import build_layout, list_chunks, read_chunk
-from scatterfit.data.staging import stage_shard
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
+from scatterfit.data.staging.shards import stage_shard
 
 CONFIG = DataConfig(train="unused")
 COLUMNS = get_columns(CONFIG)
@@ -116,7 +116,7 @@ def create_layout(storage, shard_count=3, config=CONFIG, **arguments):
     dataset = inspect_files(storage.files, config, storage, **arguments)
     shard_indices = range(shard_count if dataset.needs_staging else 0)
     staged = [stage_shard(dataset, index, shard_count, storage) for index in shard_indices]
-    return build_layout(dataset, staged)
+    return build_input_index(dataset, staged)
 
 
 def read_intervals(layout, storage, positions=()):

@@ -6,9 +6,9 @@ import msgspec
 import pytest
 import zstandard
 
+from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset, inspect_files
-from scatterfit.data.interface import InputSummary
-from scatterfit.data.synthetic import Workload, generate_text
+from scatterfit.data.synthetic.logs import Workload, generate_text
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import CONFIG, MemoryStorage, generate_lines, join_lines
 

@@ -10,11 +10,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from scatterfit.core.rows import RowOptions
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.interface import RowOptions
-from scatterfit.data.layout import list_chunks, read_chunk
-from scatterfit.data.order import RowOrder
-from scatterfit.data.parts import concatenate_batches
+from scatterfit.data.input_index import list_chunks, read_chunk
+from scatterfit.data.order.row_order import RowOrder
+from scatterfit.data.staging.parts import concatenate_batches
 from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
@@ -57,9 +57,9 @@ def test_mixed_formats_give_each_row_once_in_order(
     with (
         patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", small_input_size),
         patch("scatterfit.data.dataset.MAX_DIRECT_ROW_GROUP_SIZE", max_row_group_size),
-        patch("scatterfit.data.layout.CHUNK_SIZE", 300),
+        patch("scatterfit.data.input_index.CHUNK_SIZE", 300),
         patch("scatterfit.data.compression.BLOCK_SIZE", 200),
-        patch("scatterfit.data.staging.PART_SIZE", 100),
+        patch("scatterfit.data.staging.shards.PART_SIZE", 100),
     ):
         layout = create_layout(storage, shard_count, CONFIG)
         assert list(chain(*read_intervals(layout, storage, positions))) == compute_expected_rows(

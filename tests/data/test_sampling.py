@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.core.rows import RowOptions
 from scatterfit.data import sampling
 from scatterfit.data.dataset import inspect_files
-from scatterfit.data.interface import RowOptions
 from scatterfit.data.listing import list_local_files
 from scatterfit.data.local import LocalStorage
 from scatterfit.errors import InvalidInputError

@@ -17,7 +17,7 @@ from scatterfit.emulator.faults.log import read_injections
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.emulator.store.history import read_writes
 from scatterfit.errors import DamagedVersionError, RunEndedError
-from scatterfit.service.nightly.warm_start import may_warm_start
+from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.service.status import RunResult
 from simulation.checker import check_history
 from simulation.history import Damage, History, Request, StatusRead, VersionRead
@@ -37,7 +37,9 @@ def read_versions(run_id, platform):
     reads = []
 
     def record_read(version, **fields):
-        reads.append(VersionRead(agent="reader", end_time=time.time(), version=version, **fields))
+        reads.append(
+            VersionRead(launcher="reader", end_time=time.time(), version=version, **fields)
+        )
 
     while True:
         try:
@@ -54,7 +56,8 @@ def read_versions(run_id, platform):
 
 def train_with_reader(job, platform):
     """Return the result, and a history with the reads of the client and the reader."""
-    status_reads, readers = [], []
+    status_reads = []
+    readers = []
 
     def record_status(status):
         if not readers:
@@ -62,7 +65,7 @@ def train_with_reader(job, platform):
         # The callback does not tell when the read began, so only its order and end are checked.
         fields = {name: getattr(status, name) for name in ("state", "version", "model_digest")}
         times = {"start_time": -math.inf, "end_time": time.time()}
-        status_reads.append(StatusRead(agent="client", reason=status.reason, **times, **fields))
+        status_reads.append(StatusRead(launcher="client", reason=status.reason, **times, **fields))
 
     with ThreadPoolExecutor(1) as executor:
         result = scatterfit.train(job, platform=platform, on_progress=record_status)
@@ -100,7 +103,8 @@ def list_damage(directory, run_id):
 
 
 def run_checked_job(job_path):
-    job, directory = load_job(job_path), job_path.parent / ".scatterfit"
+    job = load_job(job_path)
+    directory = job_path.parent / ".scatterfit"
     reference_digest = compute_reference_digest(job, directory)
     config = msgspec.structs.replace(job.emulator, record_history=True)
     with open_local_emulator(directory, config) as platform:
@@ -114,7 +118,7 @@ def run_checked_job(job_path):
     history.running_agents = [r.request_id for r in usage.invocations if r.outcome == "running"]
     # Without reads, a worker's first write does not show when it started, so writers are unnamed.
     history.requests = [
-        Request(status=200, **msgspec.structs.asdict(write) | {"agent": ""})
+        Request(status=200, **msgspec.structs.asdict(write) | {"launcher": ""})
         for write in read_writes(directory / "store")
     ]
     faults = read_injections(directory / "store", result.run_id)

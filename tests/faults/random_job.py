@@ -5,7 +5,7 @@ from random import Random
 import tomli_w
 
 import scatterfit
-from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.jobs import draw_job, draw_optional_keys
 from simulation.logs import create_log_files
 from tests.faults.checked_run import open_fault_free_emulator

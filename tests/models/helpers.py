@@ -3,11 +3,11 @@
 import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
+from scatterfit.core.model import sum_statistics
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface import sum_statistics
 
 SUMMARY = InputSummary(field_count=4, numeric_count=0, row_count=1000, positive_rate=0.5)
 
@@ -47,7 +47,9 @@ def misalign(data):
 
 def train_rounds(model, grid, batch, round_count):
     """Return the replica, the slice states and the history after training on `batch`."""
-    replica, states, history = model.create_replica(), [None] * grid.shard_count, []
+    replica = model.create_replica()
+    states = [None] * grid.shard_count
+    history = []
     parts = iter(split_batch(batch, round_count * grid.shard_count))
     for _ in range(round_count):
         results = [replica.train_shard([next(parts)], k, history) for k in range(grid.shard_count)]

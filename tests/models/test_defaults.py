@@ -29,10 +29,8 @@ def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
     [(900, 5_000_000, 12), (900, 10**8, 1), (2 * 10**7, 5 * 10**7, 4), (10**9, 5 * 10**7, 12)],
 )
 def test_one_shard_commits_a_large_table_less_often(row_count, parameter_count, expected):
-    model, summary = (
-        ModelConfig(parameter_count=parameter_count),
-        replace(SUMMARY, row_count=row_count),
-    )
+    model = ModelConfig(parameter_count=parameter_count)
+    summary = replace(SUMMARY, row_count=row_count)
     assert resolve_model(model, TrainingConfig(shard_count=1), summary)[1].round_count == expected
 
 

@@ -3,7 +3,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
 from tests.models.helpers import build_model, generate_batch, train_rounds
 
 SCRIPT = """

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from scatterfit.models.interface import Metrics
+from scatterfit.core.model import Metrics
 from scatterfit.models.metrics import combine_evaluations, evaluate_logits
 
 
@@ -15,7 +15,8 @@ def test_metrics_match_their_definitions_for_any_shard_count():
     logits = random.normal(-2, 1, 3000)
     probabilities = 1 / (1 + np.exp(-logits))
     labels = random.random(3000) < probabilities
-    metrics, rate = compute_metrics(logits, labels), labels.mean()
+    metrics = compute_metrics(logits, labels)
+    rate = labels.mean()
     log_loss = np.mean(np.logaddexp(0, logits) - labels * logits)
     entropy = -rate * np.log(rate) - (1 - rate) * np.log(1 - rate)
     assert metrics.log_loss == pytest.approx(log_loss)

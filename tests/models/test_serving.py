@@ -15,7 +15,7 @@ import pytest
 import zstandard
 
 import scatterfit
-from scatterfit.data.synthetic import generate_text
+from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.errors import InvalidInputError
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -114,8 +114,8 @@ def test_documented_scorer_reproduces_predict(directory, model_type, tmp_path):
     program = "\n".join(
         [
             "import csv, sys; sys.modules['scatterfit'] = None",
-            read_python_block("feature-hashing.md", "Specification"),
-            read_python_block("serving.md", "A scorer in NumPy"),
+            read_python_block("reference/feature-hashing.md", "Specification"),
+            read_python_block("guides/serving.md", "A scorer in NumPy"),
             "print(*Scorer(sys.argv[1]).score_rows(list(csv.DictReader(sys.stdin))))",
         ]
     )
@@ -125,12 +125,12 @@ def test_documented_scorer_reproduces_predict(directory, model_type, tmp_path):
 
 
 def test_documented_vectors_match_the_specification_and_the_parser():
-    from scatterfit.data.columns import Columns
-    from scatterfit.data.criteo import parse_lines
+    from scatterfit.data.features.columns import Columns
+    from scatterfit.data.text.criteo import parse_lines
 
     specification = {}
-    exec(read_python_block("feature-hashing.md", "Specification"), specification)
-    page = (DOCS / "feature-hashing.md").read_text()
+    exec(read_python_block("reference/feature-hashing.md", "Specification"), specification)
+    page = (DOCS / "reference/feature-hashing.md").read_text()
     vectors = re.findall(r"^\| (\d+) \| (?:`(.*)`|\(empty\)) \| `(0x\w+)` \|", page, re.MULTILINE)
     assert len(vectors) > 10
     for index, text, expected in ((int(i), text, int(h, 16)) for i, text, h in vectors):

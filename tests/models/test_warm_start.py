@@ -1,11 +1,11 @@
 import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
+from scatterfit.core.model import SliceState, sum_statistics
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface import SliceState, sum_statistics
 from scatterfit.models.warm_start import apply_warm_start
 
 SHARDS = range(2)
@@ -14,7 +14,8 @@ SHARDS = range(2)
 class MemoryBaseVersion:
     def __init__(self, states):
         copies = [SliceState(bytes(s.parameters), bytes(s.optimizer_state)) for s in states]
-        self.slice_count, self.read_state = len(states), copies.__getitem__
+        self.slice_count = len(states)
+        self.read_state = copies.__getitem__
 
     def read_parameters(self, slice_index):
         return self.read_state(slice_index).parameters

@@ -8,8 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from scatterfit.core.model import Statistics
 from scatterfit.errors import CorruptObjectError
-from scatterfit.models.interface import Statistics
 from scatterfit.protocol import outputs
 from scatterfit.protocol.coverage import (
     check_complete,
@@ -78,9 +78,11 @@ class CorruptingStore(MemoryStore):
 
 
 def read_stored_section(encoded, slot_sizes, section_index, store_type=MemoryStore):
-    client, location = StoreClient(store_type(), Random(0)), Location("bucket", "key")
+    client = StoreClient(store_type(), Random(0))
+    location = Location("bucket", "key")
     reader = outputs.RoundOutputs(Mock(client=client), None, 0)
-    reader.get_location, reader.get_identity = lambda _: location, lambda _: IDENTITY
+    reader.get_location = lambda _: location
+    reader.get_identity = lambda _: IDENTITY
     reader.get_slot_sizes = lambda _: slot_sizes
 
     async def write_and_read():

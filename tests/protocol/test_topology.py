@@ -3,7 +3,7 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.topology import Step, Task, Topology
 

@@ -22,11 +22,11 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.faults import FaultRule
-from scatterfit.data.interface import InputFile
-from scatterfit.data.synthetic import generate_text
+from scatterfit.core.rows import InputFile
+from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.nightly.submission import submit_scheduled_job
 from scatterfit.service.connection import Connection
-from scatterfit.service.nightly.submission import submit_scheduled_job
 from scatterfit.storage.interface import Location
 
 EMULATOR = EmulatorConfig(

@@ -1,4 +1,4 @@
-"""Runs in an in-memory store, and an agent that only records its invocations."""
+"""Runs in an in-memory store, and a launcher that only records its invocations."""
 
 import asyncio
 from random import Random
@@ -6,8 +6,8 @@ from random import Random
 import msgspec
 
 from scatterfit.config.job import load_job
+from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.errors import FunctionError
-from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
 from scatterfit.protocol.manifest import Evaluation, Manifest
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes, encode_object
@@ -36,9 +36,11 @@ async def run_other_tasks(step_count):
         await asyncio.sleep(0)
 
 
-class RecordingAgent:
-    def __init__(self, agent_id="client", time=0.0, is_failing=False):
-        self.agent_id, self.time, self.is_failing = agent_id, time, is_failing
+class RecordingLauncher:
+    def __init__(self, launcher_id="client", time=0.0, is_failing=False):
+        self.launcher_id = launcher_id
+        self.time = time
+        self.is_failing = is_failing
         self.invocations = []
 
     def get_wall_time(self):
@@ -92,5 +94,5 @@ async def start_idle_run(store=None, run_id="run", **tables):
         needs_staging=False,
     )
     return await start_run(
-        RecordingAgent(), StoreClient(store or MemoryStore(lambda: 0.0), Random(0)), spec
+        RecordingLauncher(), StoreClient(store or MemoryStore(lambda: 0.0), Random(0)), spec
     )

@@ -16,7 +16,8 @@ compilation.start_compilation(model)
 
 
 def run_script(text, **variables):
-    command, environment = [sys.executable, "-c", START + text], os.environ | variables
+    command = [sys.executable, "-c", START + text]
+    environment = os.environ | variables
     return subprocess.check_output(command, env=environment, text=True)
 
 

@@ -136,7 +136,7 @@ def test_training_rows_of_one_class_are_refused(label):
 
 def test_workers_decide_on_one_class_from_all_rows(monkeypatch):
     monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.statistics.SAMPLE_SIZE", 64)
+    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 64)
     rows = generate_rows(2000, click_rate=0)
     click = {"label": 1, "ad_id": 7}
     write_files(
@@ -176,7 +176,7 @@ def test_random_subset_of_the_training_rows_is_noted(caplog):
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_file_outside_the_samples_is_compared_by_its_bytes(root, is_copy, caplog, monkeypatch):
     monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.statistics.SAMPLE_COUNT", 1)
+    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_COUNT", 1)
     first, second = (ENCODERS["csv"](generate_rows(1000, seed)) for seed in range(2))
     holdout = second if is_copy else second[:-3] + b"x\r\n"
     contents = {"train/0": first, "train/1": second, "holdout/0": holdout}

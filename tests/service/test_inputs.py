@@ -47,7 +47,8 @@ def small_holdout(job, tmp_path, monkeypatch):
 
 def test_workers_count_skipped_rows_like_the_reference(job):
     job["data"]["max_skipped_row_count"] = 30
-    result, reference = scatterfit.train(job), scatterfit.train_reference(job)
+    result = scatterfit.train(job)
+    reference = scatterfit.train_reference(job)
     assert result.model_digest == reference.model_digest
     for run in (result, reference):
         assert (run.row_count, run.skipped_row_count, run.holdout_skipped_row_count) == (

@@ -5,14 +5,14 @@ import asyncio
 import pytest
 
 from scatterfit.errors import InvalidJobError
+from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.garbage import remove_active_markers
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.lifecycle import RunChanges, cancel_run, resume_run
 from scatterfit.service.pruning import STALE_WORKER_SECONDS, prune_run
 from scatterfit.service.status import read_status
-from scatterfit.worker.watchdog import check_active_runs, list_active_runs
-from tests.service.runs import RecordingAgent, start_idle_run
+from tests.service.runs import RecordingLauncher, start_idle_run
 
 
 @pytest.fixture
@@ -25,49 +25,51 @@ def get_active_runs(run):
 
 
 def test_resume_applies_new_settings_and_does_not_count_idle_time(run):
-    agent = RecordingAgent(time=1e6)
-    cancelled = asyncio.run(cancel_run(agent, run))
+    launcher = RecordingLauncher(time=1e6)
+    cancelled = asyncio.run(cancel_run(launcher, run))
     changes = RunChanges(max_cost_usd=0.5, worker_count=9, memory_mb=2048)
-    control = asyncio.run(resume_run(agent, run, changes))
+    control = asyncio.run(resume_run(launcher, run, changes))
     assert (control.state, control.limits.max_cost_usd) == ("running", 0.5)
     assert control.spent_usd == cancelled.spent_usd
-    assert [invocation.fleet.memory_mb for invocation in agent.invocations] == [2048] * 4
+    assert [invocation.fleet.memory_mb for invocation in launcher.invocations] == [2048] * 4
 
 
 @pytest.mark.parametrize(("is_alive", "expected_count"), [(True, 0), (False, 4), (None, 4)])
 def test_resume_of_a_running_record_replaces_only_dead_workers(run, is_alive, expected_count):
-    agent = RecordingAgent(time=1e6)
-    asyncio.run(resume_run(agent, run, is_fleet_alive=is_alive))
-    assert len(agent.invocations) == expected_count
+    launcher = RecordingLauncher(time=1e6)
+    asyncio.run(resume_run(launcher, run, is_fleet_alive=is_alive))
+    assert len(launcher.invocations) == expected_count
 
 
 def test_concurrent_resumes_launch_one_fleet(run):
-    agents = [RecordingAgent(f"client-{index}") for index in range(3)]
+    launchers = [RecordingLauncher(f"client-{index}") for index in range(3)]
 
     async def cancel_and_resume():
-        await cancel_run(agents[0], run)
-        await asyncio.gather(*(resume_run(agent, run, is_fleet_alive=True) for agent in agents))
+        await cancel_run(launchers[0], run)
+        await asyncio.gather(
+            *(resume_run(launcher, run, is_fleet_alive=True) for launcher in launchers)
+        )
 
     asyncio.run(cancel_and_resume())
-    assert sum(len(agent.invocations) for agent in agents) == 4
+    assert sum(len(launcher.invocations) for launcher in launchers) == 4
 
 
 def test_resume_refuses_an_invalid_setting(run):
     with pytest.raises(InvalidJobError, match="memory_mb"):
-        asyncio.run(resume_run(RecordingAgent(), run, RunChanges(memory_mb=1)))
+        asyncio.run(resume_run(RecordingLauncher(), run, RunChanges(memory_mb=1)))
 
 
 def test_resume_that_cannot_invoke_leaves_the_run_resumable(run):
-    control = asyncio.run(resume_run(RecordingAgent(is_failing=True), run, is_fleet_alive=False))
+    control = asyncio.run(resume_run(RecordingLauncher(is_failing=True), run, is_fleet_alive=False))
     assert (control.state, control.reason) == ("stalled", "the function does not exist")
 
 
 def test_late_marker_removal_keeps_a_resumed_run_active(run):
-    agent = RecordingAgent()
-    cancelled = asyncio.run(cancel_run(agent, run))
-    asyncio.run(check_active_runs(agent, run.client, run.spec.buckets))
+    launcher = RecordingLauncher()
+    cancelled = asyncio.run(cancel_run(launcher, run))
+    asyncio.run(check_active_runs(launcher, run.client, run.spec.buckets))
     assert get_active_runs(run) == []
-    asyncio.run(resume_run(agent, run))
+    asyncio.run(resume_run(launcher, run))
     asyncio.run(remove_active_markers(run, cancelled))
     assert get_active_runs(run) == ["run"]
 
@@ -87,7 +89,8 @@ def test_status_derives_a_stall(run, now, is_fleet_dead, platform_start_time, ex
 
 
 def test_prune_keeps_what_resume_needs_until_the_run_is_abandoned(run):
-    agent, keys = RecordingAgent(), run.keys
+    launcher = RecordingLauncher()
+    keys = run.keys
     locations = [
         keys.get_output(Task(0, Step.STAGING, 0), 0),
         keys.get_uploaded_input("train-0"),
@@ -98,16 +101,16 @@ def test_prune_keeps_what_resume_needs_until_the_run_is_abandoned(run):
         asyncio.run(run.client.create(location, b"data"))
 
     def prune_and_list(**options):
-        asyncio.run(prune_run(agent, run, **options))
+        asyncio.run(prune_run(launcher, run, **options))
         return [location for location in locations if asyncio.run(run.client.head(location))]
 
     with pytest.raises(InvalidJobError, match="cancel it first"):
         prune_and_list(abandon=True)
-    asyncio.run(cancel_run(agent, run))
+    asyncio.run(cancel_run(launcher, run))
     assert prune_and_list() == locations[1:]
     assert prune_and_list(abandon=True) == locations[3:]
-    agent.time += STALE_WORKER_SECONDS + 1
+    launcher.time += STALE_WORKER_SECONDS + 1
     assert prune_and_list() == []
-    asyncio.run(resume_run(agent, run))
-    assert (asyncio.run(find_latest_control(run)).state, agent.invocations) == ("failed", [])
+    asyncio.run(resume_run(launcher, run))
+    assert (asyncio.run(find_latest_control(run)).state, launcher.invocations) == ("failed", [])
     assert get_active_runs(run) == []

@@ -93,7 +93,8 @@ def test_reader_verify_and_prune_agree_on_the_versions(tmp_path, platform):
     run_command(tmp_path, "export", run_id, "positional")
     assert (tmp_path / "positional" / "model.safetensors").exists()
 
-    client, keys = Connection(platform).client, versions[0].run.keys
+    client = Connection(platform).client
+    keys = versions[0].run.keys
     damaged, missing = (keys.get_output(Task(version, Step.SLICE, 1), 0) for version in (2, 3))
     data = bytes(asyncio.run(client.get(damaged)))
     asyncio.run(client.put(damaged, data[:-1] + bytes([data[-1] ^ 1])))

@@ -7,17 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.errors import RunEndedError, ScatterfitError
+from scatterfit.fleet.watchdog import check_run
+from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.records import encode_record
 from scatterfit.service.export import export_run
 from scatterfit.service.lifecycle import cancel_run, resume_run
-from scatterfit.service.nightly.promotion import promote_run
 from scatterfit.service.pruning import prune_run
 from scatterfit.service.status import read_status
-from scatterfit.worker.watchdog import check_run
 from tests.service.runs import (
     InterleavingStore,
-    RecordingAgent,
+    RecordingLauncher,
     commit_result,
     run_other_tasks,
     start_idle_run,
@@ -31,12 +31,12 @@ async def read_state(run):
 @pytest.mark.parametrize("is_abandoned", [False, True])
 def test_late_result_counts_only_after_a_resume(tmp_path, is_abandoned):
     async def commit_after_cancellation():
-        agent = RecordingAgent()
+        launcher = RecordingLauncher()
         run = await start_idle_run(registry={}, date="2024-01-01")
-        await cancel_run(agent, run)
-        await prune_run(agent, run, abandon=is_abandoned)
+        await cancel_run(launcher, run)
+        await prune_run(launcher, run, abandon=is_abandoned)
         await commit_result(run)
-        await check_run(agent, run)
+        await check_run(launcher, run)
         status = await read_status(run, 0.0)
         assert status.state == ("failed" if is_abandoned else "cancelled")
         assert status.model_digest is None
@@ -44,9 +44,9 @@ def test_late_result_counts_only_after_a_resume(tmp_path, is_abandoned):
             await export_run(run, tmp_path)
         with pytest.raises(RunEndedError, match="has not succeeded"):
             await promote_run(run, None, 0.0)
-        await resume_run(agent, run)
+        await resume_run(launcher, run)
         assert await read_state(run) == ("failed" if is_abandoned else "succeeded")
-        assert agent.invocations == []
+        assert launcher.invocations == []
 
     asyncio.run(commit_after_cancellation())
 
@@ -58,12 +58,12 @@ def test_racing_cancellation_and_result_have_one_outcome():
 
         async def finish_run():
             await commit_result(run)
-            await check_run(RecordingAgent("watchdog"), run)
+            await check_run(RecordingLauncher("watchdog"), run)
             states.append(await read_state(run))
 
         async def cancel_later():
             await run_other_tasks(random.randrange(600))
-            await cancel_run(RecordingAgent(), run)
+            await cancel_run(RecordingLauncher(), run)
             states.append(await read_state(run))
 
         await asyncio.gather(finish_run(), cancel_later())
@@ -77,15 +77,15 @@ def test_racing_cancellation_and_result_have_one_outcome():
 @pytest.mark.parametrize("state", ["running", "stalled", "cancelled", "failed"])
 def test_result_suffices_after_a_record_that_does_not_decide_the_outcome(state):
     async def operate_on_earlier_run():
-        agent = RecordingAgent()
+        launcher = RecordingLauncher()
         run = await start_idle_run()
         control = replace(await find_latest_control(run), state=state, decides_outcome=False)
         await run.client.put(run.keys.get_control(0), encode_record(control))
         await run.client.delete([run.keys.get_control_copies(0).backup])
         await commit_result(run)
-        await cancel_run(agent, run)
-        await prune_run(agent, run, abandon=True)
-        await resume_run(agent, run)
+        await cancel_run(launcher, run)
+        await prune_run(launcher, run, abandon=True)
+        await resume_run(launcher, run)
         assert await read_state(run) == "succeeded"
         assert await find_latest_control(run) == control
 

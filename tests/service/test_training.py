@@ -92,7 +92,8 @@ def test_job_trains_against_minio(tmp_path, monkeypatch):
     ],
 )
 def test_bad_input_exits_with_status_2(tmp_path, command, damage, cause):
-    job, path = write_job(tmp_path), tmp_path / "train.tsv"
+    job = write_job(tmp_path)
+    path = tmp_path / "train.tsv"
     content = damage(path.read_bytes())
     path.unlink()
     if content is not None:
@@ -104,7 +105,8 @@ def test_bad_input_exits_with_status_2(tmp_path, command, damage, cause):
 
 
 def test_malformed_row_that_only_a_worker_reads_fails_the_run(tmp_path):
-    job, path = write_job(tmp_path, row_count=300_000), tmp_path / "train.tsv"
+    job = write_job(tmp_path, row_count=300_000)
+    path = tmp_path / "train.tsv"
     lines = path.read_bytes().splitlines(keepends=True)
     lines[200_003] = b"1\tshort\n"
     path.write_bytes(b"".join(lines))

@@ -12,14 +12,14 @@ from scatterfit.config.job import load_job
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, start_store_server
+from scatterfit.planner.environment import describe_environment
+from scatterfit.planner.inputs import profile_inputs
+from scatterfit.planner.prediction import predict_run
 from scatterfit.service import orphans, uploads
 from scatterfit.service.connection import Connection
 from scatterfit.service.defaults import resolve_job
 from scatterfit.service.inputs import inspect_inputs
 from scatterfit.service.orphans import prune_orphans
-from scatterfit.service.planner.environment import describe_environment
-from scatterfit.service.planner.inputs import profile_inputs
-from scatterfit.service.planner.prediction import predict_run
 from scatterfit.service.training import prepare_spec
 from scatterfit.storage import multipart
 from scatterfit.storage.interface import Location

@@ -4,13 +4,12 @@ import math
 from contextlib import suppress
 from dataclasses import replace
 
-from scatterfit.data import layout
-from scatterfit.data.synthetic_workload import Workload
+from scatterfit.data import input_index
+from scatterfit.data.synthetic.workload import Workload
 from scatterfit.errors import StoreUnavailableError
-from scatterfit.protocol import outputs, replay, run, sections
+from scatterfit.protocol import inputs, outputs, replay, run, sections
 from scatterfit.service import lifecycle
 from scatterfit.storage.client import StoreClient
-from scatterfit.worker import inputs
 from simulation.chaos import SECTION_READ_SIZE, SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
@@ -111,13 +110,13 @@ def test_shuffle_depends_on_the_staged_parts(expect_violation):
         real_job=RandomJob(tables, logs),
         constants={**SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE: 0},
     )
-    read_window = layout._read_window
+    read_window = input_index._read_window
 
     def seed_by_segment(input_layout, window, storage):
         seed = window.chunks[-1].segment_index
         return read_window(input_layout, replace(window, seed=seed), storage)
 
-    expect_violation(scenario, [(layout, "_read_window", seed_by_segment)], 5, "the model is")
+    expect_violation(scenario, [(input_index, "_read_window", seed_by_segment)], 5, "the model is")
 
 
 def test_lost_slice_is_replayed_without_a_stall():

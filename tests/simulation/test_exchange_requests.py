@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from scatterfit.worker.waiting import MAX_EAGER_SHARD_COUNT
+from scatterfit.worker.rounds.waiting import MAX_EAGER_SHARD_COUNT
 from simulation.checker import check_history
 from simulation.scenario import Scenario
 from simulation.world import simulate

@@ -10,8 +10,8 @@ from scatterfit.protocol import sections, versions
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Step, Topology
 from scatterfit.service import reader
-from scatterfit.worker import steps
-from scatterfit.worker.replica import ReplicaKeeper
+from scatterfit.worker.replica import ReplicaLoader
+from scatterfit.worker.rounds import steps
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, StoreConnection
@@ -128,8 +128,8 @@ def test_overwritten_parent_stays_in_the_cache(expect_violation):
 
 
 def test_training_on_a_stale_replica(expect_violation):
-    get_replica = ReplicaKeeper.get_replica
-    patch = (ReplicaKeeper, "get_replica", lambda self, version: get_replica(self, min(version, 1)))
+    get_replica = ReplicaLoader.get_replica
+    patch = (ReplicaLoader, "get_replica", lambda self, version: get_replica(self, min(version, 1)))
     expect_violation(BASE, [patch], 1, "version 3 is not its parent plus")
 
 

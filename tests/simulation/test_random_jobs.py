@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from scatterfit.config.job import Job, convert_table
-from scatterfit.config.table import Table
+from scatterfit.config.section import ConfigSection
 from simulation.chaos import create_chaos_scenario
 from simulation.faults import FAULT_KINDS
 from tests.faults.random_job import draw_chaos_job
@@ -32,7 +32,7 @@ def list_keys(table_type, prefix=""):
     keys = []
     for field in msgspec.structs.fields(table_type):
         types = [field.type, *get_args(field.type)] if field.name != "rules" else []
-        tables = [t for t in types if isinstance(t, type) and issubclass(t, Table)]
+        tables = [t for t in types if isinstance(t, type) and issubclass(t, ConfigSection)]
         key = prefix + field.name
         keys += list_keys(tables[0], f"{key}.") if tables else [key]
     return keys

@@ -12,7 +12,8 @@ from simulation.world import simulate
 
 @pytest.mark.parametrize(("max_rate", "expected"), [(100, [2, 4]), (6, [2, 2 + 20 / 6])])
 def test_users_share_a_resource_equally(max_rate, expected):
-    loop, end_times = VirtualLoop(), []
+    loop = VirtualLoop()
+    end_times = []
     resource = SharedResource(loop, 10, max_rate)
 
     async def consume(amount):

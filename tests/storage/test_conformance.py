@@ -64,7 +64,8 @@ def list_keys(store, prefix):
 
 @pytest.mark.parametrize("sizes", [[], [0, 0], [448, 0, 9_000_000, 1, 0], [3] * 9, [5000] * 2000])
 def test_parts_are_created_as_one_object_and_only_once(store, connect_store, location, sizes):
-    generator, buffer_types = random.Random(0), (bytes, bytearray, memoryview)
+    generator = random.Random(0)
+    buffer_types = (bytes, bytearray, memoryview)
     parts = [generator.choice(buffer_types)(generator.randbytes(size)) for size in sizes]
     asyncio.run(store.create(location, parts))
     with pytest.raises(ObjectExistsError):

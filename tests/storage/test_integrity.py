@@ -9,14 +9,14 @@ from msgspec.structs import replace
 
 from scatterfit.config.faults import FaultRule
 from scatterfit.config.platform import StoreConfig
-from scatterfit.data.interface import InputFile
+from scatterfit.core.rows import InputFile
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import StoreUnavailableError
+from scatterfit.protocol.inputs import read_input_range
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
-from scatterfit.worker.inputs import read_input_range
 from tests.minio import start_minio
 from tests.proxy import flip_bit, start_proxy
 

@@ -94,6 +94,7 @@ def test_chain_credentials_expire_and_are_read_again(monkeypatch):
     chain = SimpleNamespace(get_frozen_credentials=lambda: next(keys))
     monkeypatch.setattr(credentials, "_find_chain_credentials", lambda: chain)
     provider = credentials.create_credential_provider(None)
-    first, second = provider(), provider()
+    first = provider()
+    second = provider()
     assert (first["token"], second["token"]) == ("a", "b")
     assert first["expires_at"] is not None

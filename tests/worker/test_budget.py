@@ -3,8 +3,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.config.job import load_job
-from scatterfit.data.interface import InputSummary
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import InputSummary
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
 from scatterfit.worker import budget
@@ -22,7 +22,8 @@ def create_job(shard_count, model_type="fm", parameter_count=PARAMETER_COUNT, **
 @settings(derandomize=True)
 @given(st.integers(1, 1000), st.integers(0, 1000), st.integers(128, 10_240))
 def test_slices_fit_unless_one_merge_exceeds_the_share(shard_count, owned_count, memory_mb):
-    owned_count, job = min(owned_count, shard_count), create_job(shard_count)
+    owned_count = min(owned_count, shard_count)
+    job = create_job(shard_count)
     plan = budget.plan_memory_budget(job, owned_count, memory_mb)
     assert plan.prefetch_bytes > 0
     assert 1 <= plan.merge_count <= budget.STEP_CONCURRENCY

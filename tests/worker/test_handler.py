@@ -15,7 +15,8 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 import uvloop
 
-from scatterfit.worker import allocator, handler, warm_start
+from scatterfit.protocol import base_version as warm_start
+from scatterfit.worker import allocator, handler
 from scatterfit.worker.runtime import Invocation
 
 
@@ -31,7 +32,8 @@ class SlowVersion:
 
 
 def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch):
-    version, threads = SlowVersion(), []
+    version = SlowVersion()
+    threads = []
     run = SimpleNamespace(
         client=None, spec=SimpleNamespace(job=Mock(warm_start_run="base"), round_count=1)
     )
@@ -62,7 +64,8 @@ def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monke
     references = []
 
     async def exit_during_merge(runtime, invocation):
-        replica, has_started = Mock(), threading.Event()
+        replica = Mock()
+        has_started = threading.Event()
         replica.cycle = replica
         references.append(weakref.ref(replica))
 

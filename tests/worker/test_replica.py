@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock, call
 
 import pytest
 
-from scatterfit.concurrency import TaskScope
+from scatterfit.core.concurrency import TaskScope
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.worker import replica
 
@@ -28,7 +28,7 @@ def test_a_warm_started_replica_loads_one_version(version, expected, monkeypatch
     async def load_replica():
         async with asyncio.timeout(30), TaskScope() as scope:
             model = scope.start(load_model())
-            keeper = replica.ReplicaKeeper(runtime, run, model, scope, MagicMock())
+            keeper = replica.ReplicaLoader(runtime, run, model, scope, MagicMock())
             return await keeper.get_replica(version)
 
     assert asyncio.run(load_replica()).load_slice.mock_calls == [

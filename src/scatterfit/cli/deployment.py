@@ -12,9 +12,9 @@ import scatterfit
 from scatterfit.cli.application import app
 from scatterfit.config.job import convert_table
 from scatterfit.errors import InvalidJobError
+from scatterfit.platforms.aws.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
+from scatterfit.platforms.aws.template import create_template
 from scatterfit.service.connection import PLATFORM_VARIABLE
-from scatterfit.service.deployment.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
-from scatterfit.service.deployment.template import create_template
 
 
 @app.command("deploy")
@@ -55,7 +55,7 @@ def deploy_stack(
     if is_removing and is_printing:
         raise InvalidJobError("--remove excludes --print-template")
     if image is None and not is_removing:
-        raise InvalidJobError("--image is required: docs/aws.md shows how to build it")
+        raise InvalidJobError("--image is required: docs/guides/aws.md shows how to build it")
     if image is not None:
         settings = {
             "log_locations": logs,

@@ -13,8 +13,8 @@ import typer
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
-from scatterfit.billing import Cost, RequestCounts
 from scatterfit.cli.escaping import escape_stream
+from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.service.connection import LOCAL_DIRECTORY
 from scatterfit.service.follow import ProgressCallback

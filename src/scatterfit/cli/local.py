@@ -10,7 +10,7 @@ import scatterfit
 from scatterfit.cli.application import app
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_table
-from scatterfit.data.synthetic_workload import Workload
+from scatterfit.data.synthetic.workload import Workload
 from scatterfit.emulator.launcher import serve_emulator
 from scatterfit.errors import InvalidJobError
 from scatterfit.service.connection import LOCAL_DIRECTORY, PLATFORM_VARIABLE, load_platform

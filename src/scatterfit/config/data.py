@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from scatterfit.config.table import Table
+from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
 CRITEO_FIELD_COUNTS = (13, 26)
@@ -15,7 +15,7 @@ Format = Literal["criteo", "csv", "tsv", "parquet"]
 Quoting = Literal["standard", "backslash", "none"]
 
 
-class DataConfig(Table, frozen=True, kw_only=True):
+class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The input files and their format."""
 
     train: str | tuple[str, ...]

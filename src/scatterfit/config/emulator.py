@@ -4,14 +4,14 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from scatterfit.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.config.faults import FaultRule
-from scatterfit.config.table import PositiveFloat, PositiveInt, Seed, Table
+from scatterfit.config.section import ConfigSection, PositiveFloat, PositiveInt, Seed
+from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
 
 _Limit = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 
 
-class EmulatorConfig(Table, frozen=True, kw_only=True):
+class EmulatorConfig(ConfigSection, frozen=True, kw_only=True):
     """The behavior of the local emulator. Applies when no store is configured."""
 
     faults: Literal["none", "chaos", "store_outage"] = "none"

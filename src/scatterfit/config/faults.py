@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from scatterfit.config.table import Table
+from scatterfit.config.section import ConfigSection
 
 Method = Literal["PUT", "GET", "LIST", "DELETE", "ANY", "INVOKE"]
 _Count = Annotated[int, msgspec.Meta(ge=0)]
@@ -40,14 +40,14 @@ FAULT_METHODS: dict[str, tuple[Method, ...]] = {
 """The requests on which each fault can be injected. The first is the default."""
 
 
-class FaultRule(Table, frozen=True, kw_only=True, omit_defaults=True):
+class FaultRule(ConfigSection, frozen=True, kw_only=True, omit_defaults=True):
     """Injects `fault` into matching requests. Patterns are regular expressions for `re.search`.
 
     Each run has its own counts, which all server processes share.
     """
 
     fault: str
-    """The kind, such as `kill` or `pause`. docs/faults.md lists them."""
+    """The kind, such as `kill` or `pause`. docs/reference/faults.md lists them."""
     method: Method | None = None
     """GET excludes HEAD, and ANY is every store request."""
     key: str = ""

@@ -21,11 +21,11 @@ from scatterfit.config.nightly import (
     has_date_template,
 )
 from scatterfit.config.platform import FunctionConfig, StoreConfig
-from scatterfit.config.table import PositiveFloat, Table
+from scatterfit.config.section import ConfigSection, PositiveFloat
 from scatterfit.config.validation import describe_validation_error
 from scatterfit.errors import InvalidJobError
 
-TableType = TypeVar("TableType", bound=Table)
+TableType = TypeVar("TableType", bound=ConfigSection)
 
 NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
 OTHER_URL = re.compile(r"(?!s3://)[A-Za-z][A-Za-z0-9]*://")
@@ -33,7 +33,7 @@ MAX_NESTING_DEPTH = 64
 """Far below the recursion limit, so that every later step can encode `model.arguments`."""
 
 
-class WorkersConfig(Table, frozen=True, kw_only=True):
+class WorkersConfig(ConfigSection, frozen=True, kw_only=True):
     """The resources of a run. They never change the model's bits."""
 
     count: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None
@@ -44,7 +44,7 @@ class WorkersConfig(Table, frozen=True, kw_only=True):
     """The time after which the platform kills an invocation."""
 
 
-class LimitsConfig(Table, frozen=True, kw_only=True):
+class LimitsConfig(ConfigSection, frozen=True, kw_only=True):
     """The planner's deadline, and the bounds past which a run ends as `stalled`."""
 
     deadline_seconds: PositiveFloat = 300.0
@@ -58,7 +58,7 @@ class LimitsConfig(Table, frozen=True, kw_only=True):
     """The number of invocations that may try the same worker's tasks in one round."""
 
 
-class Job(Table, frozen=True, kw_only=True):
+class Job(ConfigSection, frozen=True, kw_only=True):
     """What to train, on which rows and with which resources."""
 
     name: Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)] = "job"
@@ -133,7 +133,8 @@ JobSource = Job | dict[str, Any] | Path | str
 def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
     """Like `load_job_template`, and expand the date templates. `date` overrides `Job.date`."""
     job = load_job_template(source)
-    train, holdout = list_patterns(job.data.train), list_patterns(job.data.holdout)
+    train = list_patterns(job.data.train)
+    holdout = list_patterns(job.data.holdout)
     date = date or job.date
     if date is None and job.registry is None and not any(map(has_date_template, train + holdout)):
         return job
@@ -165,7 +166,8 @@ def load_job_template(source: JobSource) -> Job:
     Paths in a job file are relative to the file, and all others to the working directory.
     """
     if isinstance(source, Path | str):
-        job, directory = load_table(Path(source), Job), Path(source).absolute().parent
+        job = load_table(Path(source), Job)
+        directory = Path(source).absolute().parent
     else:
         _check_nesting_depth(source, "job")
         job = convert_table(msgspec.to_builtins(source, enc_hook=str), Job, "job")
@@ -182,7 +184,8 @@ def load_job_template(source: JobSource) -> Job:
             for pattern in list_patterns(patterns)
         )
 
-    train, holdout = resolve_patterns(job.data.train), resolve_patterns(job.data.holdout)
+    train = resolve_patterns(job.data.train)
+    holdout = resolve_patterns(job.data.holdout)
     if not train:
         raise InvalidJobError("data.train must name at least one path")
     if job.model.type == "torch":

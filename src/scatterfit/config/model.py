@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from scatterfit.config.table import PositiveInt, Seed, Table
+from scatterfit.config.section import ConfigSection, PositiveInt, Seed
 
 LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
@@ -24,7 +24,7 @@ MODEL_TYPES_BY_KEY = {
 """The keys of `[training]` that only some model types use."""
 
 
-class ModelConfig(Table, frozen=True, kw_only=True):
+class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """The model's type and size."""
 
     type: Literal["fm", "linear", "dcn", "torch"] = "fm"
@@ -51,7 +51,7 @@ class ModelConfig(Table, frozen=True, kw_only=True):
             raise ValueError("arguments must be strings, finite numbers, Booleans, lists or tables")
 
 
-class TrainingConfig(Table, frozen=True, kw_only=True):
+class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """The computation. Every key here changes the model's bits."""
 
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None

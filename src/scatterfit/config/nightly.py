@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-from scatterfit.config.table import PositiveFloat, Table
+from scatterfit.config.section import ConfigSection, PositiveFloat
 from scatterfit.errors import InvalidJobError
 
 Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
@@ -14,7 +14,7 @@ Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 _TEMPLATE = re.compile(r"\{date(?P<offset>[+-]\d{1,4})?(?::(?P<format>[^{}]+))?\}")
 
 
-class ScheduleConfig(Table, frozen=True, kw_only=True):
+class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
     """When the job runs, once `scatterfit schedule` has stored it."""
 
     time: Annotated[str, msgspec.Meta(pattern=r"\A([01][0-9]|2[0-3]):[0-5][0-9]\Z")]
@@ -26,7 +26,7 @@ class ScheduleConfig(Table, frozen=True, kw_only=True):
         return get_utc_date(now - 3600 * hours - 60 * minutes)
 
 
-class RegistryConfig(Table, frozen=True, kw_only=True):
+class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """With this table, a model that passes the gate enters the registry of the job's name."""
 
     warm_start: bool = True

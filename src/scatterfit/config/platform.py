@@ -4,11 +4,11 @@ from typing import Annotated
 
 import msgspec
 
-from scatterfit.config.table import Table
+from scatterfit.config.section import ConfigSection
 from scatterfit.errors import InvalidJobError
 
 
-class StoreConfig(Table, frozen=True, kw_only=True):
+class StoreConfig(ConfigSection, frozen=True, kw_only=True):
     """The object store."""
 
     buckets: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
@@ -28,7 +28,7 @@ class StoreConfig(Table, frozen=True, kw_only=True):
         return (self.get_endpoint(bucket) or "").lower().startswith("http://")
 
 
-class FunctionConfig(Table, frozen=True, kw_only=True):
+class FunctionConfig(ConfigSection, frozen=True, kw_only=True):
     """The function that runs the worker handler."""
 
     name: str = "scatterfit-worker"
@@ -41,7 +41,7 @@ class FunctionConfig(Table, frozen=True, kw_only=True):
     """The deployed values of `workers.lifetime_seconds`. Empty means any."""
 
 
-class Credentials(Table, frozen=True, kw_only=True):
+class Credentials(ConfigSection, frozen=True, kw_only=True):
     """An access key. It is never part of a job, a spec or an invocation payload."""
 
     access_key_id: str
@@ -52,7 +52,7 @@ class Credentials(Table, frozen=True, kw_only=True):
         return "Credentials(<redacted>)"
 
 
-class PlatformConfig(Table, frozen=True, kw_only=True):
+class PlatformConfig(ConfigSection, frozen=True, kw_only=True):
     """Where runs execute. `scatterfit emulator` writes this as a platform file."""
 
     store: StoreConfig

@@ -15,7 +15,8 @@ def describe_validation_error(error: msgspec.ValidationError, table_type: type) 
     """Return a message that names the key and, for an unknown key or value, the valid ones."""
     match = _MESSAGE.fullmatch(str(error))
     assert match
-    text, path = match[1], match[2] or ""
+    text = match[1]
+    path = match[2] or ""
     prefix = f"{path}." if path else ""
     field_type = _find_type(types.type_info(table_type), path)
     if (key := _UNKNOWN_KEY.fullmatch(text)) and isinstance(field_type, types.StructType):

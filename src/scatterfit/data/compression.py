@@ -9,7 +9,7 @@ from typing import Any
 
 from isal import igzip, isal_zlib
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 from scatterfit.errors import InvalidInputError
 
 BLOCK_SIZE = 4 << 20
@@ -47,7 +47,9 @@ def decompress_prefix(prefix: Buffer, name: str, max_size: int) -> tuple[bytes, 
 
     Also returns the bytes of `prefix` that were read for it: an incomplete zstd block has no text.
     """
-    text, read_size, stream = bytearray(), len(prefix), io.BufferedReader(io.BytesIO(prefix))
+    text = bytearray()
+    read_size = len(prefix)
+    stream = io.BufferedReader(io.BytesIO(prefix))
     with suppress(EOFError):
         for block in _decompress(stream, name, _PREFIX_BLOCK_SIZE):
             text += block
@@ -81,7 +83,8 @@ def _decompress_zstd(stream: io.BufferedIOBase, name: str, block_size: int) -> I
     context = zstandard.ZstdDecompressor()
     frame = context.decompressobj()
     pieces: list[bytes] = []
-    size, data = 0, b""
+    size = 0
+    data = b""
     while data := data or stream.read(_ZSTD_INPUT_SIZE):
         if frame.eof:
             frame = context.decompressobj()
@@ -89,10 +92,12 @@ def _decompress_zstd(stream: io.BufferedIOBase, name: str, block_size: int) -> I
             pieces.append(frame.decompress(data))
         except zstandard.ZstdError as error:
             raise InvalidInputError(f"{name}: corrupt zstd data: {error}") from error
-        size, data = size + len(pieces[-1]), frame.unused_data
+        size = size + len(pieces[-1])
+        data = frame.unused_data
         if size >= block_size:
             yield b"".join(pieces)
-            pieces, size = [], 0
+            pieces = []
+            size = 0
     if not frame.eof:
         raise EOFError("the file ends inside a frame")
     if size:

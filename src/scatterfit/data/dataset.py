@@ -7,21 +7,21 @@ from typing import TYPE_CHECKING, NamedTuple
 import msgspec
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.columns import Columns, get_columns
-from scatterfit.data.interface import (
+from scatterfit.core.rows import (
     DEFAULT_OPTIONS,
     InputFile,
     InputStorage,
     InputSummary,
     RowOptions,
 )
-from scatterfit.data.order import FILE_ORDER, OrderRequest, RowOrder
+from scatterfit.data.features.columns import Columns, get_columns
+from scatterfit.data.order.row_order import FILE_ORDER, OrderRequest, RowOrder
 from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.schema import Schema, check_skipped_row_count
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from scatterfit.data.copies import RowSample
+    from scatterfit.data.inspection.copies import RowSample
 
 SMALL_INPUT_SIZE = 64 << 20
 """Up to this uncompressed size, an input is counted exactly and split by row index."""
@@ -78,7 +78,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def needs_staging(self) -> bool:
-        """Whether `stage_shard` must run for every shard before `build_layout`."""
+        """Whether `stage_shard` must run for every shard before `build_input_index`."""
         return bool(self.staged_file_indices)
 
     @property
@@ -95,7 +95,8 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
         """Return the work of the staging pass, in order."""
         units = []
         for index in self.staged_file_indices:
-            size, row_counts = self.files[index].size, self.get_schema(index).row_group_sizes
+            size = self.files[index].size
+            row_counts = self.get_schema(index).row_group_sizes
             if len(row_counts) <= 1:
                 units.append(StagingUnit(index, slice(0, None), size))
                 continue
@@ -122,8 +123,8 @@ def inspect_files(
     rows that it reads are malformed than the job tolerates. `observe_samples` receives the
     fingerprints of those rows.
     """
-    from scatterfit.data.order_choice import OrderChoice, choose_order
-    from scatterfit.data.statistics import Inspection
+    from scatterfit.data.inspection.counts import Inspection
+    from scatterfit.data.order.choice import OrderChoice, choose_order
 
     columns = get_columns(config, options)
 

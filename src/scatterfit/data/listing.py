@@ -10,7 +10,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NoReturn
 
-from scatterfit.data.interface import InputFile
+from scatterfit.core.rows import InputFile
 from scatterfit.data.table_formats import check_outside_tables, list_marker_directories
 from scatterfit.errors import InvalidInputError
 
@@ -71,7 +71,8 @@ def _match(patterns: Sequence[str], components: Sequence[str]) -> bool:
         return True
     if not components:
         return False
-    pattern, component = patterns[0], components[0]
+    pattern = patterns[0]
+    component = components[0]
     if _is_hidden(component) and pattern[:1] != component[0]:
         return False
     if pattern == "**":

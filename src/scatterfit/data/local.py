@@ -3,8 +3,8 @@
 import tempfile
 from pathlib import Path
 
-from scatterfit.buffers import Buffer
-from scatterfit.data.interface import InputFile
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import InputFile
 from scatterfit.data.listing import translate_os_errors
 from scatterfit.errors import InvalidInputError
 

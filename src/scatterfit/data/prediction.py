@@ -9,10 +9,10 @@ from typing import Any, Protocol
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.columns import Columns, get_columns
+from scatterfit.core.rows import DEFAULT_OPTIONS, InputFile, RowBatch, RowOptions
 from scatterfit.data.compression import MAGIC_SIZE, detect_compression, iterate_blocks
-from scatterfit.data.detection import detect_schema
-from scatterfit.data.interface import DEFAULT_OPTIONS, InputFile, RowBatch, RowOptions
+from scatterfit.data.features.columns import Columns, get_columns
+from scatterfit.data.inspection.detection import detect_schema
 from scatterfit.data.listing import list_local_files, translate_os_errors
 from scatterfit.data.local import LocalStorage
 from scatterfit.data.reading import FileReader
@@ -40,7 +40,7 @@ def iterate_input_batches(
     """
     config, columns = replace(config, max_skipped_row_count=0), get_columns(config, options)
     if isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__"):
-        from scatterfit.data.tables import iterate_table_batches
+        from scatterfit.data.arrow.tables import iterate_table_batches
 
         yield from iterate_table_batches(source, config, columns)
         return
@@ -86,7 +86,7 @@ def _iterate_file_batches(name: str, config: DataConfig, columns: Columns) -> It
         if schema.format != "parquet":
             yield from StreamParser(name, schema, config, columns, 0).parse_blocks(blocks)
             return
-        from scatterfit.data import parquet
+        from scatterfit.data.arrow import parquet
 
         if has_random_access:
             reader = FileReader(InputFile(name, path.stat().st_size), LocalStorage(""))

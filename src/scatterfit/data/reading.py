@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING, TypeVar
 
-from scatterfit.buffers import Buffer
-from scatterfit.data.interface import FileSource, InputFile
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import FileSource, InputFile
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -42,7 +42,8 @@ class FileReader:
     """Ranged reads of one file, served from memory where a range was prefetched."""
 
     def __init__(self, file: InputFile, storage: FileSource) -> None:
-        self.file, self._storage = file, storage
+        self.file = file
+        self._storage = storage
         self._starts: list[int] = []
         self._buffers: list[Buffer] = []
 
@@ -102,5 +103,6 @@ class _BufferStream(io.RawIOBase):
         source = self._remainder or memoryview(next(self._buffers, b""))
         view = memoryview(buffer)
         size = min(len(view), len(source))
-        view[:size], self._remainder = source[:size], source[size:]
+        view[:size] = source[:size]
+        self._remainder = source[size:]
         return size

@@ -7,8 +7,8 @@ from typing import TypeVar
 
 import xxhash
 
-from scatterfit.buffers import Buffer
-from scatterfit.data.interface import FileSource, InputFile
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import FileSource, InputFile
 from scatterfit.data.reading import READ_AHEAD_COUNT, map_ahead
 from scatterfit.errors import InputUnavailableError, InvalidInputError, StoreUnavailableError
 

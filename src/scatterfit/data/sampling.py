@@ -6,13 +6,13 @@ from functools import partial
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.columns import get_columns
+from scatterfit.core.rows import FileSource, InputFile, RowBatch, RowOptions
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.detection import read_schema
-from scatterfit.data.interface import FileSource, InputFile, RowBatch, RowOptions
-from scatterfit.data.parts import concatenate_batches
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.inspection.detection import read_schema
 from scatterfit.data.reading import READ_SIZE, FileReader, create_reader, map_ahead
 from scatterfit.data.rereading import retry_damaged_reads
+from scatterfit.data.staging.parts import concatenate_batches
 from scatterfit.data.stream import iterate_stored_batches
 from scatterfit.errors import InvalidInputError
 

@@ -6,12 +6,12 @@ from itertools import chain
 import msgspec
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.columns import Columns
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.compression import iterate_blocks
-from scatterfit.data.interface import RowBatch
+from scatterfit.data.features.columns import Columns
 from scatterfit.data.reading import FileReader
 from scatterfit.data.schema import Schema, create_row_error
-from scatterfit.data.text import MalformedRowError, TextParser, count_line_feeds
+from scatterfit.data.text.parser import MalformedRowError, TextParser, count_line_feeds
 
 
 class TextPosition(msgspec.Struct, frozen=True):
@@ -37,8 +37,11 @@ class StreamParser:
         max_skipped_count: int,
     ) -> None:
         self.position = TextPosition()
-        self._name, self._config, self._max_skipped_count = name, config, max_skipped_count
-        self._header_size, self._parser = schema.header_size, TextParser(schema, columns)
+        self._name = name
+        self._config = config
+        self._max_skipped_count = max_skipped_count
+        self._header_size = schema.header_size
+        self._parser = TextParser(schema, columns)
 
     def parse_block(self, block: bytes, is_final: bool = False) -> RowBatch:
         """Return the rows that `block` completes. If `is_final`, return all remaining rows."""
@@ -85,7 +88,7 @@ def iterate_stored_batches(
     if schema.format != "parquet":
         parser = StreamParser(name, schema, config, columns, max_skipped_count)
         return parser.parse_blocks(iterate_blocks(reader.open_stream(), name))
-    from scatterfit.data import parquet
+    from scatterfit.data.arrow import parquet
 
     if schema.is_compressed:
         reader = parquet.load_into_memory(iterate_blocks(reader.open_stream(), name), name)

@@ -1,8 +1,8 @@
 """Compilation of the data kernels ahead of the first read. Each has exactly one signature."""
 
-from scatterfit.data.columns import Columns
+from scatterfit.data.features.columns import Columns
 from scatterfit.data.schema import create_criteo_schema
-from scatterfit.data.text import TERMINATOR, TextParser, view_bytes
+from scatterfit.data.text.parser import TERMINATOR, TextParser, view_bytes
 
 _COLUMNS = Columns(field_count=2, numeric_count=1)
 
@@ -17,8 +17,8 @@ def compile_other_kernels() -> None:
     import pyarrow as pa
 
     from scatterfit.config.data import DataConfig
-    from scatterfit.data.boundaries import find_row_start
-    from scatterfit.data.tables import TableConverter
+    from scatterfit.data.arrow.tables import TableConverter
+    from scatterfit.data.text.boundaries import find_row_start
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)

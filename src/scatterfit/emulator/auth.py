@@ -107,7 +107,8 @@ def _parse_timestamp(timestamp: str) -> float:
 def _derive_signing_key(
     root: Credentials, access_key_id: str, scope: str
 ) -> tuple[WorkerIdentity | None, bytes]:
-    identity, credentials = None, root
+    identity = None
+    credentials = root
     if match := re.fullmatch(r".+~([0-9]{1,19})~([^~]+)~([0-9]{1,5})", access_key_id):
         identity = WorkerIdentity(int(match[1]), match[2], int(match[3]))
         credentials = issue_worker_credentials(root, identity)

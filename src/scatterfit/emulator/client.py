@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from scatterfit.billing import Usage, sum_usage
 from scatterfit.config.platform import Credentials, PlatformConfig
+from scatterfit.core.billing import Usage, sum_usage
 from scatterfit.emulator.admin import fetch_report
 from scatterfit.emulator.functions.ledger import USAGE_PATH, FunctionUsage, InvocationRecord
 from scatterfit.emulator.store import fetch_store_report
@@ -35,7 +35,8 @@ class RunUsage(msgspec.Struct, frozen=True, kw_only=True):
 
 def get_run_usage(platform: PlatformConfig, run_id: str) -> RunUsage:
     """Return the usage of `run_id` up to now. Raise `EmulatorError` if a server does not answer."""
-    credentials, store = platform.credentials, platform.store
+    credentials = platform.credentials
+    store = platform.store
     if platform.function.endpoint is None or credentials is None:
         raise EmulatorError("an emulated platform needs function.endpoint and credentials")
     functions = fetch_function_usage(platform.function.endpoint, credentials, run_id)

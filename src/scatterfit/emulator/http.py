@@ -51,7 +51,9 @@ class Request:
             if not self._is_complete and self._buffered_bytes < MAX_BUFFERED_BODY_BYTES:
                 self._waiter = asyncio.get_running_loop().create_future()
                 await self._waiter
-            chunks, self._chunks, self._buffered_bytes = self._chunks, [], 0
+            chunks = self._chunks
+            self._chunks = []
+            self._buffered_bytes = 0
             if not self._transport.is_closing():
                 self._transport.resume_reading()
             yield chunks
@@ -166,13 +168,18 @@ class _Connection(asyncio.Protocol):
         self._target += fragment
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        key, text = name.decode("latin-1").lower(), value.decode("latin-1")
+        key = name.decode("latin-1").lower()
+        text = value.decode("latin-1")
         self._headers[key] = f"{self._headers[key]},{text}" if key in self._headers else text
 
     def on_headers_complete(self) -> None:
-        method, target = self._parser.get_method().decode(), self._target.decode("latin-1")
+        method = self._parser.get_method().decode()
+        target = self._target.decode("latin-1")
         self._request = Request(method, target, self._headers, self._transport)
-        self._target, self._headers, self._head_bytes, self._is_reading_head = b"", {}, 0, False
+        self._target = b""
+        self._headers = {}
+        self._head_bytes = 0
+        self._is_reading_head = False
         self._requests.append((self._request, self._parser.should_keep_alive()))
         if self._task is None:
             self._task = asyncio.get_running_loop().create_task(self._serve_requests())

@@ -79,7 +79,8 @@ class _SharedLink:
 
     def _advance_time(self) -> None:
         now = time.monotonic()
-        elapsed_seconds, self._updated_at = now - self._updated_at, now
+        elapsed_seconds = now - self._updated_at
+        self._updated_at = now
         while transfers := self._finish_times:
             key, seconds = self._get_next_completion()
             if seconds > elapsed_seconds:

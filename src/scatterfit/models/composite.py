@@ -13,16 +13,16 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.buffers import Buffer
-from scatterfit.data.interface import RowBatch
-from scatterfit.models.arrays import compute_tensor_digest
-from scatterfit.models.interface import (
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import (
     Contribution,
     Metrics,
     ReliabilityBin,
     SliceState,
     Statistics,
 )
+from scatterfit.core.rows import RowBatch
+from scatterfit.kernels.arrays import compute_tensor_digest
 
 
 class Exchange(Protocol):

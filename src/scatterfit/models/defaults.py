@@ -5,10 +5,10 @@ import math
 from msgspec.structs import replace
 
 from scatterfit.config.model import TORCH_TYPES, ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary
+from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError
+from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.pytorch.defaults import resolve_torch_model
-from scatterfit.models.shape import ROW_SHAPES
 
 MAX_HASH_BUCKET_COUNT = 2**31
 MIN_DEFAULT_HASH_BUCKET_COUNT = 4096
@@ -17,12 +17,15 @@ FEATURES_PER_HASH_BUCKET = 4
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
 SEQUENTIAL_ROUND_COUNT = 12
-COMMITTED_PARAMETERS_PER_ROW, MIN_COMMITTED_PARAMETER_COUNT = 10, 60_000_000
+COMMITTED_PARAMETERS_PER_ROW = 10
+MIN_COMMITTED_PARAMETER_COUNT = 60_000_000
 """One shard's rounds are only checkpoints. These limit the parameters that an epoch commits."""
 MIN_ROWS_PER_CONTRIBUTION = 600
 MIN_DEFAULT_ROUND_COUNT = 6
 MAX_ROUND_COUNT = 1000
-MIN_CHECK_ROW_COUNT, MAX_CHECK_ROW_COUNT, CHECK_POSITIVE_COUNT = 20_000, 100_000, 200
+MIN_CHECK_ROW_COUNT = 20_000
+MAX_CHECK_ROW_COUNT = 100_000
+CHECK_POSITIVE_COUNT = 200
 
 
 def resolve_model(
@@ -51,7 +54,8 @@ def resolve_model(
 
 def _resolve_training(training: TrainingConfig, summary: InputSummary) -> TrainingConfig:
     """With fewer fields, each one explains more of the logit and needs larger steps."""
-    root, check_fraction = math.sqrt(summary.field_count), training.divergence_check_fraction
+    root = math.sqrt(summary.field_count)
+    check_fraction = training.divergence_check_fraction
     if check_fraction is None:
         row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
         row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)

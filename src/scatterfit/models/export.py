@@ -21,17 +21,17 @@ from safetensors import SafetensorError, safe_open
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import TORCH_TYPES, ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary, RowBatch
+from scatterfit.core.model import Replica
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.prediction import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.models.arrays import Floats, compute_tensor_digest
+from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.models.composite import CompositeReplica
-from scatterfit.models.interface import Replica
-from scatterfit.models.logits import compute_logits
+from scatterfit.models.fm.logits import compute_logits
+from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.metrics import compute_probabilities
 from scatterfit.models.pytorch.user_code import check_torch_installed
 from scatterfit.models.row_options import get_row_options
-from scatterfit.models.shape import ROW_SHAPES
 
 if TYPE_CHECKING:
     from scatterfit.models.pytorch.network import Network
@@ -97,7 +97,8 @@ class TrainedModel:
         if model_type in TORCH_TYPES:
             yield from self.network.iterate_predictions(batches)
             return
-        shape, bias = ROW_SHAPES[model_type], self.tensors["bias"].item()
+        shape = ROW_SHAPES[model_type]
+        bias = self.tensors["bias"].item()
         for batch in batches:
             yield compute_probabilities(compute_logits(self.parameters, shape, bias, batch))
 
@@ -184,7 +185,8 @@ def _check_parameters(trained: TrainedModel) -> None:
         raise ValueError("the parameters do not match model_digest")
     if model.type in TORCH_TYPES:
         return
-    parameters, width = trained.parameters, ROW_SHAPES[model.type].parameter_count
+    parameters = trained.parameters
+    width = ROW_SHAPES[model.type].parameter_count
     expected_shape = (max(1, (model.parameter_count or 0) // width), width)
     if parameters.dtype != np.float32 or parameters.shape != expected_shape:
         raise ValueError(f"the parameters are not float32 values of shape {expected_shape}")

@@ -6,27 +6,27 @@ import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.model import TORCH_TYPES, ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.grid import Grid, create_grid
-from scatterfit.models.columns import EncodingSettings
+from scatterfit.core.grid import Grid, create_grid
+from scatterfit.core.model import Model
+from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.exchange.float32_rows import compile_float32_kernels
+from scatterfit.exchange.partition import partition_table
+from scatterfit.exchange.table import TableExchange
 from scatterfit.models.composite import CompositeModel
 from scatterfit.models.defaults import resolve_model
-from scatterfit.models.float32_rows import compile_float32_kernels
-from scatterfit.models.gauss_newton import GaussNewtonRule
-from scatterfit.models.initialization import initialize_values
-from scatterfit.models.interface import Model
-from scatterfit.models.merge_rule import MergeRule, SequentialRule
+from scatterfit.models.fm.initialization import initialize_values
+from scatterfit.models.fm.learner import HashedLearner, HashedSpec
+from scatterfit.models.fm.shape import ROW_SHAPES
+from scatterfit.models.fm.step_sizes import derive_step_settings
+from scatterfit.models.merge.gauss_newton import GaussNewtonRule
+from scatterfit.models.merge.rule import MergeRule, SequentialRule
 from scatterfit.models.metrics import (
     combine_evaluations,
     compute_probabilities,
     compute_reliability,
 )
-from scatterfit.models.partition import partition_table
 from scatterfit.models.pytorch.user_code import check_torch_installed
-from scatterfit.models.replica import HashedLearner, HashedSpec
-from scatterfit.models.shape import ROW_SHAPES
-from scatterfit.models.step_sizes import derive_step_settings
-from scatterfit.models.table_exchange import TableExchange
 
 SAMPLING_THRESHOLD = 0.5
 """As a multiple of the labels' standard deviation."""
@@ -62,7 +62,7 @@ def create_model(
         partition,
         grid,
         rule,
-        shape.value_layout,
+        shape.value_encodings,
         lambda rows, start: initialize_values(
             rows, range(start, start + len(rows)), shape, training.seed
         ),

@@ -6,17 +6,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.buffers import Buffer
-from scatterfit.kernels import kernel
-from scatterfit.models.arithmetic import (
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import LOSS_SCALE, Metrics, ReliabilityBin, Statistics
+from scatterfit.kernels.arithmetic import (
     MAX_LOGIT,
     clamp_logit,
     compute_log,
     compute_loss,
     compute_probability,
 )
-from scatterfit.models.arrays import Floats, view_read_only
-from scatterfit.models.interface import LOSS_SCALE, Metrics, ReliabilityBin, Statistics
+from scatterfit.kernels.arrays import Floats, view_read_only
+from scatterfit.kernels.decorators import kernel
 
 PROBABILITY_SCALE = 2**30
 BINS_PER_LOGIT = 1024
@@ -34,7 +34,8 @@ class _Evaluation(msgspec.Struct, array_like=True):
 
 def evaluate_logits(batches: Iterable[tuple[Floats, Floats]]) -> Buffer:
     """Return the encoded sums over pairs of finite logits and their labels."""
-    histogram, sums = np.zeros(2 * BIN_COUNT, np.int64), np.zeros(2, np.int64)
+    histogram = np.zeros(2 * BIN_COUNT, np.int64)
+    sums = np.zeros(2, np.int64)
     for logits, labels in batches:
         _add_rows(view_read_only(logits), view_read_only(labels), histogram, sums)
     cells = np.flatnonzero(histogram)
@@ -57,7 +58,8 @@ def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
         histogram[evaluation.cells] += np.array(evaluation.counts, np.int64)
         loss_sum += evaluation.scaled_loss_sum
         probability_sum += evaluation.scaled_probability_sum
-    row_count, positive_count = int(histogram.sum()), int(histogram[BIN_COUNT:].sum())
+    row_count = int(histogram.sum())
+    positive_count = int(histogram[BIN_COUNT:].sum())
     if row_count == 0:
         return Metrics()
     log_loss = loss_sum / (LOSS_SCALE * row_count)

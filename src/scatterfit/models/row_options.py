@@ -1,7 +1,7 @@
 """What each model needs from the data layer. Imports no kernel."""
 
 from scatterfit.config.model import ModelConfig
-from scatterfit.data.interface import RowOptions
+from scatterfit.core.rows import RowOptions
 
 
 def get_row_options(model: ModelConfig) -> RowOptions:

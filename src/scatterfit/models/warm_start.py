@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
-from scatterfit.buffers import Buffer
-from scatterfit.models.interface import (
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import (
     Metrics,
     Model,
     ProbabilisticModel,
@@ -45,10 +45,12 @@ def remove_warm_start(model: Model) -> Model:
 
 class _WarmModel:
     def __init__(self, model: Model, base: BaseVersion) -> None:
-        self.inner, self._base = model, base
+        self.inner = model
+        self._base = base
 
     def create_replica(self) -> Replica:
-        replica, indices = self.inner.create_replica(), range(self._base.slice_count)
+        replica = self.inner.create_replica()
+        indices = range(self._base.slice_count)
         with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
             for index, parameters in enumerate(executor.map(self._base.read_parameters, indices)):
                 replica.load_slice(index, parameters)

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import msgspec
 import xxhash
 
+from scatterfit.core.model import Statistics, sum_statistics
 from scatterfit.errors import CorruptObjectError
-from scatterfit.models.interface import Statistics, sum_statistics
 from scatterfit.protocol.sections import Coverage, Header, PayloadSizes
 
 

@@ -7,7 +7,7 @@ whatever is built on the reopened key then loses its commit.
 import math
 from functools import partial
 
-from scatterfit.concurrency import gather
+from scatterfit.core.concurrency import gather
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible

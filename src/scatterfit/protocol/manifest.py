@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.models.interface import Metrics, ReliabilityBin, Statistics
+from scatterfit.core.model import Metrics, ReliabilityBin, Statistics
 from scatterfit.protocol.sections import PayloadSizes
 
 

@@ -3,11 +3,11 @@
 from contextlib import suppress
 from itertools import accumulate
 
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.schedule import list_shard_intervals
 from scatterfit.errors import CorruptObjectError
-from scatterfit.models.pages import map_pages
-from scatterfit.models.schedule import list_shard_intervals
+from scatterfit.kernels.pages import map_pages
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
@@ -68,7 +68,8 @@ class RoundOutputs:
 
     async def read_section(self, task: Task, section_index: int) -> Section | None:
         """Return one section of the output of `task`, or None if the output does not exist."""
-        client, location = self.run.client, self.get_location(task)
+        client = self.run.client
+        location = self.get_location(task)
         slot_sizes = self.get_slot_sizes(task)
 
         async def read_once() -> Section | None:
@@ -121,7 +122,8 @@ class RoundOutputs:
         A checksum does not tell which range was corrupted in transit, and a new pass over many
         ranges may fail again. So after a mismatch, each range is read until two reads agree.
         """
-        location, offset = self.get_location(header.identity.task), len(slot) - HEADER_SIZE
+        location = self.get_location(header.identity.task)
+        offset = len(slot) - HEADER_SIZE
         payload = memoryview(map_pages(header.payload_size))[: header.payload_size]
         payload[:offset] = memoryview(slot)[HEADER_SIZE:]
         ranges = [

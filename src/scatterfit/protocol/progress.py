@@ -7,7 +7,7 @@ nothing to show yet, postpones a stall only while its worker is alive.
 
 import math
 
-from scatterfit.concurrency import gather, map_concurrently
+from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.control import Control

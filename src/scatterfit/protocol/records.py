@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 import xxhash
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 from scatterfit.errors import CorruptObjectError, ObjectMissingError, StoreError
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -106,9 +106,12 @@ async def find_last_record(
     The search is deterministic and records are never deleted, so a later call never returns an
     earlier record.
     """
-    last, last_index, step = None, first_index - 1, 1
+    last = None
+    last_index = first_index - 1
+    step = 1
     while (record := await read(last_index + step)) is not None:
-        last, last_index = record, last_index + step
+        last = record
+        last_index = last_index + step
         step = max(1, last_index - first_index)
     missing_index = last_index + step
     while missing_index - last_index > 1:
@@ -116,5 +119,6 @@ async def find_last_record(
         if (record := await read(index)) is None:
             missing_index = index
         else:
-            last, last_index = record, index
+            last = record
+            last_index = index
     return last

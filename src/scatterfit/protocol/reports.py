@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.billing import Usage
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.billing import Usage
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run

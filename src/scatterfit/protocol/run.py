@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from functools import partial
 
+from scatterfit.core.grid import create_grid
 from scatterfit.errors import CorruptObjectError, InvalidJobError
-from scatterfit.grid import create_grid
 from scatterfit.protocol.backups import (
     complete_backup,
     create_both_copies,
@@ -107,7 +107,8 @@ class Run:
 
     def _add_commit(self, round_index: int, commit: Commit) -> None:
         manifest = commit.manifest
-        parent, child = self._commits.get(round_index - 1), self._commits.get(round_index + 1)
+        parent = self._commits.get(round_index - 1)
+        child = self._commits.get(round_index + 1)
         if (
             (manifest.run_id, manifest.round_index) != (self.spec.run_id, round_index)
             or (round_index == 0 and manifest.parent_digest != self.spec_digest)

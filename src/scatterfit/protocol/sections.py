@@ -12,9 +12,9 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import Statistics
 from scatterfit.errors import CorruptObjectError
-from scatterfit.models.interface import Statistics
 from scatterfit.protocol.records import FORMAT_VERSION
 from scatterfit.protocol.topology import Task
 

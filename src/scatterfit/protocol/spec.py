@@ -3,7 +3,7 @@
 import msgspec
 
 from scatterfit.config.job import Job
-from scatterfit.models.interface import LAYOUT_VERSION
+from scatterfit.core.model import LAYOUT_VERSION
 
 
 class RunSpec(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,7 +7,7 @@ them evaluates the last version and commits the result.
 from enum import StrEnum
 from typing import NamedTuple
 
-from scatterfit.grid import Grid
+from scatterfit.core.grid import Grid
 
 DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
 

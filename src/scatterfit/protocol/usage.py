@@ -15,26 +15,26 @@ _ENTRY_NAME = re.compile(r"([^/]+)/(\d+)-(\d+)-(open|final)")
 
 
 class UsageEntry(NamedTuple):
-    """The cumulative cost of one agent. Its entry with the highest `sequence_number` counts."""
+    """The cumulative cost of one process. Its entry with the highest `sequence_number` counts."""
 
-    agent_id: str
+    launcher_id: str
     sequence_number: int
     cost_usd: float
     is_final: bool
-    """If False, the agent is running or was killed, and `cost_usd` is an estimate."""
+    """If False, the process is running or was killed, and `cost_usd` is an estimate."""
 
     def get_location(self, keys: KeyLayout) -> Location:
         nanodollars = round(self.cost_usd * NANODOLLARS_PER_USD)
         state = "final" if self.is_final else "open"
-        name = f"{self.agent_id}/{self.sequence_number}-{nanodollars}-{state}"
+        name = f"{self.launcher_id}/{self.sequence_number}-{nanodollars}-{state}"
         return Location(keys.usage_prefix.bucket, keys.usage_prefix.key + name)
 
 
 async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[UsageEntry]:
-    """Return the latest entry of each agent."""
+    """Return the latest entry of each process."""
     entries = []
     for info in await client.list_objects(keys.usage_prefix):
         if match := _ENTRY_NAME.fullmatch(info.key.removeprefix(keys.usage_prefix.key)):
             cost_usd = int(match[3]) / NANODOLLARS_PER_USD
             entries.append(UsageEntry(match[1], int(match[2]), cost_usd, match[4] == "final"))
-    return list({entry.agent_id: entry for entry in sorted(entries)}.values())
+    return list({entry.launcher_id: entry for entry in sorted(entries)}.values())

@@ -3,10 +3,10 @@
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import gather
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import gather
+from scatterfit.core.model import SliceState
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
-from scatterfit.models.interface import SliceState
 from scatterfit.protocol.backups import read_intact_copy
 from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.outputs import MAX_READ_SIZE, RoundOutputs, check_digest

@@ -4,9 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
-from scatterfit.billing import Usage, sum_usage
-from scatterfit.concurrency import get_monotonic_time
 from scatterfit.config.platform import PlatformConfig
+from scatterfit.core.billing import Usage, sum_usage
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.emulator.client import RunUsage, get_run_usage
 from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run

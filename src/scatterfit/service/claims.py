@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.records import read_record
@@ -18,7 +18,8 @@ class StoredClaims(NamedTuple):
 
 
 async def read_claims(run: Run) -> StoredClaims:
-    prefix, stored = run.keys.liveness_prefix, StoredClaims([], [])
+    prefix = run.keys.liveness_prefix
+    stored = StoredClaims([], [])
 
     async def read_claim(info: ObjectInfo) -> None:
         launch_epoch = int(info.key.removeprefix(prefix.key).partition("/")[0])

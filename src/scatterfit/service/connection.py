@@ -12,11 +12,11 @@ from scatterfit.config.job import Job, load_table
 from scatterfit.config.platform import FunctionConfig, PlatformConfig
 from scatterfit.emulator.launcher import open_function_emulator, open_local_emulator
 from scatterfit.errors import InvalidJobError
+from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.credentials import read_environment_credentials
 from scatterfit.storage.s3 import S3Store
-from scatterfit.worker.invoker import LambdaAgent
 
 PLATFORM_VARIABLE = "SCATTERFIT_PLATFORM"
 LOCAL_DIRECTORY = Path(".scatterfit")
@@ -34,8 +34,10 @@ class Connection:
         self.store = S3Store(platform.store, platform.credentials)
         self.client = StoreClient(self.store, Random())
 
-    def create_agent(self) -> LambdaAgent:
-        return LambdaAgent(self.platform.store, self.platform.function, self.platform.credentials)
+    def create_launcher(self) -> LambdaLauncher:
+        return LambdaLauncher(
+            self.platform.store, self.platform.function, self.platform.credentials
+        )
 
     def create_billed_client(self, run_id: str) -> StoreClient:
         return StoreClient(

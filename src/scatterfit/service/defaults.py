@@ -4,22 +4,22 @@ import asyncio
 import logging
 from functools import partial
 
-from scatterfit.concurrency import ThreadBridge
 from scatterfit.config.job import Job
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.rows import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.interface import InputFile
 from scatterfit.data.rereading import retry_damaged_reads
-from scatterfit.service.inputs import ClientStorage
-from scatterfit.service.planner.choice import (
+from scatterfit.planner.choice import (
     apply_shard_count,
     choose_shard_count,
     choose_workers,
 )
-from scatterfit.service.planner.environment import Environment
-from scatterfit.service.planner.inputs import InputProfile, profile_inputs
-from scatterfit.service.planner.skew import measure_skew
+from scatterfit.planner.environment import Environment
+from scatterfit.planner.inputs import InputProfile, profile_inputs
+from scatterfit.planner.skew import measure_skew
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.service.inputs import ClientStorage
 from scatterfit.storage.client import StoreClient
-from scatterfit.worker.inputs import Inputs
 
 _logger = logging.getLogger(__name__)
 

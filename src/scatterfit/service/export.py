@@ -5,16 +5,16 @@ from pathlib import Path
 import msgspec
 
 from scatterfit.config.job import Job
-from scatterfit.data.interface import InputSummary
+from scatterfit.core.model import Metrics, Model, Replica
+from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
 from scatterfit.models.export import export_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface import Metrics, Model, Replica
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.service.reader import ModelVersion, read_version
-from scatterfit.worker.inputs import Inputs
 
 
 def get_input_summary(run: Run) -> InputSummary:

@@ -6,19 +6,19 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from scatterfit.billing import compute_cost
-from scatterfit.concurrency import TaskScope, get_monotonic_time
+from scatterfit.core.billing import compute_cost
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
+from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.meter import UsageMeter
+from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout, wait_for_stall
+from scatterfit.fleet.watchdog import check_run
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult, correct_wall_seconds, derive_stall, describe_run
-from scatterfit.worker.diagnosis import describe_stall
-from scatterfit.worker.meter import UsageMeter
-from scatterfit.worker.runtime import Agent
-from scatterfit.worker.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout, wait_for_stall
-from scatterfit.worker.watchdog import check_run
+from scatterfit.worker.runtime import WorkerLauncher
 
 POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0
@@ -33,7 +33,9 @@ CLIENTS_PER_WORKER_SHARE = 4
 ProgressCallback = Callable[[RunResult], None]
 
 
-async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> RunResult:
+async def follow_run(
+    launcher: WorkerLauncher, run: Run, on_progress: ProgressCallback
+) -> RunResult:
     """Return the final status. A store that stays unavailable for the stall timeout is a stall."""
     control = await find_latest_control(run)
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
@@ -44,14 +46,16 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
 
     share_count = CLIENTS_PER_WORKER_SHARE * control.fleet.worker_count
     budget_usd = control.get_budget_usd()
-    meter = UsageMeter(run.client, run.keys, agent.agent_id, get_cost, budget_usd, share_count)
+    meter = UsageMeter(
+        run.client, run.keys, launcher.launcher_id, get_cost, budget_usd, share_count
+    )
 
     async def poll_until_end() -> None:
         nonlocal control
         await run.find_latest_commit()
         first_seen_times: dict[int, float] = {}
         while control.state == "running" and not has_succeeded(run, control):
-            on_progress(describe_run(run, control, agent.get_wall_time()))
+            on_progress(describe_run(run, control, launcher.get_wall_time()))
             now = get_monotonic_time()
             round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
             interval = min(POLL_DELAY_FRACTION * round_seconds, MAX_POLL_INTERVAL_SECONDS)
@@ -61,17 +65,17 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
 
     try:
         async with TaskScope() as scope:
-            scope.start(_act_as_watchdog(agent, run))
-            scope.start(_record_stalls(agent, run, lambda: control))
+            scope.start(_act_as_watchdog(launcher, run))
+            scope.start(_record_stalls(launcher, run, lambda: control))
             scope.start(meter.wait_for_limit())  # The workers stop the run.
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
             with suppress(StoreError, TimeoutError):
                 await asyncio.wait_for(meter.write_final_entry(get_cost()), RECORD_TIMEOUT_SECONDS)
-        return await correct_wall_seconds(run, describe_run(run, control, agent.get_wall_time()))
+        return await correct_wall_seconds(run, describe_run(run, control, launcher.get_wall_time()))
     except StoreUnavailableError as error:
         cause = f"round {run.get_open_round_index()}: the store was unavailable: {error}"
-    now = agent.get_wall_time()
+    now = launcher.get_wall_time()
     result = describe_run(run, derive_stall(control, now, cause), now)
     if result.state == "succeeded":
         return result
@@ -82,7 +86,7 @@ async def follow_run(agent: Agent, run: Run, on_progress: ProgressCallback) -> R
     return replace(result, reason=reason, is_version_lower_bound=True)
 
 
-async def follow_replay(agent: Agent, run: Run, control: Control) -> None:
+async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) -> None:
     """Return when the replay of `control`, if any, has ended.
 
     Raises `RepairError` if it did not repair a run that has succeeded, whose status hides that.
@@ -95,14 +99,16 @@ async def follow_replay(agent: Agent, run: Run, control: Control) -> None:
             control = await find_latest_control(run, control)
 
     async with TaskScope() as scope:
-        scope.start(_act_as_watchdog(agent, apply_replay(run, control.replay)))
+        scope.start(_act_as_watchdog(launcher, apply_replay(run, control.replay)))
         await scope.wait_for(scope.start(poll_until_end()))
     replay = control.replay
     if replay is not None and replay.follows_success and await is_replay_open(run, replay):
         raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
 
 
-async def _record_stalls(agent: Agent, run: Run, get_control: Callable[[], Control]) -> None:
+async def _record_stalls(
+    launcher: WorkerLauncher, run: Run, get_control: Callable[[], Control]
+) -> None:
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
     refresh_seconds = max(MIN_REFRESH_SECONDS, get_control().limits.stall_timeout_seconds / 4)
     try:
@@ -112,18 +118,18 @@ async def _record_stalls(agent: Agent, run: Run, get_control: Callable[[], Contr
             )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
                 reason = await describe_stall(run, control, describe_timeout(control))
-                now = agent.get_wall_time()
+                now = launcher.get_wall_time()
                 await append_control(
-                    run, control, agent.agent_id, now, state="stalled", reason=reason
+                    run, control, launcher.launcher_id, now, state="stalled", reason=reason
                 )
     except TimeoutError:
         raise StoreUnavailableError(run.client.get_retried_error() or "no response") from None
 
 
-async def _act_as_watchdog(agent: Agent, run: Run) -> None:
+async def _act_as_watchdog(launcher: WorkerLauncher, run: Run) -> None:
     """React sooner than the schedule. Rounds of a few seconds cause no request here."""
     while True:
         round_index = run.get_open_round_index()
         await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
         if run.get_open_round_index() == round_index:
-            await check_run(agent, run)
+            await check_run(launcher, run)

@@ -18,13 +18,13 @@ def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, the watchdog, a scheduled submission or a promotion, and describe the exit."""
     invocation = payload.get("invocation")
     if invocation is None:
-        from scatterfit.service.nightly.events import ServiceEvent, handle_service_event
+        from scatterfit.nightly.events import ServiceEvent, handle_service_event
 
         return uvloop.run(handle_service_event(msgspec.convert(payload, ServiceEvent)))
     exit_reason = handler.handle_event(payload, context)
     if invocation["worker_index"] == 0 and exit_reason == RUN_COMPLETE:
         # The watchdog would request the promotion too, but only at its next period.
-        from scatterfit.service.nightly.events import ServiceEvent, request_promotion
+        from scatterfit.nightly.events import ServiceEvent, request_promotion
 
         connection = msgspec.convert(payload, ServiceEvent).open_connection()
         uvloop.run(request_promotion(connection, invocation["run_id"], time.time()))

@@ -7,9 +7,11 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import ThreadBridge, map_concurrently
 from scatterfit.config.job import Job, list_patterns
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge, map_concurrently
+from scatterfit.core.label_counts import check_label_counts
+from scatterfit.core.rows import InputFile
 from scatterfit.data.dataset import (
     HEADER_READ_SIZE,
     SMALL_INPUT_SIZE,
@@ -17,20 +19,18 @@ from scatterfit.data.dataset import (
     inspect_files,
     skip_optional_staging,
 )
-from scatterfit.data.interface import InputFile
 from scatterfit.data.local import LocalStorage
-from scatterfit.data.order import FILE_ORDER, OrderRequest, RowOrder
+from scatterfit.data.order.row_order import FILE_ORDER, OrderRequest, RowOrder
 from scatterfit.errors import (
     InvalidJobError,
 )
-from scatterfit.models.label_counts import check_label_counts
 from scatterfit.models.row_options import get_row_options
+from scatterfit.protocol.inputs import Inputs, read_input_range
 from scatterfit.service.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
-from scatterfit.worker.inputs import Inputs, read_input_range
 
 if TYPE_CHECKING:
-    from scatterfit.data.copies import RowSample
+    from scatterfit.data.inspection.copies import RowSample
 
 _logger = logging.getLogger(__name__)
 
@@ -42,7 +42,8 @@ class ClientStorage(LocalStorage):
         self, client: StoreClient | None, bridge: ThreadBridge, part_directory: str = ""
     ) -> None:
         super().__init__(part_directory)
-        self._client, self._bridge = client, bridge
+        self._client = client
+        self._bridge = bridge
         self._headers: dict[str, bytes] = {}
 
     async def prefetch_headers(self, files: list[InputFile]) -> None:
@@ -83,7 +84,8 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
     ) -> Dataset:
         files = list(selection.values())
         with ThreadBridge() as bridge:
-            storage, options = ClientStorage(client, bridge), get_row_options(job.model)
+            storage = ClientStorage(client, bridge)
+            options = get_row_options(job.model)
             if sum(file.size for file in files) > SMALL_INPUT_SIZE:
                 await storage.prefetch_headers(files)
             return await asyncio.to_thread(
@@ -138,7 +140,7 @@ async def _find_copies(
     client: StoreClient | None,
 ) -> set[str]:
     """Return the names of the holdout files that are copies of training rows."""
-    from scatterfit.data.copies import find_copied_bytes, find_copied_rows
+    from scatterfit.data.inspection.copies import find_copied_bytes, find_copied_rows
 
     if inputs.holdout is None:
         return set()

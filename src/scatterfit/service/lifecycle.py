@@ -5,22 +5,22 @@ import asyncio
 from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
-from scatterfit.config.table import Table
+from scatterfit.config.section import ConfigSection
 from scatterfit.errors import FunctionError, RepairError
+from scatterfit.fleet.launch import relaunch_fleet
+from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
+from scatterfit.fleet.watchdog import read_activity
 from scatterfit.protocol.control import Control, Fleet, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.repair import prepare_repair
-from scatterfit.worker.launch import relaunch_fleet
-from scatterfit.worker.meter import describe_cost_limit, is_budget_spent
-from scatterfit.worker.runtime import Agent
-from scatterfit.worker.watchdog import read_activity
+from scatterfit.worker.runtime import WorkerLauncher
 
 ACTIVITY_POLL_COUNT = 12
 
 
-class RunChanges(Table, frozen=True, kw_only=True):
+class RunChanges(ConfigSection, frozen=True, kw_only=True):
     """The limits and resources that `resume` replaces. None keeps the current value."""
 
     max_cost_usd: float | None = None
@@ -47,20 +47,24 @@ class RunChanges(Table, frozen=True, kw_only=True):
 NO_CHANGES = RunChanges()
 
 
-async def cancel_run(agent: Agent, run: Run) -> Control:
+async def cancel_run(launcher: WorkerLauncher, run: Run) -> Control:
     """Cancel a running or stalled run, and return the last record. Others stay as they are."""
     control = await find_latest_control(run)
     await run.find_latest_commit()
     while control.state in ("running", "stalled") and not has_succeeded(run, control):
-        now, reason = agent.get_wall_time(), "cancelled by the user"
+        now = launcher.get_wall_time()
+        reason = "cancelled by the user"
         control = await append_control(
-            run, control, agent.agent_id, now, state="cancelled", reason=reason
+            run, control, launcher.launcher_id, now, state="cancelled", reason=reason
         )
     return control
 
 
 async def resume_run(
-    agent: Agent, run: Run, changes: RunChanges = NO_CHANGES, is_fleet_alive: bool | None = None
+    launcher: WorkerLauncher,
+    run: Run,
+    changes: RunChanges = NO_CHANGES,
+    is_fleet_alive: bool | None = None,
 ) -> Control:
     """Make sure that `run` has workers with the requested settings, and return the last record.
 
@@ -73,39 +77,39 @@ async def resume_run(
     run = await read_replay_view(run, replay)
     if replay is not None and not await is_replay_open(run, control.replay):
         fleet, limits = changes.apply_to(control, run.spec.shard_count)
-        return await _relaunch_run(agent, run, control, fleet, limits, replay)
+        return await _relaunch_run(launcher, run, control, fleet, limits, replay)
     while control.state not in ("failed", "succeeded") and not has_succeeded(run, control):
         if run.is_finished():  # The result arrived after a cancellation, or its worker died.
-            control = await _accept_result(agent, run, control)
+            control = await _accept_result(launcher, run, control)
             break
         fleet, limits = changes.apply_to(control, run.spec.shard_count)
         if control.state == "running" and (fleet, limits) == (control.fleet, control.limits):
             if is_fleet_alive is None:
-                is_fleet_alive = await _observe_fleet(agent, run)
+                is_fleet_alive = await _observe_fleet(launcher, run)
             if is_fleet_alive or run.is_finished():
                 break
-        control = await _relaunch_run(agent, run, control, fleet, limits, replay)
-        if control.author == agent.agent_id or control.state == "cancelled":
+        control = await _relaunch_run(launcher, run, control, fleet, limits, replay)
+        if control.author == launcher.launcher_id or control.state == "cancelled":
             break
         is_fleet_alive = True  # If the rival's record says running, it has workers.
     return control
 
 
-async def _accept_result(agent: Agent, run: Run, control: Control) -> Control:
+async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -> Control:
     """Finish a run that needs no workers. The watchdog completes what this leaves undone."""
-    now = agent.get_wall_time()
+    now = launcher.get_wall_time()
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
     if control.state == "cancelled":
         control = await append_control(
-            run, control, agent.agent_id, now, state="running", reason="resumed"
+            run, control, launcher.launcher_id, now, state="running", reason="resumed"
         )
-    return await record_success(run, control, agent.agent_id, now)
+    return await record_success(run, control, launcher.launcher_id, now)
 
 
-async def _observe_fleet(agent: Agent, run: Run) -> bool:
+async def _observe_fleet(launcher: WorkerLauncher, run: Run) -> bool:
     """Return whether any worker shows a sign of life."""
     activity = await read_activity(run)
-    if activity.is_abandoned(agent.get_wall_time()):
+    if activity.is_abandoned(launcher.get_wall_time()):
         return False
     for _ in range(ACTIVITY_POLL_COUNT):
         await asyncio.sleep(activity.control.get_inactivity_timeout() / ACTIVITY_POLL_COUNT)
@@ -115,7 +119,7 @@ async def _observe_fleet(agent: Agent, run: Run) -> bool:
 
 
 async def _relaunch_run(
-    agent: Agent,
+    launcher: WorkerLauncher,
     run: Run,
     control: Control,
     fleet: Fleet,
@@ -127,9 +131,9 @@ async def _relaunch_run(
     async def stall_run(previous: Control, reason: str) -> Control:
         if replay is not None and replay.follows_success:
             raise RepairError(f"cannot repair run {run.spec.run_id}: {reason}")
-        now = agent.get_wall_time()
+        now = launcher.get_wall_time()
         return await append_control(
-            run, previous, agent.agent_id, now, state="stalled", reason=reason
+            run, previous, launcher.launcher_id, now, state="stalled", reason=reason
         )
 
     requested = replace(control, limits=limits)
@@ -139,7 +143,7 @@ async def _relaunch_run(
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
     try:
         return await relaunch_fleet(
-            agent,
+            launcher,
             run,
             control,
             "resumed",

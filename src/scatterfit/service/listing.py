@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 
-from scatterfit.concurrency import map_concurrently
-from scatterfit.data.interface import InputFile
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.rows import InputFile
 from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.table_formats import check_outside_tables, list_marker_directories
 from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.client import fetch_function_usage
+from scatterfit.fleet.diagnosis import LAST_ERROR_LABEL
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.failures import (
     QUOTA_FAILURE,
@@ -18,7 +19,6 @@ from scatterfit.protocol.failures import (
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult
-from scatterfit.worker.diagnosis import LAST_ERROR_LABEL
 
 LAUNCH_SECONDS = 5.0
 
@@ -38,7 +38,8 @@ class FleetReport(NamedTuple):
 
 
 async def fetch_fleet_report(platform: PlatformConfig, run_id: str) -> FleetReport | None:
-    endpoint, credentials = platform.function.endpoint, platform.credentials
+    endpoint = platform.function.endpoint
+    credentials = platform.credentials
     if not (platform.is_emulated and endpoint and credentials):
         return None
     usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)

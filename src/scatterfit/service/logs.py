@@ -5,13 +5,13 @@ from typing import Literal
 
 import msgspec
 
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.nightly.promotion import read_promotion
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.service.claims import StoredClaims, read_claims
-from scatterfit.service.nightly.promotion import read_promotion
 
 
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):

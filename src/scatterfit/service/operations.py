@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from scatterfit.concurrency import map_concurrently, run_coroutine
+from scatterfit.core.concurrency import map_concurrently, run_coroutine
 from scatterfit.errors import CorruptObjectError, ObjectMissingError
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run
@@ -92,7 +92,7 @@ def cancel(run_id: str, *, platform: PlatformSource = None) -> RunResult:
     """Stop a run. Its committed versions stay, and `resume` continues from the latest."""
 
     async def cancel_and_describe(connection: Connection, run: Run) -> RunResult:
-        await cancel_run(connection.create_agent(), run)
+        await cancel_run(connection.create_launcher(), run)
         await wait_for_workers(connection.platform, run_id)
         return await read_billed_status(connection, run)
 
@@ -119,7 +119,7 @@ def prune(
     return operate_on_run(
         run_id,
         platform,
-        lambda connection, run: prune_run(connection.create_agent(), run, kept_count, abandon),
+        lambda connection, run: prune_run(connection.create_launcher(), run, kept_count, abandon),
     )
 
 
@@ -130,7 +130,7 @@ def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[P
     """
 
     async def prune_listed_run(connection: Connection, run: Run) -> PruneResult:
-        return await prune_run(connection.create_agent(), run, kept_count)
+        return await prune_run(connection.create_launcher(), run, kept_count)
 
     async def prune_store(connection: Connection) -> list[PruneResult]:
         run_ids = await list_run_ids(connection)
@@ -161,7 +161,7 @@ def iterate_versions(
     with open_connection(platform) as connection:
         run = run_coroutine(connection.open_run(run_id))
         for number in list_version_numbers(run, first_version):
-            yield run_coroutine(wait_for_version(connection.create_agent(), run, number))
+            yield run_coroutine(wait_for_version(connection.create_launcher(), run, number))
 
 
 async def read_billed_status(connection: Connection, run: Run) -> RunResult:

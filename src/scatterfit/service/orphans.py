@@ -5,7 +5,7 @@ import re
 import time
 from collections import defaultdict
 
-from scatterfit.concurrency import gather, map_concurrently
+from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.service.connection import Connection
 from scatterfit.service.pruning import PruneResult

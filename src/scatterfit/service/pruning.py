@@ -4,7 +4,7 @@ import logging
 
 import msgspec
 
-from scatterfit.concurrency import gather
+from scatterfit.core.concurrency import gather
 from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import (
@@ -17,7 +17,7 @@ from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
-from scatterfit.worker.runtime import Agent
+from scatterfit.worker.runtime import WorkerLauncher
 
 STALE_WORKER_SECONDS = 3600
 """Four maximum lifetimes. So long after a run has failed, no worker can commit a version."""
@@ -49,7 +49,7 @@ def describe_skipped_run(run_id: str, error: str) -> PruneResult:
 
 
 async def prune_run(
-    agent: Agent, run: Run, kept_count: int = 1, abandon: bool = False
+    launcher: WorkerLauncher, run: Run, kept_count: int = 1, abandon: bool = False
 ) -> PruneResult:
     """Delete all but the last `kept_count` versions, and what no later round can read.
 
@@ -61,7 +61,7 @@ async def prune_run(
     control = await find_latest_control(run)
     await run.find_latest_commit()
     if abandon and not has_succeeded(run, control):
-        control = await _abandon_run(agent, run, control)
+        control = await _abandon_run(launcher, run, control)
     if abandon and control.state != "failed":
         _logger.warning("note: nothing was abandoned: run %s has succeeded", run.spec.run_id)
     initial_bytes = await _count_bytes(run)
@@ -69,7 +69,7 @@ async def prune_run(
     # A replay needs the versions and the intermediate objects of committed rounds.
     if not (control.state == "running" and await is_replay_open(run, control.replay)):
         pruned_versions = await prune_versions(run, kept_count)
-        await _delete_intermediate_objects(agent, run, control)
+        await _delete_intermediate_objects(launcher, run, control)
     remaining_bytes = await _count_bytes(run)
     return PruneResult(
         run_id=run.spec.run_id,
@@ -80,27 +80,30 @@ async def prune_run(
     )
 
 
-async def _abandon_run(agent: Agent, run: Run, control: Control) -> Control:
+async def _abandon_run(launcher: WorkerLauncher, run: Run, control: Control) -> Control:
     """The control log orders this against `resume` and a late result: only one takes effect."""
     while control.state not in ("failed", "succeeded"):
         if control.state == "running":
             raise InvalidJobError(f"run {run.spec.run_id} is running: cancel it first")
-        now, reason = agent.get_wall_time(), f"abandoned while {control.state}: {control.reason}"
+        now = launcher.get_wall_time()
+        reason = f"abandoned while {control.state}: {control.reason}"
         control = await append_control(
-            run, control, agent.agent_id, now, state="failed", reason=reason
+            run, control, launcher.launcher_id, now, state="failed", reason=reason
         )
     return control
 
 
-async def _delete_intermediate_objects(agent: Agent, run: Run, control: Control) -> None:
+async def _delete_intermediate_objects(
+    launcher: WorkerLauncher, run: Run, control: Control
+) -> None:
     if has_succeeded(run, control):
         await sweep_finished_run(run)
     else:
-        await run.client.delete(await _list_garbage(agent, run, control))
+        await run.client.delete(await _list_garbage(launcher, run, control))
         await remove_active_markers(run, control)
 
 
-async def _list_garbage(agent: Agent, run: Run, control: Control) -> list[Location]:
+async def _list_garbage(launcher: WorkerLauncher, run: Run, control: Control) -> list[Location]:
     open_round_index = run.get_open_round_index()
 
     def is_committed(location: Location) -> bool:
@@ -111,7 +114,7 @@ async def _list_garbage(agent: Agent, run: Run, control: Control) -> list[Locati
     if control.state != "failed":
         return list(filter(is_committed, garbage))
     garbage += await list_directory(run, "staged") + await list_directory(run, "inputs")
-    if agent.get_wall_time() > control.time + STALE_WORKER_SECONDS:
+    if launcher.get_wall_time() > control.time + STALE_WORKER_SECONDS:
         garbage += [key for key in await list_directory(run, "versions") if not is_committed(key)]
     return garbage
 

@@ -3,8 +3,8 @@
 import asyncio
 from dataclasses import dataclass
 
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import InvalidJobError, RunEndedError
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.manifest import Manifest
@@ -12,7 +12,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.status import read_status
-from scatterfit.worker.runtime import Agent
+from scatterfit.worker.runtime import WorkerLauncher
 
 POLL_INTERVAL_SECONDS = 0.25
 POLLS_PER_STATUS = 20
@@ -55,18 +55,20 @@ def list_version_numbers(run: Run, first_version: int = 1) -> range:
     return range(first_version, run.spec.round_count + 1)
 
 
-async def wait_for_version(agent: Agent, run: Run, number: int) -> ModelVersion:
+async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> ModelVersion:
     """Return a version as soon as it is committed.
 
     Raises `VersionPrunedError` if it is pruned, and `RunEndedError` if the run stalls, fails or
     is cancelled without it. Like the run, it outlasts a store outage within the stall timeout.
     """
-    control, poll_count = await find_latest_control(run), 0
+    control = await find_latest_control(run)
+    poll_count = 0
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
     while await run.read_commit(number) is None:
-        control, poll_count = await find_latest_control(run, control), poll_count + 1
+        control = await find_latest_control(run, control)
+        poll_count = poll_count + 1
         if control.state != "running" or poll_count % POLLS_PER_STATUS == 0:
-            status = await read_status(run, agent.get_wall_time())
+            status = await read_status(run, launcher.get_wall_time())
             if status.state != "running" and status.version < number:
                 raise RunEndedError(
                     f"run {status.run_id} is {status.state} at version {status.version}: "

@@ -1,6 +1,6 @@
 """What `resume` checks before it starts workers: the records, and the final version."""
 
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.protocol.backups import replace_copies, restore_copies
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit

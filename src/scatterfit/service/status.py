@@ -5,18 +5,18 @@ from typing import Literal
 
 import msgspec
 
-from scatterfit.billing import Cost, RequestCounts, Usage, compute_cost
 from scatterfit.config.model import TrainingConfig
-from scatterfit.models.interface import LOSS_SCALE, Metrics, Statistics
-from scatterfit.models.schedule import sum_first_epoch
+from scatterfit.core.billing import Cost, RequestCounts, Usage, compute_cost
+from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
+from scatterfit.core.schedule import sum_first_epoch
+from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
+from scatterfit.fleet.watchdog import read_activity, read_write_time
+from scatterfit.nightly.promotion import Promotion, read_promotion
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.progress import read_stall_time
 from scatterfit.protocol.run import Run
-from scatterfit.service.nightly.promotion import Promotion, read_promotion
-from scatterfit.worker.diagnosis import describe_stall
-from scatterfit.worker.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
-from scatterfit.worker.watchdog import read_activity, read_write_time
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
 """Only listings use `damaged`, for a run whose records cannot be read."""
@@ -147,7 +147,8 @@ async def read_status(
     run counts as running while the watchdog may still restart it within the stall timeout.
     """
     activity = await read_activity(run)
-    control, idle_seconds = activity.control, now - activity.last_time
+    control = activity.control
+    idle_seconds = now - activity.last_time
     if control.state == "running" and not has_succeeded(run, control):
         cause = None
         if is_fleet_dead and activity.last_time < platform_start_time:

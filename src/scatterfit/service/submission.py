@@ -5,22 +5,22 @@ import time
 
 import msgspec
 
-from scatterfit.billing import compute_cost
-from scatterfit.concurrency import gather
 from scatterfit.config.job import Job
+from scatterfit.core.billing import compute_cost
+from scatterfit.core.concurrency import gather
+from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.model import KERNEL_VERSION, LAYOUT_VERSION
 from scatterfit.errors import FunctionError, StoreError
-from scatterfit.grid import MAX_ONE_LEVEL_SHARD_COUNT
-from scatterfit.models.interface import KERNEL_VERSION, LAYOUT_VERSION
+from scatterfit.fleet.launch import launch_fleet
 from scatterfit.protocol.control import append_control, create_control, create_first_control
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.run import Run, create_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
-from scatterfit.worker.inputs import Inputs
-from scatterfit.worker.launch import launch_fleet
-from scatterfit.worker.runtime import Agent
+from scatterfit.worker.runtime import WorkerLauncher
 
 LONG_STAGING_BYTES = 200 << 20
 """Staging a file of this size takes longer than starting the other workers afterwards."""
@@ -54,10 +54,10 @@ def create_spec(run_id: str, job: Job, inputs: Inputs, buckets: tuple[str, ...])
     )
 
 
-async def start_run(agent: Agent, client: StoreClient, spec: RunSpec) -> Run:
+async def start_run(launcher: WorkerLauncher, client: StoreClient, spec: RunSpec) -> Run:
     """Store the run and start its workers. From then on, it does not need the caller."""
     run = await store_run(client, spec)
-    await activate_run(agent, run)
+    await activate_run(launcher, run)
     return run
 
 
@@ -68,11 +68,13 @@ async def store_run(client: StoreClient, spec: RunSpec) -> Run:
     return await create_run(client, spec)
 
 
-async def activate_run(agent: Agent, run: Run) -> None:
+async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
     """Write the first records. Of several callers, the author of epoch 0 starts the workers."""
-    client, spec, keys = run.client, run.spec, run.keys
-    now = agent.get_wall_time()
-    control = create_first_control(run, agent.agent_id, now)
+    client = run.client
+    spec = run.spec
+    keys = run.keys
+    now = launcher.get_wall_time()
+    control = create_first_control(run, launcher.launcher_id, now)
     control = msgspec.structs.replace(control, spent_usd=compute_cost(client.usage).total)
     writes = [
         create_control(run, control),
@@ -88,9 +90,11 @@ async def activate_run(agent: Agent, run: Run) -> None:
     if stored_control != control:
         return
     try:
-        await launch_fleet(agent, run, control)
+        await launch_fleet(launcher, run, control)
     except FunctionError as error:
-        await append_control(run, control, agent.agent_id, now, state="stalled", reason=str(error))
+        await append_control(
+            run, control, launcher.launcher_id, now, state="stalled", reason=str(error)
+        )
 
 
 async def _check_conditional_writes(client: StoreClient, prefix: Location) -> None:

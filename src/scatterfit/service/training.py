@@ -9,11 +9,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from scatterfit.concurrency import ThreadBridge, run_coroutine
 from scatterfit.config.job import Job, JobSource, load_job
 from scatterfit.config.platform import check_function_exists
+from scatterfit.core.concurrency import ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.models.export import check_export_directory
+from scatterfit.nightly.comparison import compare_runs
+from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
+from scatterfit.planner.environment import describe_environment
+from scatterfit.planner.limits import list_refusals
+from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
@@ -28,17 +34,11 @@ from scatterfit.service.follow import ProgressCallback, follow_replay, follow_ru
 from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs
 from scatterfit.service.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.liveness import add_platform_failures, fetch_fleet_report
-from scatterfit.service.nightly.comparison import compare_runs
-from scatterfit.service.nightly.promotion import promote_run
-from scatterfit.service.nightly.warm_start import may_warm_start, resolve_warm_start
 from scatterfit.service.operations import operate_on_run, read_billed_status
-from scatterfit.service.planner.environment import describe_environment
-from scatterfit.service.planner.limits import list_refusals
 from scatterfit.service.status import RunResult, add_bill, summarize_history
 from scatterfit.service.submission import create_run_id, create_spec, start_run
 from scatterfit.service.uploads import upload_inputs
 from scatterfit.warmup import compile_kernels
-from scatterfit.worker.warm_start import open_base_version
 
 OutputDirectory = str | os.PathLike[str] | None
 
@@ -99,17 +99,17 @@ def resume(
         check_export_directory(output_directory)
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
-        agent, control = connection.create_agent(), await find_latest_control(run)
+        launcher, control = connection.create_launcher(), await find_latest_control(run)
         requested, _ = changes.apply_to(control, run.spec.shard_count)
         log_unused_workers(changes.worker_count, run.spec.shard_count)
         function = connection.platform.function
         check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
         fleet = await fetch_fleet_report(connection.platform, run_id)
-        is_alive = fleet.is_alive(control.launch_time, agent.get_wall_time()) if fleet else None
-        control = await resume_run(agent, run, changes, is_alive)
+        is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time()) if fleet else None
+        control = await resume_run(launcher, run, changes, is_alive)
         if detach:
             return await read_billed_status(connection, run)
-        await follow_replay(agent, run, control)
+        await follow_replay(launcher, run, control)
         return await finish_run(connection, run, output_directory, on_progress)
 
     return operate_on_run(run_id, platform, resume_and_finish, keep_running=detach)
@@ -136,7 +136,7 @@ async def submit_job(connection: Connection, job: Job) -> Run:
         start_compilation(job.model)
     spec = await prepare_spec(connection, job)
     client = connection.create_billed_client(spec.run_id)
-    return await start_run(connection.create_agent(), client, spec)
+    return await start_run(connection.create_launcher(), client, spec)
 
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
@@ -167,7 +167,7 @@ async def finish_run(
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
     on_progress = on_progress or (lambda _: None)
-    result = await follow_run(connection.create_agent(), run, on_progress)
+    result = await follow_run(connection.create_launcher(), run, on_progress)
     if result.state == "stalled":
         with suppress(StoreUnavailableError, EmulatorError):
             fleet = await fetch_fleet_report(connection.platform, run.spec.run_id)
@@ -187,11 +187,13 @@ async def finish_run(
 async def _compute_reference(
     job: Job, connection: Connection | None, part_directory: str, output_directory: OutputDirectory
 ) -> RunResult:
-    client, base = connection.client if connection else None, None
+    client = connection.client if connection else None
+    base = None
     inputs = await inspect_inputs(job, client)
     if connection is not None:
         job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
-    job, summary = resolve_computation(job, inputs.train), inputs.train.summary
+    job = resolve_computation(job, inputs.train)
+    summary = inputs.train.summary
     wait_for_compilation(job.model)
     with ThreadBridge() as bridge:
         if connection is not None:

@@ -13,18 +13,18 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from scatterfit.concurrency import TaskScope, gather, map_concurrently
+from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
+from scatterfit.core.rows import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.interface import InputFile
 from scatterfit.data.local import LocalStorage
 from scatterfit.errors import StoreError, StoreUnavailableError
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.service.connection import Connection
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.multipart import IncompleteUpload, Uploader
-from scatterfit.worker.inputs import Inputs
 
 UPLOAD_CONCURRENCY = 16
 SMALL_UPLOAD_CONCURRENCY = 64

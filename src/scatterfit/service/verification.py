@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import msgspec
 
-from scatterfit.concurrency import map_concurrently
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
 from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
 from scatterfit.protocol.control import Control

@@ -9,9 +9,9 @@ from typing import Literal, TypeVar
 
 import xxhash
 
-from scatterfit.billing import Usage
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import gather, get_monotonic_time
+from scatterfit.core.billing import Usage
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.errors import (
     ObjectExistsError,
     ObjectNotFoundError,

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 
 Body = Buffer | list[Buffer]
 """The bytes of an object, or its parts in order. They must not change during a request."""

@@ -4,7 +4,7 @@ import itertools
 import time
 from collections.abc import Callable, Sequence
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 from scatterfit.errors import ObjectChangedError, ObjectExistsError, ObjectNotFoundError
 from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
 

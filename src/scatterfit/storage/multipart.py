@@ -13,9 +13,9 @@ from typing import Any, NamedTuple
 from isal import isal_zlib
 from msgspec import structs
 
-from scatterfit.buffers import Buffer
-from scatterfit.concurrency import map_concurrently
 from scatterfit.config.platform import Credentials, StoreConfig
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import ObjectNotFoundError, StoreError, StoreUnavailableError
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.credentials import read_environment_credentials

@@ -11,8 +11,8 @@ import obstore.store
 from obstore import exceptions
 
 from scatterfit import errors
-from scatterfit.buffers import Buffer
 from scatterfit.config.platform import Credentials, StoreConfig
+from scatterfit.core.buffers import Buffer
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
 from scatterfit.storage.interface import (
     INTACT_BODY_ATTRIBUTE,

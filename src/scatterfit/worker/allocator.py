@@ -7,7 +7,9 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+M_TRIM_THRESHOLD = -1
+M_MMAP_THRESHOLD = -3
+M_ARENA_MAX = -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
 MIN_MAPPED_SIZE = 32 * 2**20

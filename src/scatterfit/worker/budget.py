@@ -2,22 +2,24 @@
 
 from typing import NamedTuple
 
-from scatterfit.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.config.job import Job
 from scatterfit.config.model import TORCH_TYPES
-from scatterfit.grid import create_grid
-from scatterfit.models.shape import LINEAR_SHAPE, ROW_SHAPES
+from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
+from scatterfit.core.grid import create_grid
+from scatterfit.models.fm.shape import LINEAR_SHAPE, ROW_SHAPES
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 
 STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
-ONE_LEVEL_BARRIER_SECONDS, TWO_LEVEL_BARRIER_SECONDS = 2, 4
+ONE_LEVEL_BARRIER_SECONDS = 2
+TWO_LEVEL_BARRIER_SECONDS = 4
 """The prefetch buffer holds what the link carries during the barriers of a round."""
 PREFETCH_BYTES_PER_MEMORY_MB = 100_000
 MIN_SLICE_BYTES_PER_MEMORY_MB = 100_000
 MODEL_BYTES_PER_MEMORY_MB = 310_000
 """For the replica and the slices together."""
-QUANTIZED_MERGE_FACTOR, FLOAT32_MERGE_FACTOR = 0.5, 2.0
+QUANTIZED_MERGE_FACTOR = 0.5
+FLOAT32_MERGE_FACTOR = 2.0
 """What a merge holds besides its slice, relative to that: mainly its sections and its delta."""
 
 
@@ -66,7 +68,8 @@ def estimate_model_sizes(job: Job) -> tuple[int, int, int]:
 
     A PyTorch model counts as a linear one, and its merge also copies the slice.
     """
-    shape, shard_count = ROW_SHAPES.get(job.model.type, LINEAR_SHAPE), job.training.shard_count or 1
+    shape = ROW_SHAPES.get(job.model.type, LINEAR_SHAPE)
+    shard_count = job.training.shard_count or 1
     row_count = (job.model.parameter_count or 0) // shape.parameter_count
     is_merged = shard_count > 1
     is_quantized = is_merged and job.training.encoding == "quantized"

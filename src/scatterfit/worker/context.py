@@ -3,16 +3,16 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from scatterfit.concurrency import TaskScope
-from scatterfit.models.interface import Model, SliceState
+from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.model import Model, SliceState
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.run import Run
 from scatterfit.worker.budget import MemoryBudget
+from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.prefetch import Prefetcher
-from scatterfit.worker.replica import ReplicaKeeper
-from scatterfit.worker.roster import Roster
+from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import RowSource, Runtime
-from scatterfit.worker.supervisor import Supervisor
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
 
@@ -26,12 +26,12 @@ class WorkerContext:
     timeline: Timeline
     progress: Progress
     supervisor: Supervisor
-    roster: Roster
+    claim_manager: ClaimManager
     budget: MemoryBudget
     model: Model
     source: RowSource
     prefetcher: Prefetcher
-    replica: ReplicaKeeper
+    replica: ReplicaLoader
     durations: Durations
     row_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Held by the task that consumes rows."""

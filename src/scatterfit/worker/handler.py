@@ -15,14 +15,17 @@ from typing import Any, TypeVar
 import msgspec
 import uvloop
 
-from scatterfit.concurrency import ThreadBridge
 from scatterfit.config.model import ModelConfig
-from scatterfit.data.interface import InputSummary, RowBatch
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.model import KERNEL_VERSION, Model
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import WorkerImageError
-from scatterfit.models.interface import KERNEL_VERSION, Model
-from scatterfit.models.pages import release_reserved_pages, reserve_pages
-from scatterfit.models.shape import ROW_SHAPES
+from scatterfit.fleet.invoker import Event, LambdaLauncher
+from scatterfit.kernels.pages import release_reserved_pages, reserve_pages
+from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.warm_start import apply_warm_start
+from scatterfit.protocol.base_version import open_base_version
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
@@ -33,12 +36,9 @@ from scatterfit.worker.allocator import (
     release_previous_invocation,
     retain_freed_memory,
 )
-from scatterfit.worker.inputs import Inputs
-from scatterfit.worker.invoker import Event, LambdaAgent
 from scatterfit.worker.prefetch import MAX_PENDING_COUNT
 from scatterfit.worker.rows import StoreRowSource
 from scatterfit.worker.runtime import RowSource
-from scatterfit.worker.warm_start import open_base_version
 from scatterfit.worker.worker import run_worker
 
 Result = TypeVar("Result")
@@ -74,13 +74,14 @@ async def serve_event(event: Event, context: Any) -> InvocationReport:
             release_reserved_pages()
 
 
-class LambdaRuntime(LambdaAgent):
+class LambdaRuntime(LambdaLauncher):
     def __init__(self, event: Event, context: Any, bridge: ThreadBridge) -> None:
         super().__init__(event.store, event.function)
         self.store: Store = S3Store(event.store, None, event.run_id)
         self.buckets: Sequence[str] = event.store.buckets
         self.random = Random()
-        self._context, self._bridge = context, bridge
+        self._context = context
+        self._bridge = bridge
         self._is_first_launch = event.invocation is not None and event.invocation.is_first_launch
         self._serial_executor = ThreadPoolExecutor(1, THREAD_NAME_PREFIX)
         self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)

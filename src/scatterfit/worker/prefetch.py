@@ -6,8 +6,8 @@ from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from scatterfit.concurrency import get_monotonic_time
-from scatterfit.data.interface import RowBatch
+from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.core.rows import RowBatch
 from scatterfit.worker.runtime import Chunk, RowSource
 
 MAX_PENDING_BYTES = 20 << 20

@@ -3,16 +3,16 @@
 import asyncio
 from contextlib import suppress
 
-from scatterfit.concurrency import TaskScope, gather, map_concurrently
+from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
+from scatterfit.core.model import Model, Replica
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
-from scatterfit.models.interface import Model, Replica
 from scatterfit.models.warm_start import remove_warm_start
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import DELTA_SECTION, PARAMETER_SECTION, Task
 from scatterfit.protocol.versions import Version, is_superseded, open_version
+from scatterfit.worker.exceptions import RoundInterrupted
 from scatterfit.worker.runtime import Runtime
-from scatterfit.worker.signals import RoundInterrupted
 from scatterfit.worker.timing import Timeline
 
 SLICE_REQUEST_COUNT = 32
@@ -20,7 +20,7 @@ DELTA_LATENCY_BYTES = 8 << 20
 """What the link could carry during the request latency of one version's deltas."""
 
 
-class ReplicaKeeper:
+class ReplicaLoader:
     """Advances a replica. An advance continues when the round that requested it is interrupted."""
 
     def __init__(
@@ -33,8 +33,11 @@ class ReplicaKeeper:
     ) -> None:
         self.prefetched_deltas: dict[Task, list[Section]] = {}
         """Bundles or slices that were read before their manifest. They are not trusted yet."""
-        self._runtime, self._run, self._model = runtime, run, model
-        self._scope, self._timeline = scope, timeline
+        self._runtime = runtime
+        self._run = run
+        self._model = model
+        self._scope = scope
+        self._timeline = timeline
         self._replica: asyncio.Task[Replica] | None = None
         self._version: int | None = None
         self._advance: asyncio.Task[None] | None = None
@@ -55,7 +58,8 @@ class ReplicaKeeper:
         return self._replica.result()
 
     async def _advance_toward(self, target: int) -> None:
-        version, self._version = self._version, None
+        version = self._version
+        self._version = None
         try:
             if self._replica is None:
                 is_replayed = await self._is_replay_faster(target)
@@ -109,7 +113,8 @@ class ReplicaKeeper:
 
     async def _apply_deltas(self, replica: Replica, version: Version) -> None:
         round_index = version.manifest.round_index
-        prefetched, self.prefetched_deltas = self.prefetched_deltas, {}
+        prefetched = self.prefetched_deltas
+        self.prefetched_deltas = {}
 
         async def apply_group(source: tuple[Task, str]) -> None:
             task, digest = source

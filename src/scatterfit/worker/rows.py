@@ -7,17 +7,17 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from scatterfit.concurrency import ThreadBridge
-from scatterfit.data.interface import RowBatch
-from scatterfit.data.layout import Layout, build_layout, list_chunks, read_chunk
-from scatterfit.models.schedule import (
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.schedule import (
     get_holdout_interval,
     list_check_intervals,
     list_shard_intervals,
 )
+from scatterfit.data.input_index import InputIndex, build_input_index, list_chunks, read_chunk
+from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
-from scatterfit.worker.inputs import Inputs, StoreInputStorage
 from scatterfit.worker.runtime import Chunk
 
 Result = TypeVar("Result")
@@ -38,12 +38,14 @@ class StoreRowSource:
     ) -> None:
         """Chunks are parsed only after `has_kernels`, if any, is set."""
         self._has_kernels = has_kernels
-        self._run, self._inputs, self._executor = run, inputs, executor
-        self._layouts: list[Layout] = []
+        self._run = run
+        self._inputs = inputs
+        self._executor = executor
+        self._layouts: list[InputIndex] = []
 
     async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
         def stage_datasets(storage: StoreInputStorage) -> list[bytes]:
-            from scatterfit.data.staging import stage_shard
+            from scatterfit.data.staging.shards import stage_shard
 
             shard_count = self._run.spec.shard_count
             lifetime_seconds = self._run.spec.job.workers.lifetime_seconds
@@ -59,7 +61,7 @@ class StoreRowSource:
     def set_staged(self, staged: Sequence[bytes]) -> None:
         shards = [msgspec.msgpack.decode(output, type=list[bytes]) for output in staged]
         self._layouts = [
-            build_layout(dataset, [shard[index] for shard in shards])
+            build_input_index(dataset, [shard[index] for shard in shards])
             for index, dataset in enumerate(self._inputs.list_datasets())
         ]
 

@@ -7,8 +7,8 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from scatterfit.config.job import LimitsConfig
-from scatterfit.data.interface import RowBatch
-from scatterfit.models.interface import Model
+from scatterfit.core.model import Model
+from scatterfit.core.rows import RowBatch
 from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import Replay
@@ -45,10 +45,10 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
         return self.launch_epoch == 0 and self.elapsed_seconds == 0
 
 
-class Agent(Protocol):
+class WorkerLauncher(Protocol):
     """Anything that may start workers: a client, the watchdog or a worker."""
 
-    agent_id: str
+    launcher_id: str
 
     def get_wall_time(self) -> float:
         """Return seconds since the Unix epoch. The clock may be wrong."""
@@ -84,7 +84,7 @@ class RowSource(Protocol):
     async def read_chunk(self, round_index: int, chunk: Chunk) -> RowBatch: ...
 
 
-class Runtime(Agent, Protocol):
+class Runtime(WorkerLauncher, Protocol):
     """The environment of one invocation."""
 
     store: Store

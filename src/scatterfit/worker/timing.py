@@ -4,8 +4,8 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from scatterfit.billing import Usage
-from scatterfit.concurrency import get_monotonic_time
+from scatterfit.core.billing import Usage
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.protocol.reports import Span
 
 SAMPLE_COUNT = 8
@@ -47,7 +47,8 @@ class Timeline:
 
     @contextmanager
     def record_span(self, round_index: int, activity: str) -> Iterator[None]:
-        start_seconds, start_counters = self.get_elapsed_seconds(), self._get_counters()
+        start_seconds = self.get_elapsed_seconds()
+        start_counters = self._get_counters()
         try:
             yield
         finally:

@@ -7,8 +7,9 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.billing import WORKER_BYTES_PER_SECOND, Usage, compute_cost
-from scatterfit.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.core.billing import WORKER_BYTES_PER_SECOND, Usage, compute_cost
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.core.model import Model
 from scatterfit.errors import (
     CorruptObjectError,
     DamagedVersionError,
@@ -21,7 +22,14 @@ from scatterfit.errors import (
     VersionPrunedError,
     WorkerImageError,
 )
-from scatterfit.models.interface import Model
+from scatterfit.fleet.diagnosis import store_failures
+from scatterfit.fleet.launch import invoke_workers
+from scatterfit.fleet.meter import (
+    COLD_START_SECONDS,
+    UsageMeter,
+    describe_cost_limit,
+    estimate_exit_cost,
+)
 from scatterfit.protocol.claims import get_worker_shards
 from scatterfit.protocol.control import Control, find_latest_control
 from scatterfit.protocol.failures import Failure, write_failure
@@ -35,25 +43,17 @@ from scatterfit.protocol.run import Run, open_run, read_run
 from scatterfit.protocol.versions import is_superseded
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
-from scatterfit.worker.children import Children
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.diagnosis import store_failures
-from scatterfit.worker.heartbeats import HeartbeatWriter
-from scatterfit.worker.launch import invoke_workers
-from scatterfit.worker.meter import (
-    COLD_START_SECONDS,
-    UsageMeter,
-    describe_cost_limit,
-    estimate_exit_cost,
-)
+from scatterfit.worker.exceptions import BudgetSpent, RoundCorrupted, RoundInterrupted, WorkerExit
+from scatterfit.worker.liveness.children import Children
+from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
+from scatterfit.worker.liveness.supervisor import Supervisor
+from scatterfit.worker.liveness.takeover import STARTUP
 from scatterfit.worker.prefetch import Prefetcher, RowKey
-from scatterfit.worker.replica import ReplicaKeeper
-from scatterfit.worker.roster import Roster
-from scatterfit.worker.round import ROUND, Round
+from scatterfit.worker.replica import ReplicaLoader
+from scatterfit.worker.rounds.round import ROUND, Round
 from scatterfit.worker.runtime import Invocation, RowSource, Runtime
-from scatterfit.worker.signals import BudgetSpent, RoundCorrupted, RoundInterrupted, WorkerExit
-from scatterfit.worker.supervisor import Supervisor
-from scatterfit.worker.takeover import STARTUP
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
 EXIT_MARGIN_SECONDS = 0.4
@@ -82,7 +82,8 @@ async def run_worker(runtime: Runtime, invocation: Invocation) -> InvocationRepo
 
 class _Worker:
     def __init__(self, runtime: Runtime, invocation: Invocation) -> None:
-        self._runtime, self._invocation = runtime, invocation
+        self._runtime = runtime
+        self._invocation = invocation
         self._client = StoreClient(runtime.store, runtime.random)
         self._keys = KeyLayout(invocation.run_id, runtime.buckets)
         self._timeline = Timeline(self._client.usage)
@@ -96,7 +97,7 @@ class _Worker:
         self._meter = UsageMeter(
             self._client,
             self._keys,
-            runtime.agent_id,
+            runtime.launcher_id,
             self._get_committed_cost,
             invocation.budget_usd,
             invocation.fleet.worker_count,
@@ -104,18 +105,20 @@ class _Worker:
         )
 
     async def run_and_report(self) -> InvocationReport:
-        start_time, error = self._runtime.get_wall_time(), None
+        start_time = self._runtime.get_wall_time()
+        error = None
         try:
             await self._serve_until_exit()
         except WorkerExit as signal:
             exit_reason = str(signal)
         except Exception:
-            exit_reason, error = "error", traceback.format_exc()
+            exit_reason = "error"
+            error = traceback.format_exc()
         if (prefetcher := self._prefetcher) is not None:
             prefetcher.set_plan([])
         first_row_time = prefetcher.first_row_time if prefetcher else None
         report = InvocationReport(
-            invocation_id=self._runtime.agent_id,
+            invocation_id=self._runtime.launcher_id,
             worker_index=self._invocation.worker_index,
             start_time=start_time,
             duration_seconds=self._timeline.get_elapsed_seconds(),
@@ -135,7 +138,8 @@ class _Worker:
         return report
 
     async def _store_exit_records(self, report: InvocationReport) -> None:
-        client, keys = self._client, self._keys
+        client = self._client
+        keys = self._keys
         writes = [client.put(keys.get_report(report.invocation_id), encode_record(report))]
         if report.exit_reason != RUN_COMPLETE:  # Nothing reads the usage of a complete run.
             writes.append(self._meter.write_final_entry(self._get_cost()))
@@ -164,7 +168,8 @@ class _Worker:
 
     async def _stall_at_cost_limit(self) -> NoReturn:
         """Record the stall. The invocation is billed meanwhile, so it does not await an outage."""
-        runtime, invocation = self._runtime, self._invocation
+        runtime = self._runtime
+        invocation = self._invocation
         async with asyncio.timeout(STOP_TIMEOUT_SECONDS):
             run = self._run or await open_run(self._client, runtime.buckets, invocation.run_id)
             control = await find_latest_control(run, min_epoch=invocation.launch_epoch)
@@ -198,7 +203,9 @@ class _Worker:
             await supervisor.end_run("failed", str(error), isinstance(error, InvalidInputError))
 
     async def _join_and_serve(self) -> NoReturn:
-        runtime, invocation, client = self._runtime, self._invocation, self._client
+        runtime = self._runtime
+        invocation = self._invocation
+        client = self._client
         self._scope.start(self._invoke_descendants())
         stored_run = await wait_until_visible(
             client, lambda: read_run(client, runtime.buckets, invocation.run_id), "the spec"
@@ -206,13 +213,14 @@ class _Worker:
         stored_run.is_worker = True
         run = self._run = apply_replay(stored_run, invocation.replay)
         model = self._scope.start(self._load_model(run))
-        spec, worker_count = run.spec, invocation.fleet.worker_count
+        spec = run.spec
+        worker_count = invocation.fleet.worker_count
         shards = get_worker_shards(invocation.worker_index, spec.shard_count, worker_count)
         budget = plan_memory_budget(spec.job, len(shards), invocation.fleet.memory_mb)
         rows = self._scope.start(self._open_rows(run, shards, budget.prefetch_bytes))
-        supervisor, roster = await self._join_run(run)
+        supervisor, claim_manager = await self._join_run(run)
         source, prefetcher = await rows
-        replica = ReplicaKeeper(runtime, run, model, self._scope, self._timeline)
+        replica = ReplicaLoader(runtime, run, model, self._scope, self._timeline)
         # These downloads overlap with loading the kernels.
         if run.latest is not None and not run.is_finished():
             replica.start_advance(run.get_open_round_index() - 1)
@@ -226,7 +234,7 @@ class _Worker:
             progress=self._progress,
             durations=self._durations,
             supervisor=supervisor,
-            roster=roster,
+            claim_manager=claim_manager,
             budget=budget,
             model=await model,
             source=source,
@@ -256,8 +264,9 @@ class _Worker:
         with self._progress.mark_busy(), self._timeline.record_span(0, "load kernels"):
             return await self._runtime.load_model(run)
 
-    async def _join_run(self, run: Run) -> tuple[Supervisor, Roster]:
-        runtime, invocation = self._runtime, self._invocation
+    async def _join_run(self, run: Run) -> tuple[Supervisor, ClaimManager]:
+        runtime = self._runtime
+        invocation = self._invocation
         async with TaskScope() as scope:
             commit_search = scope.start(run.find_latest_commit())
             control = await find_latest_control(run, min_epoch=invocation.launch_epoch)
@@ -267,30 +276,31 @@ class _Worker:
                 await self._conclude_run(run, control)
             raise WorkerExit(RUN_COMPLETE)
         supervisor = Supervisor(runtime, run, invocation, control, self._progress)
-        roster = Roster(
+        claim_manager = ClaimManager(
             runtime, run, invocation, self._scope, self._timeline, self._durations, self._children
         )
-        await roster.join(is_ready=False)
+        await claim_manager.join(is_ready=False)
         self._scope.start(supervisor.enforce_idle_timeouts())
         if supervisor.is_core_worker:
             self._scope.start(supervisor.record_stalls())
         self._scope.start(store_failures(run, self._children))
-        heartbeats = HeartbeatWriter(runtime, run, supervisor, roster, self._progress)
+        heartbeats = HeartbeatWriter(runtime, run, supervisor, claim_manager, self._progress)
         self._scope.start(heartbeats.write_task_heartbeats())
         self._scope.start(heartbeats.write_round_heartbeats())
-        return supervisor, roster
+        return supervisor, claim_manager
 
     async def _serve_rounds(self, worker: WorkerContext) -> NoReturn:
-        run, supervisor = worker.run, worker.supervisor
+        run = worker.run
+        supervisor = worker.supervisor
         # An outage of the store says nothing about how long other workers take to start.
         start_time = max(self._timeline.start_time, self._client.last_outage_time)
         worker.durations.add_sample(STARTUP, get_monotonic_time() - start_time)
         self._scope.start(self._hand_over_in_time(worker))
         max_attempt_count = supervisor.control.limits.max_attempt_count
-        self._scope.start(worker.roster.take_over_failed_children(max_attempt_count))
+        self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
         corrupt_rounds = []
         while await self._has_open_round(run):
-            worker.roster.release_superseded()
+            worker.claim_manager.release_superseded()
             if run.latest is not None:
                 await supervisor.expand_fleet()
                 await self._accept_staged_input(run, worker.source)
@@ -316,7 +326,7 @@ class _Worker:
             # The exception and its frames form a cycle, which may hold a slice.
             del current
             self._runtime.free_unreachable_objects()
-        if 0 in worker.roster.held:
+        if 0 in worker.claim_manager.held:
             await self._conclude_run(run, supervisor.control)
         raise WorkerExit(RUN_COMPLETE)
 
@@ -329,7 +339,7 @@ class _Worker:
     async def _conclude_run(self, run: Run, control: Control) -> None:
         """Accept the committed result and delete the intermediate objects, unless cancelled."""
         runtime = self._runtime
-        control = await record_success(run, control, runtime.agent_id, runtime.get_wall_time())
+        control = await record_success(run, control, runtime.launcher_id, runtime.get_wall_time())
         if has_succeeded(run, control):
             await sweep_finished_run(run)
 
@@ -352,17 +362,17 @@ class _Worker:
             lifetime_seconds = self._invocation.fleet.lifetime_seconds
             lead_seconds = min(startup_seconds + 2 * round_seconds, lifetime_seconds / 2)
             spare_seconds = self._runtime.get_remaining_seconds() - lead_seconds
-            if spare_seconds <= 0 and worker.roster.has_joined:
+            if spare_seconds <= 0 and worker.claim_manager.has_joined:
                 break
             await asyncio.sleep(max(0.1, spare_seconds / 2))
         has_progressed = self._progress.is_advancing(self._invocation.has_predecessor_progressed)
-        attempt_count = worker.roster.get_attempt_count(
-            worker.roster.held.get(worker.roster.own_index)
+        attempt_count = worker.claim_manager.get_attempt_count(
+            worker.claim_manager.held.get(worker.claim_manager.own_index)
         )
         limits = worker.supervisor.control.limits
         if not has_progressed and attempt_count >= limits.max_attempt_count:
             await worker.supervisor.stall_run(
-                f"worker {worker.roster.own_index} finished no task within "
+                f"worker {worker.claim_manager.own_index} finished no task within "
                 f"workers.lifetime_seconds = {lifetime_seconds} in {attempt_count} attempts"
             )
-        await worker.roster.hand_over(has_progressed)
+        await worker.claim_manager.hand_over(has_progressed)

@@ -28,8 +28,10 @@ def test_invalid_function_name_is_rejected(name, cause):
 
 @given(st.floats(0.07, 5.8), st.integers(1, 16), st.floats(0, 1000))
 def test_busy_process_gets_its_share_after_any_idle_time(vcpu_count, thread_count, idle_seconds):
-    step_seconds, step_count = 0.02, 1000
-    quota, cpu_seconds = CpuQuota(vcpu_count, 0.0, 0.0), 0.0
+    step_seconds = 0.02
+    step_count = 1000
+    quota = CpuQuota(vcpu_count, 0.0, 0.0)
+    cpu_seconds = 0.0
     for step_index in range(step_count):
         if quota.record_usage(idle_seconds + step_index * step_seconds, cpu_seconds):
             cpu_seconds += thread_count * step_seconds

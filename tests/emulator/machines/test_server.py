@@ -31,7 +31,8 @@ class Machines:
     """The first machine has the Invoke endpoint, and the others have the workers."""
 
     def __init__(self, directory, ports):
-        self.directory, self.processes = directory, {}
+        self.directory = directory
+        self.processes = {}
         store_port, function_port, self.dispatch_port = ports
         self.run_benchmark(
             *("configure", "--invoke-host", INVOKE_HOST, "--seed", 1, "--input-gb", 0.002),

@@ -104,7 +104,8 @@ def test_invalid_bulk_deletions_delete_nothing(client):
 
 
 def test_managed_multipart_transfer(client):
-    data, downloaded = random.Random(0).randbytes(20_000_000), io.BytesIO()
+    data = random.Random(0).randbytes(20_000_000)
+    downloaded = io.BytesIO()
     client.upload_fileobj(io.BytesIO(data), "main", "object")
     client.download_fileobj("main", "object", downloaded)
     assert downloaded.getvalue() == data

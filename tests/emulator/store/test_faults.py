@@ -22,7 +22,8 @@ class Store:
     """Each request has one attempt and its own connection, and returns a status on an error."""
 
     def __init__(self, endpoint, credentials):
-        self.endpoint, self.credentials = endpoint, credentials
+        self.endpoint = endpoint
+        self.credentials = credentials
         self.boto = boto3.client(
             "s3",
             endpoint_url=endpoint,
@@ -147,7 +148,8 @@ def test_object_is_damaged_at_rest_after_a_read(start_store, fault):
 
 
 def test_slow_down_lasts_for_its_duration(start_store):
-    store, start_time = start_store(fault="slow_down", seconds=1), time.monotonic()
+    store = start_store(fault="slow_down", seconds=1)
+    start_time = time.monotonic()
     assert store.put_object("a") == 503
     wait_until(lambda: store.get_object("a") == 404)
     assert time.monotonic() - start_time >= 1

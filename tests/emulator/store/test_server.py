@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit import errors
-from scatterfit.billing import RequestCounts, Usage
 from scatterfit.config.platform import StoreConfig
+from scatterfit.core.billing import RequestCounts, Usage
 from scatterfit.emulator.auth import WorkerIdentity, issue_worker_credentials
 from scatterfit.emulator.link import start_link_arbiter
 from scatterfit.emulator.store import (
@@ -97,7 +97,8 @@ def test_worker_transfers_share_one_link(start_server, credentials):
     async def transfer_objects():
         listener = socket.create_server(("127.0.0.1", 0))
         worker = issue_worker_credentials(credentials, WorkerIdentity(7, *listener.getsockname()))
-        store, data = connect_store(server, worker), bytes(range(250)) * 800
+        store = connect_store(server, worker)
+        data = bytes(range(250)) * 800
         async with await start_link_arbiter(listener):
             start_time = time.monotonic()
             await asyncio.gather(*[store.put(LOCATION, data) for _ in range(8)])
@@ -111,7 +112,8 @@ def test_worker_transfers_share_one_link(start_server, credentials):
 
 
 def test_linked_file_is_served_until_it_changes(server, credentials, tmp_path):
-    path, location = tmp_path / "log", Location("logs", "day/0")
+    path = tmp_path / "log"
+    location = Location("logs", "day/0")
     path.write_bytes(b"rows")
     link_file(tmp_path, location, path)
     store = connect_store(server, credentials)

@@ -25,12 +25,14 @@ class MixedModule(nn.Module):
         self.bag = nn.EmbeddingBag(64, 4)
         self.shared_bag = nn.EmbeddingBag(5000, 4)
         self.shared_bag.weight = self.table.weight
-        self.tied_table, self.tied_head = nn.Embedding(16, 4), nn.Linear(4, 16)
+        self.tied_table = nn.Embedding(16, 4)
+        self.tied_head = nn.Linear(4, 16)
         self.tied_head.weight = self.tied_table.weight
         self.clipped_table = nn.Embedding(16, 4, max_norm=1.0)
         self.frozen_table = nn.Embedding(16, 4).requires_grad_(False)
         self.unused = nn.Linear(2, 2)
-        self.normalization, self.dropout = nn.BatchNorm1d(2), nn.Dropout(0.1)
+        self.normalization = nn.BatchNorm1d(2)
+        self.dropout = nn.Dropout(0.1)
         self.head = nn.Linear(22, output_count)
         nn.init.normal_(self.table.weight, std=0.01)
         self.register_buffer("call_count", torch.tensor(LARGE_INTEGER))
@@ -39,7 +41,8 @@ class MixedModule(nn.Module):
         self.register_buffer("scratch", torch.zeros(1), persistent=False)
 
     def forward(self, numeric, hashes):
-        small, large = hashes[:, -1] % 16, hashes % 5000
+        small = hashes[:, -1] % 16
+        large = hashes % 5000
         mixed = self.tied_table(small) + self.clipped_table(small) + self.frozen_table(small)
         mixed = mixed + self.bag(hashes % 64) + self.shared_bag(large)
         if self.training:
@@ -60,7 +63,9 @@ def build_mixed(summary, task="binary", is_seeded=True):
 class FaultyModule(nn.Module):
     def __init__(self, fault):
         super().__init__()
-        self.fault, self.table, self.head = fault, nn.Embedding(8, 2), nn.Linear(2, 1)
+        self.fault = fault
+        self.table = nn.Embedding(8, 2)
+        self.head = nn.Linear(2, 1)
         self.register_buffer("total", torch.zeros(1))
 
     def forward(self, numeric, hashes):

@@ -3,11 +3,11 @@
 import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary, RowBatch
-from scatterfit.grid import create_grid
+from scatterfit.core.grid import create_grid
+from scatterfit.core.model import sum_statistics
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface import sum_statistics
 
 SUMMARY = InputSummary(field_count=4, numeric_count=2, row_count=10_000, positive_rate=0.5)
 DCN = ModelConfig(type="dcn", parameter_count=8000)
@@ -30,7 +30,8 @@ def build_model(config, grid=None, **settings):
 def generate_batch(row_count, seed, task="binary"):
     """The label follows from the first numeric value and from the last field's parity."""
     random = np.random.default_rng(seed)
-    keys, numeric = random.integers(20, size=(row_count, 4)), random.normal(size=(row_count, 2))
+    keys = random.integers(20, size=(row_count, 4))
+    numeric = random.normal(size=(row_count, 2))
     scores = numeric[:, 0] + 2 * (keys[:, -1] % 2) - 1
     labels = {"binary": scores > 0, "multiclass": np.digitize(scores, [-1, 1])}.get(task, scores)
     hashes = ((keys + 20 * np.arange(4)) * 2654435761 % 2**32).astype(np.uint32)
@@ -39,7 +40,8 @@ def generate_batch(row_count, seed, task="binary"):
 
 def run_rounds(model, grid, replicas, round_count, row_count=320, task="binary"):
     """Advance `replicas`, which take turns at training, and return the last slice states."""
-    history, states = [], [None] * grid.shard_count
+    history = []
+    states = [None] * grid.shard_count
     for round_index in range(round_count):
         contributions = [
             replicas[index % len(replicas)].train_shard(

@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from scatterfit.data.interface import RowBatch
+from scatterfit.core.rows import RowBatch
 from scatterfit.models.pytorch.batches import iterate_minibatches
 
 

@@ -23,10 +23,8 @@ def test_dcn_matches_the_reference_under_chaos_and_predicts(tmp_path):
     result = run_json_command(tmp_path, "train", job, "--output", "model")
     assert result["model_digest"] == scatterfit.train_reference(job).model_digest
     output = run_command(tmp_path, "predict", "model", "holdout.tsv").stdout
-    predictions, labels = (
-        np.array(output.split(), float),
-        np.loadtxt(tmp_path / "holdout.tsv", usecols=0),
-    )
+    predictions = np.array(output.split(), float)
+    labels = np.loadtxt(tmp_path / "holdout.tsv", usecols=0)
     log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
     assert log_loss == pytest.approx(result["metrics"]["log_loss"], abs=1e-5)
 

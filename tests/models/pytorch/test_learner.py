@@ -3,10 +3,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from scatterfit.data.interface import RowBatch
+from scatterfit.core.grid import create_grid
+from scatterfit.core.model import Statistics
+from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError, StoreUnavailableError
-from scatterfit.grid import create_grid
-from scatterfit.models.interface import Statistics
 from tests.models.pytorch.helpers import DCN, build_model, create_config, generate_batch, run_rounds
 
 torch = pytest.importorskip("torch")
@@ -21,7 +21,8 @@ def train_to_bytes(replica, batches, shard_index=0, history=()):
 
 @pytest.mark.parametrize("config", [DCN, MIXED])
 def test_task_does_not_depend_on_earlier_tasks_or_batch_boundaries(config):
-    model, batch = build_model(config), generate_batch(161, 0)
+    model = build_model(config)
+    batch = generate_batch(161, 0)
     expected = train_to_bytes(model.create_replica(), [batch])
 
     def fail_after_one_batch():
@@ -42,7 +43,8 @@ def test_task_does_not_depend_on_earlier_tasks_or_batch_boundaries(config):
 
 
 def test_random_numbers_follow_from_round_and_shard_also_in_threads():
-    model, batches = build_model(MIXED), [generate_batch(320, 0)]
+    model = build_model(MIXED)
+    batches = [generate_batch(320, 0)]
     state = torch.get_rng_state()
     with ThreadPoolExecutor(3) as executor:
         results = list(
@@ -50,7 +52,8 @@ def test_random_numbers_follow_from_round_and_shard_also_in_threads():
         )
     assert results[0] == results[1] == results[2]
     assert torch.equal(torch.get_rng_state(), state)
-    replica, loss_sum = model.create_replica(), results[0][1].scaled_loss_sum
+    replica = model.create_replica()
+    loss_sum = results[0][1].scaled_loss_sum
     assert train_to_bytes(replica, batches, shard_index=1)[1].scaled_loss_sum != loss_sum
 
 

@@ -23,10 +23,12 @@ def test_dense_steps_match_torch_adam():
 def test_table_steps_match_dense_row_wise_adagrad():
     random = np.random.default_rng(0)
     table = random.uniform(0.1, 1, (50, 4)).astype(np.float32)
-    optimizer, touched = optimizers.TableOptimizer(torch.empty(50, 3)), set()
+    optimizer = optimizers.TableOptimizer(torch.empty(50, 3))
+    touched = set()
     optimizer.load_table(table)
     for _ in range(5):
-        indices, rows = random.integers(40, size=(1, 12)), random.normal(size=(12, 3))
+        indices = random.integers(40, size=(1, 12))
+        rows = random.normal(size=(12, 3))
         gradient = torch.sparse_coo_tensor(
             indices, rows, (50, 3), dtype=torch.float32, check_invariants=True
         )

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from scatterfit.models.interface import Metrics
+from scatterfit.core.model import Metrics
 from scatterfit.models.pytorch.tasks import TASKS
 
 
@@ -17,7 +17,8 @@ def test_regression_metrics_are_exact_for_labels_with_a_large_mean():
     random = np.random.default_rng(0)
     labels = (1e6 + np.sort(random.normal(size=100))).astype(np.float32)
     outputs = labels + random.normal(0, 0.5, 100).astype(np.float32)
-    metrics, errors = compute_metrics("regression", outputs, labels), np.float64(outputs) - labels
+    metrics = compute_metrics("regression", outputs, labels)
+    errors = np.float64(outputs) - labels
     assert metrics.rmse == pytest.approx(np.sqrt(np.mean(errors**2)))
     assert metrics.mae == pytest.approx(np.mean(abs(errors)))
     assert metrics.r2 == pytest.approx(1 - np.mean(errors**2) / np.float64(labels).var())
@@ -25,7 +26,8 @@ def test_regression_metrics_are_exact_for_labels_with_a_large_mean():
 
 def test_multiclass_metrics_match_the_predictions():
     random = np.random.default_rng(0)
-    logits, classes = 1000 + random.normal(size=(100, 3)), random.integers(3, size=100)
+    logits = 1000 + random.normal(size=(100, 3))
+    classes = random.integers(3, size=100)
     metrics = compute_metrics("multiclass", np.float32(logits), np.float32(classes))
     probabilities = TASKS["multiclass"].compute_predictions(np.float32(logits))
     np.testing.assert_allclose(probabilities.sum(axis=1), 1)

@@ -1,7 +1,7 @@
 import pytest
 
 from scatterfit.config.job import load_job
-from scatterfit.data.interface import InputSummary
+from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.pytorch.user_code import import_builder

@@ -9,18 +9,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from scatterfit.billing import RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.config.job import load_job
+from scatterfit.core.billing import RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.models.metrics import compute_reliability, evaluate_logits
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, Fleet
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.reports import InvocationReport, Span
 from scatterfit.service.report.causes import UNREPORTED, itemize_bill
+from scatterfit.service.report.claim_intervals import list_claim_intervals
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.page import render_page
 from scatterfit.service.report.steps import Cause, compute_step_table, format_step_table
-from scatterfit.service.report.tenures import list_tenures
 from scatterfit.service.status import RunResult, add_bill
 from tests.jobs import run_command, run_json_command, write_job
 
@@ -131,10 +131,13 @@ def test_causes_add_up_to_the_bill():
 
 def test_running_workers_are_not_deaths():
     history = dataclasses.replace(create_history(30, "running"), reports=[])
-    assert [t.claim.invocation_id for t in list_tenures(history) if t.failure] == ["1", "21"]
+    assert [t.claim.invocation_id for t in list_claim_intervals(history) if t.failure] == [
+        "1",
+        "21",
+    ]
     assert "Workers report their steps when they exit" in render_page(history)
     stalled = dataclasses.replace(history, status=replace(history.status, state="stalled"))
-    assert sum(bool(tenure.failure) for tenure in list_tenures(stalled)) == 32
+    assert sum(bool(interval.failure) for interval in list_claim_intervals(stalled)) == 32
 
 
 def test_run_without_workers_or_commits_has_a_page():

@@ -59,7 +59,8 @@ class FaultPlan:
     def is_available(self, rule_index: int, run_id: str) -> bool:
         """Return whether the rule is active and has faults left."""
         self._read_log()
-        rule, state = self.rules[rule_index], self._states[run_id, rule_index]
+        rule = self.rules[rule_index]
+        state = self._states[run_id, rule_index]
         return (
             (rule.after is None or state.has_started)
             and state.current_count < (rule.count or math.inf)

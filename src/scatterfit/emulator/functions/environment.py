@@ -95,7 +95,8 @@ class Environment:
             start_time=time.time(),
             log_path=str(self.log_path),
         )
-        self._current, self._result = (invocation, record), None
+        self._current = (invocation, record)
+        self._result = None
         self._started_at = time.monotonic()
         self._undelivered.put_nowait(invocation)
         if self._process is not None:
@@ -137,7 +138,8 @@ class Environment:
         """Update the running record, and suspend the process while it is over its share."""
         if self._current is None:
             return
-        now, record = time.monotonic(), self._current[1]
+        now = time.monotonic()
+        record = self._current[1]
         record.set_duration(now - self._started_at)
         if self._process is not None and self._quota is not None:
             cpu_seconds = self._process.read_cpu_seconds()
@@ -207,7 +209,8 @@ class Environment:
         invocation, record = self._current
         self._current = self._result = None
         record.set_duration(time.monotonic() - self._started_at)
-        record.end_time, record.outcome = time.time(), result.outcome
+        record.end_time = time.time()
+        record.outcome = result.outcome
         if self._process is not None:
             record.cpu_seconds = self._process.read_cpu_seconds() - self._initial_cpu_seconds
         if result.outcome != "succeeded":

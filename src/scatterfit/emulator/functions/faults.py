@@ -14,7 +14,8 @@ class InvocationFaults:
     """Submits invocations to `pool`. Like Lambda, it drops only events."""
 
     def __init__(self, plan: FaultPlan, pool: InvocationQueue) -> None:
-        self._plan, self._pool = plan, pool
+        self._plan = plan
+        self._pool = pool
 
     def submit_invocation(self, invocation: Invocation, is_event: bool) -> bool:
         """Return False if the caller must get a 429."""

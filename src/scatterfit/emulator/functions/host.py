@@ -74,7 +74,8 @@ class FunctionHost:
             await environment.released.wait()
 
     def _build_variables(self, environment: Environment, runtime_port: int) -> dict[str, str]:
-        function, credentials = environment.function, self._issue_credentials(environment.id)
+        function = environment.function
+        credentials = self._issue_credentials(environment.id)
         token = credentials.session_token
         return {
             **self._inherited_variables,

@@ -45,7 +45,9 @@ class InvokeApi:
         credentials: Credentials,
         get_usage: Callable[[str | None], FunctionUsage],
     ) -> None:
-        self._pool, self._faults, self._scheduler = pool, faults, scheduler
+        self._pool = pool
+        self._faults = faults
+        self._scheduler = scheduler
         self._credentials = credentials
         self._get_usage = get_usage
 
@@ -81,10 +83,8 @@ class InvokeApi:
         if invocation_type not in ("Event", "RequestResponse"):
             message = f"InvocationType={invocation_type!r} is invalid"
             raise _ApiError(400, "InvalidParameterValueException", message)
-        invocation, is_event = (
-            _parse_invocation(function, body or b"{}"),
-            invocation_type == "Event",
-        )
+        invocation = _parse_invocation(function, body or b"{}")
+        is_event = invocation_type == "Event"
         self._scheduler.observe_request(invocation.payload)
         is_admitted = is_event or self._pool.has_capacity()
         if not (is_admitted and self._faults.submit_invocation(invocation, is_event)):
@@ -117,7 +117,8 @@ def _parse_invocation(function: Function, payload: bytes) -> Invocation:
     invocation = Invocation(str(uuid.uuid4()), function, None, payload)
     match event:
         case {"run_id": str(run_id), "invocation": {"worker_index": int(worker_index)}}:
-            invocation.run_id, invocation.worker_index = run_id, worker_index
+            invocation.run_id = run_id
+            invocation.worker_index = worker_index
         case {"run_id": str(run_id)}:
             invocation.run_id = run_id
     return invocation

@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from scatterfit.billing import Usage
+from scatterfit.core.billing import Usage
 
 USAGE_PATH = "/_emulator/usage"
 

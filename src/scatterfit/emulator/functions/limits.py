@@ -3,7 +3,7 @@
 import re
 from dataclasses import dataclass
 
-from scatterfit.billing import MEMORY_MB_PER_VCPU
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 
 MEMORY_MB_RANGE = range(128, 10_240 + 1)
 LIFETIME_SECONDS_RANGE = range(1, 900 + 1)
@@ -57,5 +57,6 @@ class CpuQuota:
         earned = (now - self._updated_at) * self._vcpu_count
         spent = cpu_seconds - self._cpu_seconds
         self._balance = min(self._balance + earned - spent, self._vcpu_count * CPU_PERIOD_SECONDS)
-        self._updated_at, self._cpu_seconds = now, cpu_seconds
+        self._updated_at = now
+        self._cpu_seconds = cpu_seconds
         return self._balance >= 0

@@ -85,7 +85,8 @@ class EnvironmentPool(InvocationQueue):
 
     def _acquire_environment(self, invocation: Invocation) -> Environment:
         """A warm environment keeps its clock offset, so a new offset needs a cold start."""
-        function, offset_seconds = invocation.function, invocation.clock_offset_seconds
+        function = invocation.function
+        offset_seconds = invocation.clock_offset_seconds
         for environment in reversed(self._idle_since):
             if environment.function == function and not (
                 environment.is_terminated or offset_seconds

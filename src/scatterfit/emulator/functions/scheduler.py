@@ -35,7 +35,8 @@ class Scheduler:
         self, submit: Callable[[Invocation], object], get_idle_seconds: Callable[[], float]
     ) -> None:
         self.event: WatchdogEvent | None = None
-        self._submit, self._get_pool_idle_seconds = submit, get_idle_seconds
+        self._submit = submit
+        self._get_pool_idle_seconds = get_idle_seconds
         self._request_time: float | None = None
         """The time of the last Invoke request, or None if all runs are known to have ended."""
         self._probe: Invocation | None = None
@@ -47,7 +48,9 @@ class Scheduler:
             with contextlib.suppress(msgspec.ValidationError):
                 self.event = msgspec.json.decode(payload, type=WatchdogEvent)
         if self.event is not None:
-            self._request_time, self._probe, self._probe_outcomes = time.monotonic(), None, []
+            self._request_time = time.monotonic()
+            self._probe = None
+            self._probe_outcomes = []
 
     async def send_periodic_events(self, interval_seconds: float) -> None:
         while True:

@@ -48,7 +48,8 @@ class Channel:
     """Length-prefixed messages. A closed or unauthenticated connection raises `OSError`."""
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
+        self._reader = reader
+        self._writer = writer
         set_peer_timeout(writer)
 
     async def authenticate_peer(self, credentials: Credentials, is_dispatcher: bool) -> None:

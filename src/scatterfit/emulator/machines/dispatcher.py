@@ -105,7 +105,9 @@ class Dispatcher(InvocationQueue):
         silent_seconds = host.missed_heartbeat_count * HEARTBEAT_SECONDS
         for request_id, record in host.running_records.items():
             record.set_duration(record.billed_ms / 1000 + silent_seconds)
-            record.end_time, record.outcome, record.error_message = time.time(), "lost", message
+            record.end_time = time.time()
+            record.outcome = "lost"
+            record.error_message = message
             self.ledger.persist_record(record)
             if invocation := host.invocations.pop(request_id, None):
                 invocation.result.set_result(create_failure("lost", "Sandbox.Failure", message))

@@ -28,7 +28,9 @@ class HostAgent:
     def __init__(
         self, pool: EnvironmentPool, host: str, core_count: float, credentials: Credentials
     ) -> None:
-        self._pool, self._host, self._core_count = pool, host, core_count
+        self._pool = pool
+        self._host = host
+        self._core_count = core_count
         self._credentials = credentials
         self._channel: Channel | None = None
         self._running: dict[str, Invocation] = {}

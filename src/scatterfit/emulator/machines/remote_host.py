@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from scatterfit.billing import MEMORY_MB_PER_VCPU
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.emulator.functions.environment import Invocation
 from scatterfit.emulator.functions.ledger import InvocationRecord
 from scatterfit.emulator.functions.limits import Function
@@ -50,7 +50,8 @@ class RemoteHost:
 
     def apply_report(self, report: HostReport) -> None:
         """Track the running records, and answer the invocations that have ended."""
-        self.report, self.missed_heartbeat_count = report, 0
+        self.report = report
+        self.missed_heartbeat_count = 0
         for record in report.records:
             self.running_records[record.request_id] = record
             if result := report.results.get(record.request_id):

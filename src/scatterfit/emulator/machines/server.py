@@ -56,7 +56,8 @@ class Machine:
 
 def serve_machine(machine: Machine, on_ready: Callable[[], None]) -> None:
     """Serve until SIGINT or SIGTERM. The machines of a platform can start in any order."""
-    platform, store_endpoints = machine.platform, set(machine.get_store_endpoints().values())
+    platform = machine.platform
+    store_endpoints = set(machine.get_store_endpoints().values())
     if not (platform.is_emulated and platform.credentials and platform.function.endpoint):
         raise InvalidJobError(
             "the platform file needs is_emulated = true, [credentials] and function.endpoint"
@@ -73,7 +74,8 @@ def serve_machine(machine: Machine, on_ready: Callable[[], None]) -> None:
 async def _serve_until_stopped(
     machine: Machine, credentials: Credentials, on_ready: Callable[[], None]
 ) -> None:
-    stop_event, coroutines = create_stop_event(), []
+    stop_event = create_stop_event()
+    coroutines = []
     # Without this, the same request of every machine would draw the same latency.
     seed = zlib.crc32(f"{machine.config.seed}/{machine.host}".encode())
     config = replace(machine.config, seed=seed)

@@ -84,7 +84,8 @@ def _run_server_process(
         signal.set_wakeup_fd(-1)
         for number in _HANDLED_SIGNALS:
             signal.signal(number, signal.SIG_DFL)
-        directory, credentials = Path(arguments.directory), arguments.credentials
+        directory = Path(arguments.directory)
+        credentials = arguments.credentials
         service = StoreService(directory, credentials, arguments.settings, process_index, offset)
         uvloop.run(_serve_until_closed(service, listener, pipe))
     finally:
@@ -96,7 +97,8 @@ def _serve_until_signal(
     arguments: ServerArguments, listeners: list[socket.socket], receiver: socket.socket, offset: int
 ) -> int | None:
     """Run the server processes, and return the signal that ended them, or None for end of input."""
-    directory, pids = Path(arguments.directory), []
+    directory = Path(arguments.directory)
+    pids = []
     read_end, write_end = os.pipe()
     for process_index, listener in enumerate(listeners):
         if (pid := os.fork()) == 0:

@@ -9,7 +9,7 @@ import time
 from enum import IntEnum
 from pathlib import Path
 
-from scatterfit.billing import RequestCounts, Usage, sum_usage
+from scatterfit.core.billing import RequestCounts, Usage, sum_usage
 from scatterfit.emulator.store.settings import StoreSettings
 
 

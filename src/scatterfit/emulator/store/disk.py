@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import quote, unquote
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
 from scatterfit.emulator.store.wire import S3Error
 
 MAX_KEY_BYTES = 1024

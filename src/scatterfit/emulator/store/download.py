@@ -34,7 +34,8 @@ class _FileBody:
         return len(self.byte_range)
 
     async def send(self, socket_descriptor: int) -> None:
-        links, start_time = self.call.links, time.monotonic()
+        links = self.call.links
+        start_time = time.monotonic()
         transfer = asyncio.create_task(self.call.wait_for_link(Direction.DOWNLOAD, len(self)))
         try:
             for offset in range(0, len(self) - 1, CHUNK_BYTES):
@@ -63,7 +64,8 @@ class _FileBody:
 
 
 async def _wait_until_writable(descriptor: int) -> None:
-    loop, is_writable = asyncio.get_running_loop(), asyncio.Event()
+    loop = asyncio.get_running_loop()
+    is_writable = asyncio.Event()
     loop.add_writer(descriptor, is_writable.set)
     try:
         await is_writable.wait()
@@ -93,7 +95,8 @@ def _matches_etag(header: str, etag: str) -> bool:
 
 
 def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:
-    conditions, etag = call.request.headers, get_etag(status)
+    conditions = call.request.headers
+    etag = get_etag(status)
     headers = {"ETag": etag, "Last-Modified": format_date_time(status.st_mtime)}
     if call.is_body_intact:
         headers[f"x-amz-meta-{INTACT_BODY_ATTRIBUTE}"] = etag
@@ -103,7 +106,8 @@ def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:
         return Response(304, headers=headers), range(0)
     selected = parse_range(conditions.get("range", ""), status.st_size)
     if selected is None:
-        status_code, selected = 200, range(status.st_size)
+        status_code = 200
+        selected = range(status.st_size)
     else:
         status_code = 206
         headers["Content-Range"] = f"bytes {selected.start}-{selected[-1]}/{status.st_size}"

@@ -43,7 +43,8 @@ class StoreFaults:
     """Wraps `serve`. A fault with timing `after` follows only a request that has succeeded."""
 
     def __init__(self, plan: FaultPlan, serve: Serve) -> None:
-        self._plan, self._serve = plan, serve
+        self._plan = plan
+        self._serve = serve
         self._corrupts_bodies = any(rule.fault == "corrupt_body" for rule in plan.rules)
         self._hosts = LinkClient(math.inf)
         self._tasks: set[asyncio.Task[Response]] = set()

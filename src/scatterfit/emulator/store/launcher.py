@@ -8,8 +8,8 @@ from typing import Self
 
 import msgspec
 
-from scatterfit.concurrency import get_core_count
 from scatterfit.config.platform import Credentials
+from scatterfit.core.concurrency import get_core_count
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.errors import EmulatorError
 

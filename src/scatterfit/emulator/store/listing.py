@@ -9,7 +9,7 @@ from urllib.parse import quote, unquote
 from scatterfit.emulator.http import Response
 from scatterfit.emulator.store.call import Call
 from scatterfit.emulator.store.disk import Bucket, get_etag, sync_directory
-from scatterfit.emulator.store.wire import Fields, build_xml_response, parse_integer
+from scatterfit.emulator.store.wire import XmlFields, build_xml_response, parse_integer
 
 MAX_PAGE_SIZE = 1000
 
@@ -22,7 +22,8 @@ async def list_objects(call: Call) -> Response:
 
 def _select_entries(bucket: Bucket, query: dict[str, str]) -> list[tuple[str, bool]]:
     """Return the sorted (name, is a common prefix) pairs that follow the previous page."""
-    prefix, delimiter = query.get("prefix", ""), query.get("delimiter", "")
+    prefix = query.get("prefix", "")
+    delimiter = query.get("delimiter", "")
     start_after = query.get("start-after", "")
     previous_name = unquote(query.get("continuation-token", ""))
     entries = set()
@@ -34,7 +35,7 @@ def _select_entries(bucket: Bucket, query: dict[str, str]) -> list[tuple[str, bo
     return sorted(entries)
 
 
-def _describe_object(bucket: Bucket, key: str, hidden_keys: dict[str, float]) -> Fields | None:
+def _describe_object(bucket: Bucket, key: str, hidden_keys: dict[str, float]) -> XmlFields | None:
     try:
         status = (bucket.path / bucket.get_file_name(key)).stat()
     except FileNotFoundError:
@@ -56,7 +57,7 @@ def _build_page(bucket: Bucket, query: dict[str, str], hidden_keys: dict[str, fl
     encode = functools.partial(quote, safe="/") if is_url_encoded else str
     entries = _select_entries(bucket, query)
     page = entries[: min(max_keys, MAX_PAGE_SIZE)]
-    items: list[tuple[str, Fields]] = []
+    items: list[tuple[str, XmlFields]] = []
     for name, is_common_prefix in page:
         if is_common_prefix:
             items.append(("CommonPrefixes", [("Prefix", encode(name))]))

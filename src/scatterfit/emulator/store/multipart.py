@@ -15,7 +15,7 @@ from scatterfit.emulator.http import Response
 from scatterfit.emulator.store.call import Call
 from scatterfit.emulator.store.disk import StagedFile, create_directory, get_etag
 from scatterfit.emulator.store.upload import publish_object, receive_body, receive_xml, stage_file
-from scatterfit.emulator.store.wire import Fields, S3Error, build_xml_response, parse_integer
+from scatterfit.emulator.store.wire import S3Error, XmlFields, build_xml_response, parse_integer
 
 MIN_PART_BYTES = 5 * 2**20
 PART_NUMBERS = range(1, 10_001)
@@ -117,12 +117,12 @@ async def list_uploads(call: Call) -> Response:
     """Return all incomplete uploads under the prefix in one page."""
     prefix = call.request.query.get("prefix", "")
     identities = await asyncio.to_thread(_read_identities, call.bucket.directory / "uploads")
-    uploads: Fields = [
+    uploads: XmlFields = [
         ("Upload", [("Key", key), ("UploadId", upload_id), ("Initiated", start_time)])
         for bucket_name, key, upload_id, start_time in identities
         if bucket_name == call.bucket.name and key.startswith(prefix)
     ]
-    fields: Fields = [("Bucket", call.bucket.name), ("IsTruncated", "false"), *uploads]
+    fields: XmlFields = [("Bucket", call.bucket.name), ("IsTruncated", "false"), *uploads]
     return build_xml_response("ListMultipartUploadsResult", fields)
 
 

@@ -25,7 +25,9 @@ class AwsChunkedDecoder:
 
     def decode(self, data: bytes) -> Iterator[bytes]:
         """Yield the payload in the next `data` of the body."""
-        data, self._partial_line, offset = self._partial_line + data, b"", 0
+        data = self._partial_line + data
+        self._partial_line = b""
+        offset = 0
         while offset < len(data):
             if self._remaining_bytes:
                 part = data[offset : offset + self._remaining_bytes]

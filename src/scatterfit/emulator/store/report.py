@@ -7,8 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from scatterfit.billing import Usage
 from scatterfit.config.platform import Credentials
+from scatterfit.core.billing import Usage
 from scatterfit.emulator.admin import fetch_report
 from scatterfit.emulator.auth import WorkerIdentity
 from scatterfit.emulator.faults.log import count_faults
@@ -54,7 +54,8 @@ def _build_report(directory: Path, run_id: str | None) -> StoreReport:
     paths = list(get_process_list_path(directory).iterdir())
     cpu_seconds = sum(sum(psutil.Process(int(path.name)).cpu_times()[:2]) for path in paths)
     uptime_seconds = time.time() - min(path.stat().st_mtime for path in paths)
-    usage, fault_counts = read_usage(directory, run_id), count_faults(directory, run_id)
+    usage = read_usage(directory, run_id)
+    fault_counts = count_faults(directory, run_id)
     return StoreReport(usage, cpu_seconds, len(paths), uptime_seconds, fault_counts)
 
 

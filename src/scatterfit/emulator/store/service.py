@@ -104,7 +104,8 @@ class StoreService:
         run_id = token[1] if token else ""
         counters = open_counters(self._directory, run_id, self._process_index)
         latency = draw_latency_seconds(self._settings, _is_read(request), self._generator)
-        bucket, response_time = self._get_bucket(bucket_name), time.monotonic() + latency
+        bucket = self._get_bucket(bucket_name)
+        response_time = time.monotonic() + latency
         links = None if worker is None else self._links
         return operation, Call(
             request,

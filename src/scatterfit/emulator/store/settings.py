@@ -2,12 +2,12 @@
 
 from typing import Literal
 
-from scatterfit.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.config.faults import FaultRule
-from scatterfit.config.table import PositiveFloat, Seed, Table
+from scatterfit.config.section import ConfigSection, PositiveFloat, Seed
+from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
 
 
-class StoreSettings(Table, frozen=True, kw_only=True):
+class StoreSettings(ConfigSection, frozen=True, kw_only=True):
     """The defaults describe S3 Standard as seen from Lambda. None turns a behavior off."""
 
     latency_profile: Literal["standard", "express"] | None = "standard"

@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 
 from scatterfit.emulator.http import Response
 
-Fields = Iterable[tuple[str, "str | int | Fields"]]
+XmlFields = Iterable[tuple[str, "str | int | XmlFields"]]
 _NAMESPACE = "http://s3.amazonaws.com/doc/2006-03-01/"
 _ESCAPES = {code: f"&#{code};" for code in (*range(32), *b"&<>")} | {ord('"'): "&quot;"}
 
@@ -23,7 +23,7 @@ class S3Error(Exception):
         return _wrap_document(self.status, f"<Error>{_render_fields(fields)}</Error>")
 
 
-def build_xml_response(root_name: str, fields: Fields) -> Response:
+def build_xml_response(root_name: str, fields: XmlFields) -> Response:
     """Return a 200 response with one element per entry of `fields`."""
     content = _render_fields(fields)
     return _wrap_document(200, f'<{root_name} xmlns="{_NAMESPACE}">{content}</{root_name}>')
@@ -45,7 +45,7 @@ def parse_integer(name: str, text: str, valid_values: range) -> int:
     return int(text)
 
 
-def _render_fields(fields: Fields) -> str:
+def _render_fields(fields: XmlFields) -> str:
     elements = []
     for name, value in fields:
         if isinstance(value, str | int):

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from scatterfit.data.interface import RowBatch
+from scatterfit.core.rows import RowBatch
 
 
 def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowBatch]:

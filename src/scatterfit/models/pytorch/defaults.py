@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import convert_table
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.config.table import Table
-from scatterfit.data.interface import InputSummary
+from scatterfit.config.section import ConfigSection
+from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError
 
 MAX_EMBEDDING_ROW_COUNT = 2**31
@@ -29,7 +29,7 @@ MIN_STEP_COUNT = 64
 Width = Annotated[int, msgspec.Meta(ge=1, le=4096)]
 
 
-class DcnArguments(Table, frozen=True, kw_only=True):
+class DcnArguments(ConfigSection, frozen=True, kw_only=True):
     """`model.arguments` of type `dcn`."""
 
     embedding_width: Annotated[int, msgspec.Meta(ge=1, le=128)] = 8

@@ -4,16 +4,17 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from scatterfit.buffers import Buffer
-from scatterfit.grid import Grid
-from scatterfit.models.arrays import Floats, Indices
-from scatterfit.models.columns import ColumnGroup, EncodingSettings, Kind
-from scatterfit.models.interface import SliceState, Statistics
-from scatterfit.models.partition import partition_table
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.grid import Grid
+from scatterfit.core.model import SliceState, Statistics
+from scatterfit.exchange.columns import ColumnGroup, EncodingSettings, Kind
+from scatterfit.exchange.partition import partition_table
+from scatterfit.exchange.table import TableExchange
+from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.models.pytorch.embedding_rule import EmbeddingRule, EmbeddingSettings
-from scatterfit.models.table_exchange import TableExchange
 
-WHOLE_SLICE_TAG, CHANGES_TAG = b"slice...", b"changes."
+WHOLE_SLICE_TAG = b"slice..."
+CHANGES_TAG = b"changes."
 
 
 class EmbeddingExchange(TableExchange):
@@ -33,7 +34,8 @@ class EmbeddingExchange(TableExchange):
     ) -> None:
         row_count, width = initial_weights.shape
         self.shape = (row_count, width + 1)
-        self._initial_weights, self._is_reproducible = initial_weights, is_reproducible
+        self._initial_weights = initial_weights
+        self._is_reproducible = is_reproducible
         self._initial_accumulator = settings.initial_accumulator
         self._embedding_rule = rule = EmbeddingRule(width, settings)
         layout = (ColumnGroup(Kind.VECTOR, width, width), ColumnGroup(Kind.NON_NEGATIVE))
@@ -49,11 +51,11 @@ class EmbeddingExchange(TableExchange):
     ) -> list[Buffer]:
         """Return the sections of a shard that moved the rows `indices` to `new_values`."""
 
-        def build_report(entries: slice) -> Floats:
+        def compute_local_update(entries: slice) -> Floats:
             old_values = np.take(table, indices[entries], axis=0)
-            return self._embedding_rule.build_report(old_values, new_values[entries])
+            return self._embedding_rule.compute_local_update(old_values, new_values[entries])
 
-        return self.build_sections(indices, build_report, shard_index)
+        return self.build_sections(indices, compute_local_update, shard_index)
 
     def merge_slice(
         self,
@@ -68,7 +70,8 @@ class EmbeddingExchange(TableExchange):
         return state, b"".join((CHANGES_TAG, delta))
 
     def apply_delta(self, table: Floats, slice_index: int, delta: Buffer) -> None:
-        tag, payload = delta[: len(CHANGES_TAG)], memoryview(delta)[len(CHANGES_TAG) :]
+        tag = delta[: len(CHANGES_TAG)]
+        payload = memoryview(delta)[len(CHANGES_TAG) :]
         if tag == WHOLE_SLICE_TAG:
             self.load_slice(table, slice_index, payload)
         else:

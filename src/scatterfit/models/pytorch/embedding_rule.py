@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from scatterfit.kernels import kernel
-from scatterfit.models.arithmetic import compute_exp
-from scatterfit.models.arrays import Floats
-from scatterfit.models.columns import ColumnGroup, Kind, Layout, count_columns
-from scatterfit.models.interface import Statistics
+from scatterfit.core.model import Statistics
+from scatterfit.exchange.columns import ColumnEncodings, ColumnGroup, Kind, count_columns
+from scatterfit.kernels.arithmetic import compute_exp
+from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.decorators import kernel
 
 
 class EmbeddingSettings(NamedTuple):
@@ -28,7 +28,7 @@ class EmbeddingRule:
     """Reports the change of the weights and of the accumulator, the progress and the coverage."""
 
     def __init__(self, width: int, settings: EmbeddingSettings) -> None:
-        self.report_layout: Layout = (
+        self.update_encodings: ColumnEncodings = (
             ColumnGroup(Kind.VECTOR, width),
             ColumnGroup(Kind.NON_NEGATIVE, 3),
         )
@@ -37,8 +37,8 @@ class EmbeddingRule:
         self.state_column_count = width
         self._settings = settings
 
-    def build_report(self, old_values: Floats, new_values: Floats) -> Floats:
-        report = np.empty((len(old_values), count_columns(self.report_layout)), np.float32)
+    def compute_local_update(self, old_values: Floats, new_values: Floats) -> Floats:
+        report = np.empty((len(old_values), count_columns(self.update_encodings)), np.float32)
         _fill_report(old_values, new_values, self._settings.coverage_rate, report)
         return report
 

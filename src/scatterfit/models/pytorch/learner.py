@@ -9,22 +9,15 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from scatterfit.buffers import Buffer
 from scatterfit.config.model import TrainingConfig
-from scatterfit.data.interface import RowBatch
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import LOSS_SCALE, Statistics
+from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
-from scatterfit.models.arrays import allocate_rows
-from scatterfit.models.dense_exchange import DenseExchange
-from scatterfit.models.interface import LOSS_SCALE, Statistics
+from scatterfit.exchange.dense import DenseExchange
+from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.pytorch.batches import iterate_minibatches
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
-from scatterfit.models.pytorch.layout import (
-    Layout,
-    get_tensor,
-    prepare_module,
-    read_tensors,
-    write_tensors,
-)
 from scatterfit.models.pytorch.network import (
     Network,
     configure_torch,
@@ -32,6 +25,13 @@ from scatterfit.models.pytorch.network import (
 )
 from scatterfit.models.pytorch.optimizers import DenseOptimizer, TableOptimizer
 from scatterfit.models.pytorch.tasks import TASKS
+from scatterfit.models.pytorch.tensor_groups import (
+    TensorGroups,
+    get_tensor,
+    prepare_module,
+    read_tensors,
+    write_tensors,
+)
 from scatterfit.models.pytorch.user_code import translate_errors
 
 MAX_SCALED_LOSS_SUM = 2**62
@@ -42,7 +42,7 @@ class TorchSpec:
     """What all learners of a model share."""
 
     training: TrainingConfig
-    layout: Layout
+    layout: TensorGroups
     tables: Sequence[EmbeddingExchange]
     vectors: Sequence[DenseExchange]
     """Adam's second moments, then one per entry of `layout.list_dense_groups()`."""
@@ -52,7 +52,9 @@ class TorchLearner:
     """Implements `Learner`. The module is a working copy, which every task first overwrites."""
 
     def __init__(self, spec: TorchSpec, network: Network) -> None:
-        self._spec, self._network, module = spec, network, network.module
+        self._spec = spec
+        self._network = network
+        module = network.module
         if prepare_module(module) != spec.layout:
             raise ModelError("two calls of model.builder returned modules with different tensors")
         self._embeddings = [get_tensor(module, name) for name in spec.layout.tables]
@@ -67,7 +69,8 @@ class TorchLearner:
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
     ) -> tuple[Sequence[Sequence[Buffer]], Statistics]:
-        spec, module = self._spec, self._network.module
+        spec = self._spec
+        module = self._network.module
         self._load_version()
         optimizer = DenseOptimizer(self._parameters, self._vectors[0])
         with self._seed_task(len(history) + 1, shard_index), torch.enable_grad():
@@ -119,7 +122,9 @@ class TorchLearner:
         assert training.round_count and training.shard_count
         decay = 1 - finished_round_count / training.round_count
         learning_rate = training.dense_learning_rate * decay
-        row_count, positive_count, loss_sum = 0, 0, 0.0
+        row_count = 0
+        positive_count = 0
+        loss_sum = 0.0
         with translate_errors("training the module"):
             self._network.module.train()
         for batch in iterate_minibatches(batches, training.batch_size):

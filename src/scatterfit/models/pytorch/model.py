@@ -3,18 +3,18 @@
 import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.data.interface import InputSummary
-from scatterfit.grid import Grid
-from scatterfit.models.columns import EncodingSettings
+from scatterfit.core.grid import Grid
+from scatterfit.core.rows import InputSummary
+from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.models.composite import CompositeModel
-from scatterfit.models.dense_exchange import DenseExchange, OuterStep
 from scatterfit.models.metrics import compute_reliability
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
-from scatterfit.models.pytorch.layout import get_tensor, prepare_module, read_tensors
 from scatterfit.models.pytorch.learner import TorchLearner, TorchSpec
 from scatterfit.models.pytorch.network import create_network_factory
 from scatterfit.models.pytorch.settings import derive_embedding_settings, derive_outer_step
 from scatterfit.models.pytorch.tasks import TASKS
+from scatterfit.models.pytorch.tensor_groups import get_tensor, prepare_module, read_tensors
 from scatterfit.models.pytorch.user_code import translate_errors
 
 

@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from scatterfit.config.model import ModelConfig
-from scatterfit.data.interface import InputSummary, RowBatch
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError
-from scatterfit.models.arrays import Floats
+from scatterfit.kernels.arrays import Floats
+from scatterfit.models.dcn.network import build_dcn
 from scatterfit.models.pytorch.batches import iterate_minibatches
-from scatterfit.models.pytorch.dcn import build_dcn
 from scatterfit.models.pytorch.tasks import TASKS, convert_class_labels
 from scatterfit.models.pytorch.user_code import import_builder, translate_errors
 
@@ -35,7 +35,8 @@ def seed_random_state(*entropy: int) -> Iterator[None]:
     """
     seed = int(np.random.SeedSequence(entropy).generate_state(1)[0])
     with _random_state_lock, torch.random.fork_rng(devices=[]):
-        numpy_state, python_state = np.random.get_state(), random.getstate()
+        numpy_state = np.random.get_state()
+        python_state = random.getstate()
         torch.default_generator.manual_seed(seed)
         np.random.seed(seed)
         random.seed(seed)
@@ -81,7 +82,8 @@ class Network:
 
     def compute_loss(self, batch: RowBatch) -> Tensor:
         """Return the finite mean loss of the rows."""
-        outputs, labels = self.compute_outputs(batch), torch.tensor(batch.labels)
+        outputs = self.compute_outputs(batch)
+        labels = torch.tensor(batch.labels)
         if self.config.task == "multiclass":
             labels = torch.tensor(convert_class_labels(batch.labels, outputs.shape[1]))
         loss = self.loss(outputs, labels)

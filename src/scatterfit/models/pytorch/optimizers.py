@@ -5,9 +5,9 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from scatterfit.kernels import kernel
-from scatterfit.models.arithmetic import prefetch_row
-from scatterfit.models.arrays import Floats, Indices, allocate_rows
+from scatterfit.kernels.arithmetic import prefetch_row
+from scatterfit.kernels.arrays import Floats, Indices, allocate_rows
+from scatterfit.kernels.decorators import kernel
 
 FIRST_MOMENT_DECAY = 0.9
 SECOND_MOMENT_DECAY = 0.99
@@ -58,7 +58,9 @@ class DenseOptimizer:
         self._parameters = [parameter.detach().numpy().reshape(-1) for parameter in parameters]
 
     def apply_gradients(self, gradients: list[Tensor | None], learning_rate: float) -> None:
-        first, second, start = self._first_moments, self.second_moments, 0
+        first = self._first_moments
+        second = self.second_moments
+        start = 0
         first[-1] += (1 - FIRST_MOMENT_DECAY) * (1 - first[-1])
         second[-1] += (1 - SECOND_MOMENT_DECAY) * (1 - second[-1])
         step = np.float32(learning_rate * np.sqrt(second[-1]) / first[-1])
@@ -90,8 +92,10 @@ def _apply_adagrad(
     learning_rate: np.float32,
 ) -> None:
     """Sum the gradients of each row in order, then step once per row."""
-    width, row_count = weights.shape[1], 0
-    rows, sums = np.empty_like(indices), np.empty_like(gradients)
+    width = weights.shape[1]
+    row_count = 0
+    rows = np.empty_like(indices)
+    sums = np.empty_like(gradients)
     for entry in range(len(indices)):
         prefetch_row(state, indices[min(entry + PREFETCH_DISTANCE, len(indices) - 1)])
         row = np.uint64(indices[entry])
@@ -105,7 +109,8 @@ def _apply_adagrad(
             for column in range(width):
                 sums[index, column] += gradients[entry, column]
     for entry in range(row_count):
-        row, square_sum = np.uint64(rows[entry]), np.float32(0)
+        row = np.uint64(rows[entry])
+        square_sum = np.float32(0)
         for column in range(width):
             square_sum += sums[entry, column] * sums[entry, column]
         state[row, 0] += square_sum * scale * scale / np.float32(width)
@@ -119,7 +124,8 @@ def _apply_adagrad(
 def _apply_adam(
     values: Floats, gradient: Floats, first: Floats, second: Floats, step: np.float32
 ) -> None:
-    zero, limit = np.float32(0), np.float32(MIN_NORMAL_MOMENT)
+    zero = np.float32(0)
+    limit = np.float32(MIN_NORMAL_MOMENT)
     for index in range(len(values)):
         slope = gradient[index]
         mean = first[index] + np.float32(1 - FIRST_MOMENT_DECAY) * (slope - first[index])

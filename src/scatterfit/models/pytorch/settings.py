@@ -1,7 +1,7 @@
 """The merge settings that follow from a job. journal/deep-model-merge.md has the evidence."""
 
 from scatterfit.config.model import TrainingConfig
-from scatterfit.models.dense_exchange import OuterStep
+from scatterfit.exchange.dense import OuterStep
 from scatterfit.models.pytorch.embedding_rule import EmbeddingSettings
 
 EMBEDDING_MOMENTUM = 0.75

@@ -8,10 +8,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.buffers import Buffer
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import Metrics
 from scatterfit.errors import ModelError
-from scatterfit.models.arrays import Floats
-from scatterfit.models.interface import Metrics
+from scatterfit.kernels.arrays import Floats
 from scatterfit.models.metrics import combine_evaluations, compute_probabilities, evaluate_logits
 
 OutputBatches = Iterable[tuple[Floats, Floats]]
@@ -56,7 +56,9 @@ def _compute_log_softmax(logits: Floats) -> NDArray[np.float64]:
 
 
 def _evaluate_multiclass(batches: OutputBatches) -> Buffer:
-    row_count, loss_sum, correct_count = 0, 0.0, 0
+    row_count = 0
+    loss_sum = 0.0
+    correct_count = 0
     for logits, labels in batches:
         classes = convert_class_labels(labels, logits.shape[1])
         row_count += len(labels)

@@ -1,6 +1,6 @@
 """The bill by cause."""
 
-from scatterfit import billing
+from scatterfit.core import billing
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.steps import Cause, StepTotal
 

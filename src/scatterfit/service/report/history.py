@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
-from scatterfit.billing import Usage
-from scatterfit.concurrency import map_concurrently
 from scatterfit.config.job import Job
+from scatterfit.core.billing import Usage
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest

@@ -5,7 +5,10 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
-LEFT_MARGIN, RIGHT_MARGIN, TOP_MARGIN, BOTTOM_MARGIN = 62, 18, 14, 42
+LEFT_MARGIN = 62
+RIGHT_MARGIN = 18
+TOP_MARGIN = 14
+BOTTOM_MARGIN = 42
 
 
 def create_element(tag: str, *content: Element | str, **attributes: str | float) -> Element:
@@ -58,7 +61,8 @@ class Chart:
     """An SVG with two linear axes. Methods take data coordinates."""
 
     def __init__(self, x_axis: Axis, y_axis: Axis, width: int, height: float) -> None:
-        self._x_axis, self._y_axis = x_axis, y_axis
+        self._x_axis = x_axis
+        self._y_axis = y_axis
         self._width = width - LEFT_MARGIN - RIGHT_MARGIN
         self._height = height - TOP_MARGIN - BOTTOM_MARGIN
         label = f"{y_axis.label} by {x_axis.label}"
@@ -81,7 +85,8 @@ class Chart:
         self._add_shape("polyline", *_create_title(title), points=text, class_=style)
 
     def add_point(self, x: float, y: float, style: str, title: str) -> None:
-        x, y = self._get_x(x), self._get_y(y)
+        x = self._get_x(x)
+        y = self._get_y(y)
         self._add_shape("circle", *_create_title(title), cx=x, cy=y, r=3.5, class_=style)
 
     def add_bar(
@@ -90,7 +95,8 @@ class Chart:
         """Draw a horizontal bar over `lane_count` lanes. Lane `i` is centered on `y = i`."""
         lane_height = abs(self._get_y(lane_count) - self._get_y(0))
         height = 0.8 * lane_height if lane_height > 4 else max(lane_height, 2.0)
-        x, y = self._get_x(start), self._get_y(lane + (lane_count - 1) / 2) - height / 2
+        x = self._get_x(start)
+        y = self._get_y(lane + (lane_count - 1) / 2) - height / 2
         size = {"width": max(0.3, self._get_x(end) - x), "height": height}
         self._add_shape("rect", *_create_title(title), x=x, y=y, class_=style, **size)
 

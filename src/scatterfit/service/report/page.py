@@ -14,10 +14,10 @@ from scatterfit.service.connection import PlatformSource
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.report import quality, timelines
 from scatterfit.service.report.causes import itemize_bill
+from scatterfit.service.report.claim_intervals import ClaimInterval, list_claim_intervals
 from scatterfit.service.report.history import RunHistory, read_history
 from scatterfit.service.report.markup import create_element, create_note, create_table
 from scatterfit.service.report.steps import Cause, StepTotal, compute_step_table
-from scatterfit.service.report.tenures import Tenure, list_tenures
 
 MAX_EVENT_COUNT = 500
 CONTENT_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
@@ -35,7 +35,8 @@ def write_report(
 
 
 def render_page(history: RunHistory) -> str:
-    steps, tenures = compute_step_table(history.reports), list_tenures(history)
+    steps = compute_step_table(history.reports)
+    claim_intervals = list_claim_intervals(history)
     head = create_element(
         "head",
         create_element("meta", charset="utf-8"),
@@ -46,14 +47,14 @@ def render_page(history: RunHistory) -> str:
     )
     loss = _create_section("Loss", *quality.draw_loss_curve(history))
     calibration = _create_section("Calibration", *quality.draw_reliability_diagram(history))
-    workers = timelines.draw_worker_timeline(history, tenures)
+    workers = timelines.draw_worker_timeline(history, claim_intervals)
     body = create_element(
         "body",
-        *_create_summary(history, tenures),
+        *_create_summary(history, claim_intervals),
         create_element("div", loss, calibration, class_="columns"),
         _create_section("Bill by cause", *_create_bill(history, steps)),
         _create_section("Steps", *_create_steps(history, steps)),
-        _create_section("Workers", *workers, _create_events(history, tenures)),
+        _create_section("Workers", *workers, _create_events(history, claim_intervals)),
         _create_section("Job", _create_details("All settings", _create_settings(history))),
     )
     root = create_element("html", head, body, lang="en")
@@ -68,9 +69,10 @@ def _create_details(title: str, *content: Element) -> Element:
     return create_element("details", create_element("summary", title), *content)
 
 
-def _create_summary(history: RunHistory, tenures: list[Tenure]) -> list[Element]:
-    status, fleet = history.status, history.controls[-1].fleet
-    kinds = Counter(tenure.claim.kind for tenure in tenures)
+def _create_summary(history: RunHistory, claim_intervals: list[ClaimInterval]) -> list[Element]:
+    status = history.status
+    fleet = history.controls[-1].fleet
+    kinds = Counter(interval.claim.kind for interval in claim_intervals)
     metrics = msgspec.structs.asdict(status.metrics) if status.metrics else {}
     figures = {
         "version": f"{status.version} of {status.round_count}",
@@ -82,7 +84,7 @@ def _create_summary(history: RunHistory, tenures: list[Tenure]) -> list[Element]
         f"{fleet.memory_mb:,} MB workers": f"{fleet.worker_count:,}",
         "invocations": f"{history.usage.invocation_count:,}",
         "exit reports": f"{len(history.reports):,}",
-        "deaths": f"{sum(bool(tenure.failure) for tenure in tenures):,}",
+        "deaths": f"{sum(bool(interval.failure) for interval in claim_intervals):,}",
         "takeovers": f"{kinds['takeover']:,}",
         "handovers": f"{kinds['handover']:,}",
     }
@@ -113,7 +115,8 @@ def _create_bar(fraction: float, cause: str) -> Element:
 
 def _create_bill(history: RunHistory, steps: list[StepTotal]) -> list[Element]:
     items = itemize_bill(history, steps)
-    total, largest = sum(items.values()), max(items.values())
+    total = sum(items.values())
+    largest = max(items.values())
     rows: list[list[Element | str]] = [
         [cause, f"{usd:.6f}", f"{usd / total:.1%}", _create_bar(usd / largest, cause)]
         for cause, usd in sorted(items.items(), key=lambda item: -item[1])
@@ -158,9 +161,9 @@ def _create_steps(history: RunHistory, steps: list[StepTotal]) -> list[Element]:
     return [*content, create_element("h3", "All rounds"), table]
 
 
-def _create_events(history: RunHistory, tenures: list[Tenure]) -> Element:
+def _create_events(history: RunHistory, claim_intervals: list[ClaimInterval]) -> Element:
     events = [(control.time, f"{control.state}: {control.reason}") for control in history.controls]
-    for claim, start_time, end_time, failure in tenures:
+    for claim, start_time, end_time, failure in claim_intervals:
         if claim.kind != "launch":
             events.append((start_time, f"worker {claim.worker_index}: {claim.kind}"))
         if failure:

@@ -6,7 +6,8 @@ from xml.etree.ElementTree import Element
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.markup import Axis, Chart, create_legend, create_note
 
-WIDTH, HEIGHT = 500, 320
+WIDTH = 500
+HEIGHT = 320
 Z_SCORE = 1.96
 
 
@@ -41,7 +42,8 @@ def draw_reliability_diagram(history: RunHistory) -> list[Element]:
     chart = Chart(Axis("predicted probability", 0, end), Axis("click rate", 0, end), WIDTH, HEIGHT)
     chart.add_line([(0, 0), (end, end)], "dashed other")
     for part, interval in zip(bins, intervals, strict=True):
-        prediction, rate = part.mean_prediction, part.positive_count / part.row_count
+        prediction = part.mean_prediction
+        rate = part.positive_count / part.row_count
         chart.add_line([(prediction, bound) for bound in interval], "compute")
         title = f"{part.row_count:,} rows: predicted {prediction:.4f}, observed {rate:.4f}"
         chart.add_point(prediction, rate, "compute", title)
@@ -51,7 +53,8 @@ def draw_reliability_diagram(history: RunHistory) -> list[Element]:
 
 def _compute_wilson_interval(positive_count: int, row_count: int) -> tuple[float, float]:
     variance = positive_count * (row_count - positive_count) / row_count
-    center, radius = positive_count + Z_SCORE**2 / 2, Z_SCORE * math.sqrt(variance + Z_SCORE**2 / 4)
+    center = positive_count + Z_SCORE**2 / 2
+    radius = Z_SCORE * math.sqrt(variance + Z_SCORE**2 / 4)
     return (center - radius) / (row_count + Z_SCORE**2), (center + radius) / (
         row_count + Z_SCORE**2
     )

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple
 
-from scatterfit.billing import USD_PER_GB_SECOND, WORKER_BYTES_PER_SECOND
+from scatterfit.core.billing import USD_PER_GB_SECOND, WORKER_BYTES_PER_SECOND
 from scatterfit.protocol.reports import InvocationReport, Span
 
 UNATTRIBUTED = "between steps"

@@ -4,10 +4,10 @@ import itertools
 import math
 from xml.etree.ElementTree import Element
 
+from scatterfit.service.report.claim_intervals import ClaimInterval
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.markup import Axis, Chart, create_legend, create_note
 from scatterfit.service.report.steps import Cause, get_cause, iterate_intervals
-from scatterfit.service.report.tenures import Tenure
 
 WIDTH = 1040
 MAX_ROUND_LANE_COUNT = 48
@@ -20,15 +20,19 @@ WORKER_LEGEND = {
 }
 
 
-def draw_worker_timeline(history: RunHistory, tenures: list[Tenure]) -> list[Element]:
-    if not tenures:
+def draw_worker_timeline(
+    history: RunHistory, claim_intervals: list[ClaimInterval]
+) -> list[Element]:
+    if not claim_intervals:
         return [create_note("No worker has started.")]
     origin = history.submit_time
     lane_count = max(control.launched_count for control in history.controls)
-    start = min(0.0, *(tenure.start_time - origin for tenure in tenures))
-    end = max(history.get_end_time(), *(tenure.end_time for tenure in tenures)) - origin
+    start = min(0.0, *(interval.start_time - origin for interval in claim_intervals))
+    end = max(history.get_end_time(), *(interval.end_time for interval in claim_intervals)) - origin
     chart = _create_lane_chart(Axis("seconds since submission", start, end), lane_count)
-    for claim, start_time, end_time, _ in sorted(tenures, key=lambda t: t.claim.kind != "launch"):
+    for claim, start_time, end_time, _ in sorted(
+        claim_intervals, key=lambda t: t.claim.kind != "launch"
+    ):
         title = f"worker {claim.worker_index}: {claim.kind} in round {claim.round_index}"
         gap = (end - start) / 400 if claim.kind == "handover" else 0.0  # Separates successors.
         times = start_time - origin + gap, end_time - origin
@@ -36,7 +40,7 @@ def draw_worker_timeline(history: RunHistory, tenures: list[Tenure]) -> list[Ele
     for manifest in history.manifests[1:]:
         points = [(manifest.commit_time - origin, y) for y in (-0.5, lane_count - 0.5)]
         chart.add_line(points, "commit", f"commit of round {manifest.round_index}")
-    for claim, _, end_time, failure in tenures:
+    for claim, _, end_time, failure in claim_intervals:
         if failure:
             title = f"worker {claim.worker_index}: {failure}"
             chart.add_point(end_time - origin, claim.worker_index, "death", title)

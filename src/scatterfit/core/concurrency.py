@@ -1,0 +1,163 @@
+"""Structured concurrency in a fixed order.
+
+`asyncio.TaskGroup` cancels its tasks in set order, which would make a simulated history depend on
+memory addresses.
+"""
+
+import asyncio
+import atexit
+import concurrent.futures
+import os
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from types import TracebackType
+from typing import Any, Self, TypeVar
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+NATIVE_THREAD_TIMEOUT_SECONDS = 5.0
+
+
+class TaskScope:
+    """Tasks that are cancelled when the `async with` block ends."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(
+        self, kind: type | None, error: BaseException | None, _: TracebackType | None
+    ) -> None:
+        if not self._failure.cancel():
+            self._failure.exception()
+        while self._tasks:
+            tasks = list(self._tasks)
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+    def start(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        """Run `coroutine` in the background. If it raises, `wait_for` raises."""
+        task = asyncio.create_task(coroutine)
+        self._tasks[task] = None
+        task.add_done_callback(self._finish_task)
+        return task
+
+    async def wait_for(self, future: asyncio.Future[Result]) -> Result:
+        """Return the result of `future`, or raise the first exception of a task of the scope."""
+        await asyncio.wait((future, self._failure), return_when=asyncio.FIRST_COMPLETED)
+        if self._failure.done():
+            self._failure.result()
+        return future.result()
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        del self._tasks[task]
+        error = None if task.cancelled() else task.exception()
+        if error is not None and not self._failure.done():
+            self._failure.set_exception(error)
+
+
+async def gather(coroutines: Iterable[Coroutine[Any, Any, Result]]) -> list[Result]:
+    """Run `coroutines` concurrently. The first exception cancels the others."""
+    async with TaskScope() as scope:
+        tasks = [scope.start(coroutine) for coroutine in coroutines]
+        return [task.result() if task.done() else await scope.wait_for(task) for task in tasks]
+
+
+async def map_concurrently(
+    function: Callable[[Item], Awaitable[Result]], items: Iterable[Item], concurrency: int = 32
+) -> list[Result]:
+    """Return `function(item)` for all items, with at most `concurrency` calls in progress."""
+    semaphore = asyncio.Semaphore(concurrency)
+
+    async def call_function(item: Item) -> Result:
+        async with semaphore:
+            return await function(item)
+
+    return await gather(call_function(item) for item in items)
+
+
+class ThreadBridge:
+    """Lets threads wait for coroutines of the current event loop until the `with` block ends.
+
+    Afterwards every call raises `concurrent.futures.CancelledError`, which unwinds the thread.
+    """
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._futures: set[concurrent.futures.Future[Any]] | None = set()
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *details: object) -> None:
+        with self._lock:
+            futures = list(self._futures or ())
+            self._futures = None
+        for future in futures:
+            future.cancel()
+
+    def run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        with self._lock:
+            if (futures := self._futures) is None:
+                coroutine.close()
+                raise concurrent.futures.CancelledError
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+            futures.add(future)
+        try:
+            return future.result()
+        finally:
+            with self._lock:
+                futures.discard(future)
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """Like `asyncio.run`, but also where a loop is already running, as in a notebook."""
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        pass
+    else:
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            return executor.submit(asyncio.run, coroutine).result()
+    return asyncio.run(coroutine)
+
+
+@atexit.register
+def _wait_for_native_threads() -> None:
+    """Delay the interpreter's shutdown while a thread of a native library is in Python code.
+
+    obstore's threads deliver results with `call_soon_threadsafe`, which releases the GIL, so the
+    program can end before that call returns. CPython then ends the thread with `pthread_exit`,
+    and unwinding its Rust frames aborts the process. See journal/exit-abort.md.
+    """
+    deadline = time.monotonic() + NATIVE_THREAD_TIMEOUT_SECONDS
+    while _has_native_thread_in_python() and time.monotonic() < deadline:
+        time.sleep(0.001)
+
+
+def _has_native_thread_in_python() -> bool:
+    for thread_id, frame in sys._current_frames().items():
+        *_, (root_frame, _) = traceback.walk_stack(frame)
+        is_python_thread = root_frame.f_globals is vars(threading)
+        if not is_python_thread and thread_id != threading.get_ident():
+            return True
+    return False
+
+
+def get_monotonic_time() -> float:
+    """Return the event loop's time in seconds, which is virtual in a simulation."""
+    return asyncio.get_running_loop().time()
+
+
+def get_core_count() -> int:
+    """Return the number of cores that this process may run on."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

@@ -1,0 +1,141 @@
+"""The interface between the protocol and a model. Imports no kernel.
+
+The protocol moves opaque bytes. A model has `grid.shard_count` slices. Round `r`, counted from 1,
+turns version `r - 1` into version `r`. Version 0 is a function of the seed and is not stored.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Protocol, runtime_checkable
+
+import msgspec
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+
+KERNEL_VERSION = 3
+"""Changes with every release that computes other bits, since a run cannot mix two."""
+LAYOUT_VERSION = 1
+"""Changes only if a release cannot use the last version of an earlier run: the bytes of a slice
+or the hashes of features have another meaning. That breaks every warm-start chain."""
+LOSS_SCALE = 2**24
+
+
+class Statistics(msgspec.Struct, frozen=True):
+    """Integer sums over the training rows of some shards in one round."""
+
+    row_count: int = 0
+    positive_count: int = 0
+    scaled_loss_sum: int = 0
+    """The loss of each row under a model that has not trained on it, times `LOSS_SCALE`."""
+    skipped_row_count: int = 0
+    """Malformed rows that the job tolerates. The caller of `train_shard` fills this in."""
+    scaled_prediction_sum: int = 0
+    """For types `fm` and `linear`: each row's predicted probability, times `LOSS_SCALE`."""
+
+
+def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
+    """Return the field-wise sum of `parts`."""
+    return Statistics(*map(sum, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+
+
+class Metrics(msgspec.Struct, frozen=True):
+    """Holdout metrics. A metric that the holdout does not define is None."""
+
+    log_loss: float | None = None
+    normalized_entropy: float | None = None
+    auc: float | None = None
+    calibration: float | None = None
+    """The mean prediction divided by the click rate."""
+    accuracy: float | None = None
+    """For task `multiclass`, which also has `log_loss`."""
+    rmse: float | None = None
+    """For task `regression`, like `mae` and `r2`."""
+    mae: float | None = None
+    r2: float | None = None
+
+
+class ReliabilityBin(msgspec.Struct, frozen=True, array_like=True):
+    """Holdout rows with similar predictions."""
+
+    row_count: int
+    positive_count: int
+    mean_prediction: float
+
+
+@runtime_checkable
+class ProbabilisticModel(Protocol):
+    """A `Model` that predicts probabilities."""
+
+    def compute_reliability(self, evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
+        """Return the bins of a reliability diagram, from the input of `compute_metrics`."""
+
+
+@dataclass(frozen=True)
+class Contribution:
+    sections: Sequence[Buffer]
+    """One per slice group of the grid."""
+    statistics: Statistics
+
+
+@dataclass(frozen=True)
+class SliceState:
+    """One slice of one version."""
+
+    parameters: Buffer
+    """What every replica holds."""
+    optimizer_state: Buffer
+    """What only the slice's owner needs, such as momentum and quantization residuals."""
+
+
+class Replica(Protocol):
+    """A full copy of one version. Used by one thread at a time."""
+
+    def load_slice(self, slice_index: int, parameters: Buffer) -> None:
+        """Overwrite a slice with `SliceState.parameters`."""
+
+    def apply_delta(self, slice_index: int, delta: Buffer) -> None:
+        """Advance a slice by one version, to exactly the `parameters` that its owner stored."""
+
+    def train_shard(
+        self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
+    ) -> Contribution:
+        """Train on `batches` and leave the replica unchanged, also if `batches` raises.
+
+        `history` holds the totals of all earlier rounds. The result does not depend on how the
+        rows are divided into batches. There may be no rows.
+        """
+
+    def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
+        """Return compact sums from which `Model.compute_metrics` derives the metrics."""
+
+    def compute_digest(self) -> str:
+        """Return a digest of the parameter values only."""
+
+
+class Model(Protocol):
+    """The stateless, thread-safe steps of a round. A reproducible failure is a `ModelError`."""
+
+    def create_replica(self) -> Replica:
+        """Return version 0."""
+
+    def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
+        """Sum the sections of one shard group and return one partial sum per slice of the group."""
+
+    def merge_slice(
+        self,
+        slice_index: int,
+        parent: SliceState | None,
+        sections: Sequence[Buffer],
+        history: Sequence[Statistics],
+    ) -> tuple[SliceState, Buffer]:
+        """Return the next state of a slice and the delta that leads to it.
+
+        `parent` is None for version 0. `sections` are partial sums if the grid has two levels and
+        contribution sections otherwise. `history` ends with the totals of this round.
+
+        The call consumes `parent`: it may overwrite its writable buffers, also if it raises.
+        """
+
+    def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
+        """Combine the results of `Replica.evaluate_shard`, given in shard order."""

@@ -1,0 +1,92 @@
+"""Which part of the input a shard reads. Positions run from 0 to 1. Imports no kernel."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from fractions import Fraction
+from functools import cache
+
+from scatterfit.config.model import TrainingConfig
+from scatterfit.core.model import Statistics, sum_statistics
+
+Interval = tuple[Fraction, Fraction]
+
+MAX_STRIDED_FRACTION = Fraction(2, 3)
+"""The rest of the input is read in order, which keeps recency under drift."""
+
+
+def list_shard_intervals(
+    training: TrainingConfig, round_index: int, shard_index: int
+) -> list[Interval]:
+    """Return the half-open intervals that a shard trains on in round 1 to `round_count`.
+
+    Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
+    covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
+    their share of every shard's block. So sorted input still gives them similar rows.
+    """
+    assert training.shard_count
+    segment, part = _locate_round(training, round_index)
+    return [_select_part(_select_part(segment, _get_part(training.shard_count, shard_index)), part)]
+
+
+def list_round_positions(training: TrainingConfig) -> list[float]:
+    """Return the middle of the segment over which each round's rows are spread."""
+    assert training.round_count
+    segments = (_locate_round(training, index + 1)[0] for index in range(training.round_count))
+    return [float(start + end) / 2 for start, end in segments]
+
+
+def list_check_intervals(training: TrainingConfig, shard_index: int) -> list[Interval]:
+    """Return the training rows on which a shard checks the last version for divergence."""
+    fraction = Fraction(training.divergence_check_fraction or 0)
+    is_checking = fraction and shard_index + 1 == training.shard_count
+    return [(1 - fraction, Fraction(1))] if is_checking else []
+
+
+def get_holdout_interval(shard_count: int, shard_index: int) -> Interval:
+    """Return the half-open interval of the holdout that a shard evaluates."""
+    return _get_part(shard_count, shard_index)
+
+
+def sum_first_epoch(history: Sequence[Statistics], training: TrainingConfig) -> Statistics:
+    """Return totals that count each input row at most once."""
+    return sum_statistics(history[: count_rounds(training, 1)])
+
+
+def _locate_round(training: TrainingConfig, round_index: int) -> tuple[Interval, Interval]:
+    """Return the segment that the shards divide, and the part of its block that each one reads."""
+    assert training.round_count
+    epoch_index = (round_index - 1) * training.epoch_count // training.round_count
+    first, end = (count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
+    index = round_index - 1 - first
+    whole = _get_part(1, 0)
+    if training.schedule != "strided":
+        return _get_part(end - first, index), whole
+    bounds = _list_round_bounds(end - first)
+    strided_end = bounds[bisect_right(bounds, MAX_STRIDED_FRACTION) - 1]
+    if bounds[index] >= strided_end:
+        return (bounds[index], bounds[index + 1]), whole
+    return (bounds[0], strided_end), (bounds[index] / strided_end, bounds[index + 1] / strided_end)
+
+
+def count_rounds(training: TrainingConfig, epoch_count: int) -> int:
+    """Return the number of rounds in the first `epoch_count` epochs."""
+    assert training.round_count
+    return -(-epoch_count * training.round_count // training.epoch_count)
+
+
+@cache
+def _list_round_bounds(round_count: int) -> list[Fraction]:
+    """Sizes grow linearly by a factor of about 7. The last round is halved, to a small step."""
+    sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
+    sums[-1] = (sums[-2] + sums[-1] + 1) // 2
+    return [Fraction(value, sums[-1]) for value in sums]
+
+
+def _get_part(part_count: int, part_index: int) -> Interval:
+    return Fraction(part_index, part_count), Fraction(part_index + 1, part_count)
+
+
+def _select_part(whole: Interval, part: Interval) -> Interval:
+    """Return the interval that has the position `part` within `whole`."""
+    start, end = whole
+    return start + (end - start) * part[0], start + (end - start) * part[1]

@@ -1,0 +1,1 @@
+"""The conversion of Parquet files, Arrow tables and data frames to rows."""

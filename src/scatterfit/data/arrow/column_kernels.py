@@ -1,0 +1,83 @@
+"""Kernels that parse and hash one column of a table, with the same results as `parse_rows`.
+
+String i of a column is `data[offsets[i] : offsets[i + 1]]`, and `data` has 8 bytes of padding.
+"""
+
+import numpy as np
+from numpy import uint64
+from numpy.typing import NDArray
+
+from scatterfit.data.features.value_kernels import (
+    convert_label,
+    hash_category,
+    hash_number,
+    hash_token,
+    parse_number,
+)
+from scatterfit.kernels.decorators import kernel
+
+_MINUS, _ZERO = b"-0"
+_MAX_INTEGER_SIZE = 20
+
+
+@kernel
+def hash_numbers(field_index: int, values: NDArray[np.float64], hashes: NDArray[np.uint32]) -> None:
+    """Hash the values of a numeric field."""
+    for row in range(len(values)):
+        hashes[row] = hash_number(field_index, values[row])
+
+
+@kernel
+def hash_strings(
+    field_index: int, offsets: NDArray[np.int64], data: NDArray[np.uint8]
+) -> NDArray[np.uint32]:
+    """Return the hashes of a categorical field."""
+    base = int(np.int64(data.ctypes.data))
+    hashes = np.empty(len(offsets) - 1, np.uint32)
+    for row in range(len(hashes)):
+        hashes[row] = hash_category(field_index, base + offsets[row], base + offsets[row + 1])
+    return hashes
+
+
+@kernel
+def hash_integers(
+    field_index: int, values: NDArray[np.int64], is_signed: bool, digits: NDArray[np.uint8]
+) -> NDArray[np.uint32]:
+    """Return the hashes of the decimal forms of `values`. `digits` is 32 bytes of scratch space."""
+    base = int(np.int64(digits.ctypes.data))
+    hashes = np.empty(len(values), np.uint32)
+    for row in range(len(values)):
+        is_negative = is_signed and values[row] < 0
+        magnitude = uint64(0) - uint64(values[row]) if is_negative else uint64(values[row])
+        start = _MAX_INTEGER_SIZE
+        while magnitude or start == _MAX_INTEGER_SIZE:
+            start -= 1
+            digits[uint64(start)] = magnitude % uint64(10) + uint64(_ZERO)
+            magnitude //= uint64(10)
+        if is_negative:
+            start -= 1
+            digits[start] = _MINUS
+        hashes[row] = hash_token(field_index, base + start, base + _MAX_INTEGER_SIZE)
+    return hashes
+
+
+@kernel
+def parse_strings(
+    offsets: NDArray[np.int64], data: NDArray[np.uint8]
+) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+    """Return the number that each string spells, and whether it is valid."""
+    base = int(np.int64(data.ctypes.data))
+    values = np.empty(len(offsets) - 1, np.float64)
+    is_valid = np.empty(len(values), np.bool_)
+    for row in range(len(values)):
+        values[row], is_valid[row] = parse_number(base + offsets[row], base + offsets[row + 1])
+    return values, is_valid
+
+
+@kernel
+def convert_labels(values: NDArray[np.float64], is_real: bool) -> NDArray[np.float32]:
+    """Return the labels, with NaN for an invalid one."""
+    labels = np.empty(len(values), np.float32)
+    for row in range(len(values)):
+        labels[row] = convert_label(values[row], is_real)
+    return labels

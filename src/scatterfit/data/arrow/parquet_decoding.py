@@ -1,0 +1,150 @@
+"""Decodes Parquet row groups in bounded memory, however far their strings expand.
+
+The footer does not tell the decoded size of a column: dictionary and delta encodings store a
+repeated string once. So a string column is either left as a dictionary or decoded in small steps.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.arrow.parquet_footer import Footer, RandomAccessFile
+from scatterfit.data.reading import FileReader
+from scatterfit.data.schema import MAX_ROW_SIZE
+from scatterfit.errors import InvalidInputError
+
+MAX_STRING_BATCH_SIZE = 8 << 20
+"""A batch ends when its decoded strings reach this size."""
+MAX_STEP_ROW_COUNT = 1024
+"""Bounds the one step in which strings suddenly become longer."""
+MIN_DICTIONARY_ROW_COUNT = 8192
+"""A batch of dictionaries ends with its row group, which is slow for smaller row groups."""
+MAX_DICTIONARY_SIZE_PER_ROW = 4
+"""A column with more uncompressed bytes per row has too many distinct values for a dictionary."""
+MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
+
+_STEP_GROWTH_FACTOR = 16
+_MAX_FIXED_BIT_WIDTH = 256
+_DICTIONARY_ENCODINGS = {"PLAIN_DICTIONARY", "RLE_DICTIONARY"}
+_DELTA_ENCODINGS = {"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"}
+
+Chunks = Sequence[pq.ColumnChunkMetaData]
+"""One column of consecutive row groups."""
+
+
+def decode_row_groups(
+    reader: FileReader,
+    footer: Footer,
+    group_indices: list[int],
+    chunks: Mapping[str, Chunks],
+    batch_size: int,
+    buffer_size: int,
+) -> Iterator[pa.RecordBatch]:
+    """Yield the columns that are the keys of `chunks`, in batches of up to `batch_size` rows.
+
+    A nested column has no chunks. With a `buffer_size` of 0, each chunk is read as a whole.
+    """
+    types = {name: footer.schema.field(name).type for name in chunks}
+    dictionary_names = [
+        name for name in chunks if types[name] in STRING_TYPES and _has_few_values(chunks[name])
+    ]
+    stepped_names = [
+        name for name in chunks if name not in dictionary_names and not _is_compact(types[name])
+    ]
+    compact_names = [name for name in chunks if name not in stepped_names]
+    for name in chunks:
+        if not pa.types.is_primitive(types[name]):
+            _check_value_size(reader.file.name, name, chunks[name])
+    with RandomAccessFile(reader) as source:
+
+        def open_file() -> pq.ParquetFile:
+            return pq.ParquetFile(
+                source,
+                metadata=footer.metadata,
+                read_dictionary=dictionary_names,
+                buffer_size=buffer_size,
+                pre_buffer=False,
+                page_checksum_verification=True,
+            )
+
+        batches = open_file().iter_batches(
+            batch_size, group_indices, compact_names, use_threads=False
+        )
+        if stepped_names:
+            batches = _SteppedReader(open_file(), group_indices, stepped_names).extend_batches(
+                batches
+            )
+        yield from batches
+
+
+def _is_compact(kind: pa.DataType) -> bool:
+    """Return whether a decoded row takes a few bytes, besides a dictionary."""
+    if pa.types.is_fixed_size_binary(kind):  # Includes decimals.
+        return bool(kind.bit_width <= _MAX_FIXED_BIT_WIDTH)
+    return bool(pa.types.is_primitive(kind) or pa.types.is_dictionary(kind))
+
+
+def _has_few_values(chunks: Chunks) -> bool:
+    row_count = sum(chunk.num_values for chunk in chunks)
+    size = sum(chunk.total_uncompressed_size for chunk in chunks)
+    return (
+        row_count >= MIN_DICTIONARY_ROW_COUNT * len(chunks)
+        and size <= MAX_DICTIONARY_SIZE_PER_ROW * row_count
+        and all(
+            _DICTIONARY_ENCODINGS & encodings and not _DELTA_ENCODINGS & encodings
+            for encodings in (set(chunk.encodings) for chunk in chunks)
+        )
+    )
+
+
+def _check_value_size(file_name: str, name: str, chunks: Chunks) -> None:
+    """A page is decompressed as a whole, and writers put 1,024 values of any size into one."""
+    for chunk in chunks:
+        size = chunk.total_uncompressed_size
+        if size > MAX_UNCHECKED_CHUNK_SIZE and size > MAX_ROW_SIZE * chunk.num_values:
+            raise InvalidInputError(
+                f"{file_name}: column {name!r} has {size} uncompressed bytes in a row group of "
+                f"{chunk.num_values} rows, more than the limit of {MAX_ROW_SIZE} bytes per row"
+            )
+
+
+class _SteppedReader:
+    """Decodes columns in steps whose row count follows the size of the previous rows."""
+
+    def __init__(self, file: pq.ParquetFile, group_indices: list[int], names: list[str]) -> None:
+        self._file = file
+        self._steps = file.iter_batches(1, group_indices, names, use_threads=False)
+        self._step_row_count = 1
+
+    def extend_batches(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        """Add the columns to `batches` of the same row groups, and split those that get large."""
+        for batch in batches:
+            start = 0
+            while start < batch.num_rows:
+                added = self._read_rows(batch.num_rows - start)
+                yield pa.RecordBatch.from_arrays(
+                    batch.slice(start, added.num_rows).columns + added.columns,
+                    batch.schema.names + added.schema.names,
+                )
+                start += added.num_rows
+
+    def _read_rows(self, max_row_count: int) -> pa.RecordBatch:
+        steps = []
+        row_count = size = 0
+        while row_count < max_row_count and size < MAX_STRING_BATCH_SIZE:
+            self._file.reader.set_batch_size(min(self._step_row_count, max_row_count - row_count))
+            step = next(self._steps, None)
+            if step is None:
+                raise pa.ArrowInvalid("the columns of a row group have different lengths")
+            step_size = step.get_total_buffer_size()
+            steps.append(step)
+            row_count += step.num_rows
+            size += step_size
+            self._step_row_count = min(
+                MAX_STEP_ROW_COUNT,
+                self._step_row_count * _STEP_GROWTH_FACTOR,
+                1 + step.num_rows * MAX_STRING_BATCH_SIZE // (1 + step_size),
+            )
+        return pa.Table.from_batches(steps).combine_chunks().to_batches()[0]

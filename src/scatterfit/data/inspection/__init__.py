@@ -1,0 +1,1 @@
+"""What the client learns about an input before a run: schemas, counts and copies."""

@@ -1,0 +1,1 @@
+"""The order in which training reads the rows, and the evidence that it is chosen from."""

@@ -1,0 +1,128 @@
+"""Tests on samples of an input: whether it is sorted by the label or by a field.
+
+The agreement of two sets of rows in a field is the probability that a row of each has the same
+value. Drift lowers it gradually with distance. Sorting makes it fall abruptly. All figures derive
+from integer counts, so every machine reaches the same verdict. See journal/input-order.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.data.order.samples import RUN_ROW_COUNT, Run
+
+Mask = NDArray[np.bool_]
+
+MAX_LABEL_CHANGE_RATIO = 0.5
+"""Labels are sorted if they change less often than this fraction of what random order gives."""
+MIN_EXPECTED_CHANGE_COUNT = 8
+LAG = RUN_ROW_COUNT // 2
+"""Rows this far apart count as neighbors. Most requests and sessions have fewer rows."""
+NEAR_DISTANCE = 1 / 8
+FAR_DISTANCE = 1 / 2
+LAST_FRACTION = 1 / 32
+MIN_SORT_KEY_KAPPA = 0.75
+"""The fraction of the disagreement between distant rows that is absent between neighbors."""
+MIN_ABRUPTNESS = 0.8
+"""Groups that share no values have 1. Values with overlapping lifetimes have 1/2 to 2/3."""
+MAX_STRAY_ABRUPTNESS = 0.35
+MAX_STRAY_FRACTION = 0.1
+"""Matches that are this rare and scattered come from a shared default, such as a missing value."""
+MIN_AGREEMENT_DIFFERENCE = 0.05
+MIN_Z_SCORE = 5
+MIN_PAIR_COUNT = 16
+
+
+def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
+    """Return whether equal binary labels follow each other far more often than by chance."""
+    positive_count = np.count_nonzero(labels)
+    expected_count = 2 * positive_count * (len(labels) - positive_count) / max(len(labels), 1)
+    change_count = np.count_nonzero(labels[1:] != labels[:-1])
+    is_measurable = expected_count >= MIN_EXPECTED_CHANGE_COUNT
+    return bool(is_measurable and change_count < MAX_LABEL_CHANGE_RATIO * expected_count)
+
+
+class Agreements:
+    """The agreement of each pair of runs in each field. A `Mask` selects pairs or fields."""
+
+    def __init__(self, runs: Sequence[Run], compares_adjacent_rows: bool = False) -> None:
+        """Neighbors are `LAG` rows apart. `compares_adjacent_rows` also finds short groups."""
+        self._hashes = np.stack([run.hashes for run in runs])
+        if compares_adjacent_rows:
+            self._hashes = np.concatenate([self._hashes[:, ::2], self._hashes[:, 1::2]], axis=1)
+        self._counts = _count_matches(self._hashes, self._hashes)
+        self._positions = np.array([run.position for run in runs])
+        self._distances = abs(self._positions[:, None] - self._positions)
+        self.distinct_pairs: Mask = self._distances > 0
+
+    def find_constant_fields(self) -> Mask:
+        """Return the fields that have one value in all runs."""
+        return np.asarray((self._hashes == self._hashes[0, 0]).all(axis=(0, 1)))
+
+    def find_clustered_fields(self, pairs: Mask) -> Mask:
+        """Return the fields in which neighbors agree far more than `pairs` do.
+
+        Either neighbors nearly always agree, as in a sort key, or the values are replaced soon and
+        all at once, as are the ads in logs that are sorted by a campaign that is no feature.
+        """
+        local, across, is_significant = self._compare(pairs & self.distinct_pairs)
+        is_key = is_significant & (local - across >= MIN_SORT_KEY_KAPPA * (1 - across))
+        near_pairs = pairs & self.distinct_pairs & (self._distances < NEAR_DISTANCE)
+        local, across, is_significant = self._compare(near_pairs)
+        abruptness = self._compute_abruptness(near_pairs)
+        is_stray = (abruptness < MAX_STRAY_ABRUPTNESS) & (across < MAX_STRAY_FRACTION * local)
+        is_abrupt = is_stray | (abruptness >= MIN_ABRUPTNESS)
+        return np.asarray(is_key | (is_significant & is_abrupt & (2 * across <= local)))
+
+    def find_recurring_fields(self) -> Mask:
+        """Return the fields whose values come back in distant parts of the input."""
+        far = self.compute_mean(self._distances >= FAR_DISTANCE)
+        return np.asarray(far * 2 > self.compute_mean(self.distinct_pairs))
+
+    def find_recent_fields(self, holdout: Sequence[Run]) -> Mask:
+        """Return the fields in which `holdout` continues the input, instead of sampling it.
+
+        Its values are closer to the last runs than to all runs, in Euclidean distance between
+        distributions, or they hardly occur in the input.
+        """
+        counts = _count_matches(np.stack([run.hashes for run in holdout]), self._hashes)
+        is_last = self._positions >= self._positions.max() - LAST_FRACTION
+        with_last = counts[:, is_last].mean(axis=(0, 1)) / LAG
+        with_all = counts.mean(axis=(0, 1)) / LAG
+        within_last = self.compute_mean(is_last[:, None] & is_last)
+        within_all = self.compute_mean(self.distinct_pairs)
+        is_closer = within_last - 2 * with_last < within_all - 2 * with_all
+        is_measurable = (self._counts[self.distinct_pairs] > 0).sum(axis=0) >= 2 * MIN_PAIR_COUNT
+        is_new = is_measurable & (with_all * 4 <= within_all)
+        return np.asarray(is_closer | is_new)
+
+    def compute_mean(self, pairs: Mask) -> NDArray[np.float64]:
+        """Return the agreement of `pairs` in each field, or zeros if there is no pair."""
+        total = self._counts[pairs].sum(axis=0, dtype=np.int64)
+        return np.asarray(total / (LAG * max(int(pairs.sum()), 1)))
+
+    def _compute_abruptness(self, pairs: Mask) -> NDArray[np.float64]:
+        """Return the agreement of the pairs that agree at all, relative to that of neighbors."""
+        counts = self._counts[pairs].astype(np.int32)
+        local_counts = np.diagonal(self._counts).T[np.nonzero(pairs)[0]]
+        # Given one matching row, these are the other matches, and those that neighbors would have.
+        other_counts = (counts * (counts - 1)).sum(axis=0, dtype=np.int64)
+        expected_counts = (counts * local_counts).sum(axis=0, dtype=np.int64) * (LAG - 1) / LAG
+        return np.asarray(other_counts / np.maximum(expected_counts, 1))
+
+    def _compare(self, pairs: Mask) -> tuple[NDArray[np.float64], NDArray[np.float64], Mask]:
+        """Return the agreement within the runs of `pairs`, across them, and where they differ."""
+        weights = pairs.sum(axis=1)
+        pair_count = int(weights.sum())
+        local = np.diagonal(self._counts).astype(np.int64) @ weights / (LAG * max(pair_count, 1))
+        across = self.compute_mean(pairs)
+        mean = (local + across) / 2
+        error = np.sqrt(2 * mean * (1 - mean) / (LAG * max(int((weights > 0).sum()), 1)))
+        threshold = np.maximum(MIN_AGREEMENT_DIFFERENCE, MIN_Z_SCORE * error)
+        return local, across, (local - across >= threshold) & (pair_count >= MIN_PAIR_COUNT)
+
+
+def _count_matches(first: NDArray[np.uint32], second: NDArray[np.uint32]) -> NDArray[np.uint8]:
+    """Compare the first half of each run with the second half of each other one, row by row."""
+    return np.stack([(run[:LAG] == second[:, LAG:]).sum(axis=1, dtype=np.uint8) for run in first])

@@ -1,0 +1,16 @@
+"""The Criteo text format in memory: a label, then numeric and categorical columns."""
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.columns import Columns
+from scatterfit.data.schema import create_criteo_schema
+from scatterfit.data.text.parser import TextParser
+
+
+def parse_lines(text: Buffer, columns: Columns, has_label: bool = True) -> RowBatch:
+    """Parse whole lines, the last of which may lack its line feed.
+
+    Without a label column, the labels are NaN. Raises `MalformedRowError`.
+    """
+    parser = TextParser(create_criteo_schema(columns.field_count, has_label), columns)
+    return parser.parse_text(text, len(text), is_final=True)[0]

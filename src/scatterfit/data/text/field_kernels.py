@@ -1,0 +1,260 @@
+"""Kernels that parse delimited text in blocks of rows.
+
+A block is split into tokens row by row, and then hashed field by field, in vector loops.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy import uint64
+from numpy.typing import NDArray
+
+from scatterfit.data.features.value_kernels import (
+    convert_label,
+    hash_category,
+    hash_number,
+    hash_short_category,
+    hash_short_number,
+    parse_number,
+)
+from scatterfit.data.schema import MAX_ROW_SIZE
+from scatterfit.data.text.text_kernels import (
+    BLOCK_ROW_COUNT,
+    INVALID_LABEL,
+    INVALID_NUMBER,
+    PADDING_SIZE,
+    REPEATED_HEADER,
+    STOPPED,
+    VALID,
+    WRONG_COLUMN_COUNT,
+    Dialect,
+    Separators,
+    get_address,
+    split_row,
+)
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.intrinsics import load_byte, load_word, prefetch_address
+
+_ZERO = ord("0")
+_INCORRECT = uint64(2**32)
+
+
+class Workspace(NamedTuple):
+    """The scratch arrays of `parse_rows`, and the token of each column."""
+
+    separators: NDArray[np.int64]
+    """See `text_kernels.py`."""
+    first_token_index: int
+    """The tokens of a row follow those that are constant."""
+    label_token_index: int
+    """-1 without a label."""
+    token_indices: NDArray[np.int64]
+    """The token of each field."""
+    row_offsets: NDArray[np.int64]
+    """The start and the end of each row of a block, and of the row that ended the block."""
+    words: NDArray[uint64]
+    """One per field and row of a block: the first word of the token, and then its hash."""
+    unquoted: NDArray[np.uint8]
+    """Space for two rows of the maximum size, and padding."""
+    header_hash_sum: int
+    """See `HeaderSignature`. -1 without one."""
+    is_header_initial: NDArray[np.bool_]
+    """For each byte, whether a token of a repeated header can start with it."""
+
+
+@inline_kernel_without_refcounts
+def get_separators(workspace: Workspace, row: int) -> Separators:
+    """Return where the token boundaries of one row of a block are stored."""
+    separators = workspace.separators
+    first = workspace.first_token_index
+    address = get_address(separators) + 8 * (first * BLOCK_ROW_COUNT + row)
+    return Separators(address, len(separators) - 1 - first)
+
+
+@inline_kernel_without_refcounts
+def _get_token(separators: NDArray[np.int64], token_index: int, row: int) -> tuple[int, int]:
+    index = uint64(token_index)
+    column = uint64(row)
+    return separators[index, column] + 1, separators[index + uint64(1), column]
+
+
+@inline_kernel_without_refcounts
+def _split_block(
+    text: NDArray[np.uint8],
+    offset: int,
+    stop: int,
+    capacity: int,
+    is_final: bool,
+    dialect: Dialect,
+    workspace: Workspace,
+) -> tuple[int, int, int]:
+    """Split rows from `offset`. Return (status, count of valid rows, last column count).
+
+    The status is `VALID` if another block follows.
+    """
+    base = get_address(text)
+    unquoted = get_address(workspace.unquoted) - offset
+    limit = base + len(text) - PADDING_SIZE
+    block_stop = min(stop, offset + MAX_ROW_SIZE)
+    (address, last_index) = get_separators(workspace, 0)
+    row_offsets = workspace.row_offsets
+    row = 0
+    while row < min(capacity, BLOCK_ROW_COUNT) and offset < block_stop:
+        separators = Separators(address + 8 * row, last_index)
+        status, end, column_count = split_row(
+            base + offset, limit, is_final, dialect, separators, unquoted + offset
+        )
+        row_offsets[uint64(row), 0] = offset
+        row_offsets[uint64(row), 1] = end - base
+        # In a file of one column, a blank line may as well be a row with a missing value.
+        is_blank = column_count == 0 and dialect.column_count > 1
+        if status != VALID or not (is_blank or column_count == dialect.column_count):
+            return status or WRONG_COLUMN_COUNT, row, column_count
+        row = row + (not is_blank)
+        offset = end - base
+    row_offsets[row, 0] = row_offsets[row, 1] = offset
+    return (VALID if offset < stop and row < capacity else STOPPED), row, 0
+
+
+@inline_kernel_without_refcounts
+def _find_repeated_header(workspace: Workspace, column_count: int, row_count: int) -> int:
+    """Return the first row of a block that repeats the header, or `row_count`."""
+    separators = workspace.separators
+    first = workspace.first_token_index
+    for row in range(row_count if workspace.header_hash_sum >= 0 else 0):
+        for token_index in range(first, first + column_count):
+            start, end = _get_token(separators, token_index, row)
+            if end > start and not workspace.is_header_initial[uint64(load_byte(start))]:
+                break
+        else:
+            hash_sum = 0
+            for token_index in range(first, first + column_count):
+                start, end = _get_token(separators, token_index, row)
+                hash_sum += int(np.int64(hash_category(0, start, end)))
+            if hash_sum == workspace.header_hash_sum:
+                return row
+    return row_count
+
+
+@inline_kernel_without_refcounts
+def _parse_labels(workspace: Workspace, is_real: bool, labels: NDArray[np.float32]) -> int:
+    """Fill `labels` up to the first invalid one, and return the count of valid ones."""
+    separators = workspace.separators
+    token_index = workspace.label_token_index
+    if token_index < 0:
+        labels[:] = np.nan
+        return len(labels)
+    for row in range(len(labels)):
+        start, end = _get_token(separators, token_index, row)
+        digit = load_byte(start) - _ZERO
+        if (end - start == 1) & (digit >> 1 == 0):
+            labels[row] = digit
+            continue
+        labels[row] = convert_label(parse_number(start, end)[0], is_real)
+        if np.isnan(labels[row]):
+            return row
+    return len(labels)
+
+
+@inline_kernel_without_refcounts
+def _load_words(workspace: Workspace, row_count: int) -> None:
+    """Store the first word of each field's token. The hash loop is vectorized without the loads."""
+    for field_index, token_index in enumerate(workspace.token_indices):
+        words = workspace.words[field_index]
+        for row in range(row_count):
+            words[row] = load_word(_get_token(workspace.separators, token_index, row)[0])
+
+
+@inline_kernel_without_refcounts
+def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_count: int) -> int:
+    """Replace one field's words by hashes. Return the row count before the first invalid number."""
+    separators = workspace.separators
+    words = workspace.words[field_index]
+    token_index = workspace.token_indices[field_index]
+    flags = uint64(0)
+    for row in range(row_count):
+        start, end = _get_token(separators, token_index, row)
+        if is_numeric:
+            word, is_correct = hash_short_number(field_index, words[row], end - start)
+        else:
+            word, is_correct = hash_short_category(field_index, words[row], end - start)
+        words[row] = word if is_correct else _INCORRECT
+        flags |= words[row]
+    for row in range(row_count if flags & _INCORRECT else 0):
+        start, end = _get_token(separators, token_index, row)
+        if words[row] == _INCORRECT and is_numeric:
+            value, is_valid = parse_number(start, end)
+            if not is_valid:
+                return row
+            words[row] = hash_number(field_index, value)
+        elif words[row] == _INCORRECT:
+            words[row] = hash_category(field_index, start, end)
+    return row_count
+
+
+@inline_kernel_without_refcounts
+def _store_hashes(workspace: Workspace, hashes: NDArray[np.uint32]) -> None:
+    """Transpose the block into `hashes`, and prefetch the output of the next block."""
+    for row in range(len(hashes)):
+        later_address = get_address(hashes) + (row + BLOCK_ROW_COUNT) * hashes.strides[0]
+        for offset in range(0, hashes.strides[0], 64):
+            prefetch_address(later_address + offset)
+        address = get_address(workspace.words) + 8 * row
+        for field_index in range(hashes.shape[1]):
+            hashes[row, field_index] = load_word(address + 8 * BLOCK_ROW_COUNT * field_index)
+
+
+@kernel
+def parse_rows(
+    text: NDArray[np.uint8],
+    stop: int,
+    is_final: bool,
+    dialect: Dialect,
+    workspace: Workspace,
+    has_real_labels: bool,
+    numeric_count: int,
+    labels: NDArray[np.float32],
+    hashes: NDArray[np.uint32],
+    values: NDArray[np.float32],
+) -> tuple[int, int, int, int, int]:
+    """Parse the rows that start before offset `stop`, until one is invalid or `labels` is full.
+
+    Return (status, row count, offset of the first row that was not parsed, offset of the row after
+    it, detail), where detail is that row's column count or its invalid token's index in the
+    flattened `separators`.
+    """
+    status = VALID
+    first = 0
+    offset = 0
+    next_offset = 0
+    detail = 0
+    while status == VALID:
+        status, row_count, detail = _split_block(
+            text, offset, stop, len(labels) - first, is_final, dialect, workspace
+        )
+        valid_count = _find_repeated_header(workspace, dialect.column_count, row_count)
+        if valid_count < row_count:
+            status = REPEATED_HEADER
+            row_count = valid_count
+        valid_count = _parse_labels(workspace, has_real_labels, labels[first : first + row_count])
+        if valid_count < row_count:
+            status = INVALID_LABEL
+            row_count = valid_count
+            detail = workspace.label_token_index * BLOCK_ROW_COUNT + row_count
+        _load_words(workspace, row_count)
+        for index in range(numeric_count):
+            valid_count = _hash_field(workspace, index, True, row_count)
+            if valid_count < row_count:
+                status = INVALID_NUMBER
+                row_count = valid_count
+                detail = workspace.token_indices[index] * BLOCK_ROW_COUNT + row_count
+        for index in range(numeric_count, hashes.shape[1]):
+            _hash_field(workspace, index, False, row_count)
+        _store_hashes(workspace, hashes[first : first + row_count])
+        for index in range(values.shape[1]):
+            for row in range(row_count):
+                start, end = _get_token(workspace.separators, workspace.token_indices[index], row)
+                values[first + row, index] = parse_number(start, end)[0]
+        offset, next_offset = workspace.row_offsets[row_count]
+        first += row_count
+    return status, first, offset, next_offset, detail

@@ -1,0 +1,192 @@
+"""The parser of all delimited text: Criteo, CSV and TSV."""
+
+import ctypes
+from itertools import accumulate
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.columns import Columns
+from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
+from scatterfit.data.text import field_kernels, text_kernels
+from scatterfit.data.text.field_kernels import Workspace
+from scatterfit.data.text.text_kernels import (
+    BLOCK_ROW_COUNT,
+    PADDING_SIZE,
+    SPARE_SEPARATOR_COUNT,
+    Dialect,
+)
+
+TERMINATOR = b"\n" + bytes(PADDING_SIZE - 1)
+MAX_QUOTED_SIZE = 40
+
+_SAMPLE_SIZE = 1 << 17
+_CAPACITY_FACTOR = 1.05
+_DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
+
+
+class MalformedRowError(Exception):
+    """A row is invalid. The caller knows the file and raises `InvalidInputError`."""
+
+    def __init__(self, offset: int, cause: str) -> None:
+        super().__init__(cause)
+        self.offset = offset
+        """The offset of the row in the parsed text, or its index in a table."""
+
+
+class TextParser:
+    """Parses the rows of files with one schema. Used by one thread at a time."""
+
+    def __init__(self, schema: Schema, columns: Columns) -> None:
+        self._schema = schema
+        self._columns = columns
+        self.dialect = Dialect(
+            ord(schema.delimiter),
+            schema.quoting != "none",
+            schema.quoting == "backslash",
+            schema.column_count,
+        )
+        constants = [source for source in (schema.label, *schema.fields) if isinstance(source, str)]
+        tokens = [constant.encode(errors="surrogateescape") + b"\n" for constant in constants]
+        self._constant_text = view_bytes(b"".join(tokens) + TERMINATOR)
+        separator_count = len(tokens) + schema.column_count + 2 + SPARE_SEPARATOR_COUNT
+        separators = _allocate_block(separator_count)
+        address = self._constant_text.ctypes.data
+        separators.T[:, : len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
+
+        def get_token_index(source: Source) -> int:
+            is_constant = isinstance(source, str)
+            return constants.index(str(source)) if is_constant else len(tokens) + 1 + int(source)
+
+        signature = schema.header_signature
+        is_header_initial = np.zeros(256, np.bool_)
+        is_header_initial[list(signature.initials) if signature else []] = True
+        self.workspace = Workspace(
+            separators,
+            first_token_index=len(tokens) + 1,
+            label_token_index=-1 if schema.label is None else get_token_index(schema.label),
+            token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
+            words=_allocate_block(columns.field_count).view(np.uint64),
+            unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
+            header_hash_sum=signature.hash_sum if signature else -1,
+            is_header_initial=is_header_initial,
+        )
+
+    def parse_text(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
+    ) -> tuple[RowBatch, int]:
+        """Return the rows that start before offset `stop`, and the offset that follows them.
+
+        `text` begins with a row. Unless `is_final` says that the file ends with `text`, parsing
+        stops at a row that may be incomplete. Without a label column, the labels are NaN. Raises
+        `MalformedRowError` for an overlong row, or after skipping `max_skipped_count` rows.
+        """
+        view = view_bytes(text)
+        columns = self._columns
+        capacity = _estimate_row_count(view, self._schema.column_count)
+        labels = np.empty(capacity, np.float32)
+        hashes = np.empty((capacity, columns.field_count), np.uint32)
+        values = np.empty((capacity, columns.value_count), np.float32)
+        source = view
+        is_padded = False
+        offset = row_count = skipped_count = 0
+        while True:
+            status, parsed_count, row_offset, next_offset, detail = field_kernels.parse_rows(
+                source,
+                stop - offset,
+                is_padded,
+                self.dialect,
+                self.workspace,
+                columns.options.has_real_labels,
+                columns.numeric_count,
+                labels[row_count:],
+                hashes[row_count:],
+                values[row_count:],
+            )
+            row_count += parsed_count
+            if status != text_kernels.STOPPED:
+                skipped_count += 1
+                if skipped_count > max_skipped_count or status == text_kernels.ROW_TOO_LONG:
+                    cause = self._describe_error(status, detail)
+                    raise MalformedRowError(offset + row_offset, cause)
+                source = source[next_offset:]
+                offset = offset + next_offset
+                continue
+            source = source[row_offset:]
+            offset = offset + row_offset
+            if offset < stop and row_count == len(labels):
+                labels, hashes, values = map(_double_capacity, (labels, hashes, values))
+            elif offset < stop and is_final and not is_padded:
+                # The kernel stops before the last rows, so only those are copied to be padded.
+                source = view_bytes(source.tobytes() + TERMINATOR)
+                is_padded = True
+            else:
+                break
+        numeric_values = values[:row_count] if columns.options.has_numeric_values else None
+        return RowBatch(
+            labels[:row_count], hashes[:row_count], numeric_values, skipped_count
+        ), offset
+
+    def _describe_error(self, status: int, detail: int) -> str:
+        if status == text_kernels.ROW_TOO_LONG:
+            return f"the row is longer than the limit of {MAX_ROW_SIZE} bytes"
+        if status == text_kernels.UNCLOSED_QUOTE:
+            return (
+                f"the quote in column {detail + 1} is not closed within the file and the row "
+                f"limit of {MAX_ROW_SIZE} bytes; see data.quoting"
+            )
+        if status == text_kernels.TEXT_AFTER_QUOTE:
+            return f"text follows the closing quote in column {detail + 1}; see data.quoting"
+        if status == text_kernels.REPEATED_HEADER:
+            return "repeated header; pass the parts of a concatenated file as separate files"
+        if status == text_kernels.WRONG_COLUMN_COUNT:
+            count = self._schema.column_count
+            name = _DELIMITER_NAMES[self._schema.delimiter]
+            return f"expected {count} {name}-separated fields, found {detail}"
+        token_index, row = divmod(detail, BLOCK_ROW_COUNT)
+        start, end = self.workspace.separators[token_index : token_index + 2, row].tolist()
+        size = min(end - start - 1, MAX_QUOTED_SIZE)
+        token = ctypes.string_at(start + 1, size).decode(errors="replace")
+        if status == text_kernels.INVALID_LABEL:
+            return describe_invalid_label(token, self._columns)
+        column = token_index - self.workspace.first_token_index + 1
+        location = f"column {column}" if column > 0 else "a partition directory"
+        return f"invalid number {token!r} in {location}"
+
+
+def _estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
+    """Return a likely upper bound. Counting every line would read `text` from memory twice."""
+    sample = text[:_SAMPLE_SIZE]
+    row_count = _CAPACITY_FACTOR * count_line_feeds(sample.data) * len(text) / max(len(sample), 1)
+    return min(int(row_count), len(text) // column_count) + 1
+
+
+def _double_capacity(rows: NDArray[Any]) -> NDArray[Any]:
+    return np.concatenate((rows, np.empty_like(rows)))
+
+
+def _allocate_block(size: int) -> NDArray[np.int64]:
+    """Return `size` words for each row of a block, aligned to the cache lines."""
+    words = np.empty(size * BLOCK_ROW_COUNT + 8, np.int64)
+    aligned = words[-words.ctypes.data % 64 // 8 :][: size * BLOCK_ROW_COUNT]
+    return aligned.reshape(size, BLOCK_ROW_COUNT)
+
+
+def describe_invalid_label(value: object, columns: Columns) -> str:
+    """Return the cause of an error about a label, in any format."""
+    expected = "a finite number" if columns.options.has_real_labels else "0, 1, -1, true or false"
+    return f"invalid label {value!r}, expected {expected}"
+
+
+def count_line_feeds(text: Buffer) -> int:
+    """Return the number of line feeds in `text`, without holding the GIL."""
+    return text_kernels.count_line_feeds(view_bytes(text))
+
+
+def view_bytes(text: Buffer) -> NDArray[np.uint8]:
+    """Return a read-only array, so that every buffer type uses one compiled signature."""
+    return np.frombuffer(memoryview(text).toreadonly(), np.uint8)

@@ -1,0 +1,92 @@
+"""Parsing of a byte range of plain text. A row belongs to the range that has its first byte."""
+
+import re
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import FileSource, InputFile, RowBatch
+from scatterfit.data.features.columns import Columns
+from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema, create_row_error
+from scatterfit.data.text.parser import TERMINATOR, MalformedRowError, TextParser, view_bytes
+from scatterfit.data.text.text_kernels import PADDING_SIZE
+from scatterfit.errors import InvalidInputError
+
+LOOKBEHIND_SIZE = 2 * MAX_ROW_SIZE + 2
+MAX_LOOKBEHIND_SIZE = 128 << 20
+
+_ROW_OVERLAP_SIZE = MAX_ROW_SIZE + PADDING_SIZE + 1
+_LINE_FEED = re.compile(b"\n")
+
+
+def read_text_range(
+    file: InputFile,
+    schema: Schema,
+    start: int,
+    end: int,
+    config: DataConfig,
+    columns: Columns,
+    storage: FileSource,
+) -> RowBatch:
+    """Return the rows that start in the bytes `start` to `end`, where `start < end`.
+
+    This is one read, unless the last row extends about `OVERLAP_SIZE` bytes past `end` or the
+    quotes before `start` are ambiguous.
+    """
+    parser = TextParser(schema, columns)
+    start = max(start, schema.header_size)
+    if start >= end:
+        return parser.parse_text(b"", 0, is_final=False)[0]
+    if parser.dialect.has_quotes:
+        text, first = _read_quoted_text(file, schema, parser, start, end, storage)
+    else:
+        text, first = _read_lines(file, schema, start, end, storage)
+    try:
+        while True:
+            text_end = first + len(text)
+            batch, size = parser.parse_text(
+                text, end - first, text_end >= file.size, config.max_skipped_row_count
+            )
+            if first + size >= end:
+                return batch
+            extension = storage.read_file(file, text_end, min(end + _ROW_OVERLAP_SIZE, file.size))
+            text = b"".join((text, extension))
+    except MalformedRowError as error:
+        position = f"{file.name}: row at byte offset {first + error.offset}"
+        raise create_row_error(position, error, config) from None
+
+
+def _read_lines(
+    file: InputFile, schema: Schema, start: int, end: int, storage: FileSource
+) -> tuple[Buffer, int]:
+    """Return the text from the first line at or after `start`, and the offset of that line."""
+    read_start = max(start - 1, schema.header_size)
+    text = storage.read_file(file, read_start, min(end + OVERLAP_SIZE, file.size))
+    if read_start == start:
+        return text, start
+    line_feed = _LINE_FEED.search(text)
+    first = line_feed.end() if line_feed else len(text)
+    return memoryview(text)[first:], read_start + first
+
+
+def _read_quoted_text(
+    file: InputFile, schema: Schema, parser: TextParser, start: int, end: int, storage: FileSource
+) -> tuple[Buffer, int]:
+    """Like `_read_lines`, where a line feed may be inside quotes."""
+    from scatterfit.data.text.boundaries import AMBIGUOUS, find_row_start
+
+    lookbehind_size = LOOKBEHIND_SIZE
+    while lookbehind_size <= MAX_LOOKBEHIND_SIZE:
+        read_start = max(start - lookbehind_size, schema.header_size)
+        read_end = min(max(end + OVERLAP_SIZE, start + _ROW_OVERLAP_SIZE), file.size)
+        text = memoryview(storage.read_file(file, read_start, read_end))
+        offset = start - read_start
+        window = view_bytes(b"".join((text[: offset + _ROW_OVERLAP_SIZE], TERMINATOR)))
+        is_row_start = read_start == schema.header_size
+        first = find_row_start(window, offset, is_row_start, parser.dialect, parser.workspace)
+        if first != AMBIGUOUS:
+            return text[first:], read_start + first
+        lookbehind_size *= 8
+    raise InvalidInputError(
+        f"{file.name}: the quotes before byte offset {start} do not determine where a row starts; "
+        "compress the file, so that it is read sequentially"
+    )

@@ -1,0 +1,212 @@
+"""Kernels that split delimited text into rows and tokens.
+
+Loads may run up to `PADDING_SIZE` bytes past a row, so the kernels stop before any row that ends
+too close to the end of the buffer.
+
+`separators` has `BLOCK_ROW_COUNT` columns, one for each row of a block. Token i of a row is between
+the addresses `separators[i, row]` and `separators[i + 1, row]`.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy import uint64
+from numpy.typing import NDArray
+
+from scatterfit.data.features.value_kernels import truncate_word
+from scatterfit.data.schema import MAX_ROW_SIZE
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.intrinsics import (
+    count_set_bits,
+    count_trailing_zeros,
+    load_byte,
+    load_word,
+    match_bytes,
+    prefetch_address,
+    store_byte,
+    store_word,
+)
+
+PADDING_SIZE = 72
+BLOCK_ROW_COUNT = 64
+_STORE_GROUP_SIZE = 10
+SPARE_SEPARATOR_COUNT = 64 + -64 % _STORE_GROUP_SIZE
+"""The last elements of a row's separators receive the excess delimiters of a malformed row.
+
+A vector has up to 64 delimiters, which are stored in whole groups.
+"""
+
+(
+    VALID,
+    STOPPED,
+    ROW_TOO_LONG,
+    UNCLOSED_QUOTE,
+    TEXT_AFTER_QUOTE,
+    WRONG_COLUMN_COUNT,
+    INVALID_LABEL,
+    INVALID_NUMBER,
+    REPEATED_HEADER,
+) = range(9)
+_FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED = range(6)
+
+_LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
+_PREFETCH_SIZE = 4096
+_BYTE_ORDER_MARK = uint64(0xBFBBEF)
+
+
+class Dialect(NamedTuple):
+    """How text is divided into rows and columns."""
+
+    delimiter: int
+    has_quotes: bool
+    has_escapes: bool
+    column_count: int
+
+
+class Separators(NamedTuple):
+    """One row's column of `separators`. Unlike an array view, it has a constant stride."""
+
+    address: int
+    last_index: int
+
+
+@inline_kernel_without_refcounts
+def get_address(array: NDArray[Any]) -> int:
+    """Return the address of the first element. It is valid while a caller holds `array`."""
+    return int(np.int64(array.ctypes.data))
+
+
+@kernel
+def count_line_feeds(text: NDArray[np.uint8]) -> int:
+    """Return the number of line feeds in `text`."""
+    address = get_address(text)
+    count = 0
+    for index in range(len(text) >> 6):
+        count += count_set_bits(match_bytes(address + 64 * index, _LINE_FEED))
+    for offset in range(len(text) & -64, len(text)):
+        count += int(load_byte(address + offset) == _LINE_FEED)
+    return count
+
+
+@inline_kernel
+def _store_separator(separators: Separators, index: int, address: int) -> None:
+    store_word(separators.address + 8 * BLOCK_ROW_COUNT * index, address)
+
+
+@inline_kernel
+def _tokenize_line(
+    start: int, limit: int, delimiter: int, separators: Separators
+) -> tuple[int, int, bool]:
+    """Store the addresses of the line's delimiters in `separators`, from index 1.
+
+    Return the address of the line feed, or -1 if no vector that starts at or before `limit` has
+    one, the column count, and whether the line contains a quote.
+    """
+    column_count = 1
+    quotes = uint64(0)
+    while start <= limit:
+        prefetch_address(start + _PREFETCH_SIZE)
+        line_feeds = match_bytes(start, _LINE_FEED)
+        line_mask = line_feeds ^ (line_feeds - uint64(1))
+        delimiters = match_bytes(start, delimiter) & line_mask
+        quotes |= match_bytes(start, _QUOTE) & line_mask
+        index = min(column_count, separators.last_index + 1 - SPARE_SEPARATOR_COUNT)
+        column_count += count_set_bits(delimiters)
+        while delimiters:
+            # A fixed trip count costs a few unused stores and avoids a mispredicted branch.
+            for _ in range(_STORE_GROUP_SIZE):
+                _store_separator(separators, index, start + count_trailing_zeros(delimiters))
+                delimiters &= delimiters - uint64(1)
+                index += 1
+        if line_feeds:
+            return start + count_trailing_zeros(line_feeds), column_count, bool(quotes != 0)
+        start += 64
+    return -1, column_count, False
+
+
+@kernel
+def _unquote_row(
+    start: int,
+    last: int,
+    dialect: Dialect,
+    separators: Separators,
+    output: int,
+) -> tuple[int, int, int]:
+    """Copy a row's tokens to the address `output`, and store all their boundaries in `separators`.
+
+    Return (status, address of the row's line feed, column count). Reads no byte after `last`.
+    """
+    _store_separator(separators, 0, output - 1)
+    state = _FIELD_START
+    size = 0
+    column_count = 0
+    for address in range(start, last + 1):
+        byte = load_byte(address)
+        if state == _QUOTED:
+            if byte == _QUOTE or (byte == _BACKSLASH and dialect.has_escapes):
+                state = _AFTER_QUOTE if byte == _QUOTE else _ESCAPED
+                continue
+        elif state == _ESCAPED or (state == _AFTER_QUOTE and byte == _QUOTE):
+            state = _QUOTED
+        elif byte == dialect.delimiter or byte == _LINE_FEED:
+            if byte == _LINE_FEED and state == _UNQUOTED:
+                while size and load_byte(output + size - 1) == _CARRIAGE_RETURN:
+                    size -= 1
+            column_count += 1
+            _store_separator(separators, min(column_count, separators.last_index), output + size)
+            if byte == _LINE_FEED:
+                return VALID, address, column_count
+            state = _FIELD_START
+        elif state == _FIELD_START:
+            state = _QUOTED if byte == _QUOTE else _FIELD_START if byte == _SPACE else _UNQUOTED
+            if state != _UNQUOTED:
+                continue
+        elif state != _UNQUOTED:
+            if byte != _SPACE and byte != _CARRIAGE_RETURN:
+                return TEXT_AFTER_QUOTE, address, column_count
+            state = _CLOSED
+            continue
+        store_byte(output + size, byte)
+        size += 1
+    return UNCLOSED_QUOTE, last, column_count
+
+
+@inline_kernel
+def split_row(
+    start: int,
+    limit: int,
+    is_final: bool,
+    dialect: Dialect,
+    separators: Separators,
+    unquoted: int,
+) -> tuple[int, int, int]:
+    """Store the token boundaries of the row at `start` in `separators`.
+
+    Return (status, address of the next row, column count), with a count of 0 for a blank line.
+    A row with invalid quoting ends with its first line. The result depends only on the text from
+    `start`, which is what makes a file splittable. If `is_final`, the text ends at `limit`.
+    The tokens of a row with quotes are copied to the address `unquoted`.
+    """
+    last = start + MAX_ROW_SIZE
+    end, column_count, has_quote = _tokenize_line(
+        start, min(limit, last), dialect.delimiter, separators
+    )
+    if end > last or (end < 0 and last <= limit):
+        return ROW_TOO_LONG, start, 0
+    if end < 0:
+        return STOPPED, start, 0
+    next_start = end + 1
+    if truncate_word(load_word(start), 3) == _BYTE_ORDER_MARK:
+        start += 3
+    if has_quote and dialect.has_quotes:
+        status, end, column_count = _unquote_row(
+            start, min(limit, last), dialect, separators, unquoted
+        )
+        if status == UNCLOSED_QUOTE and limit < last and not is_final:
+            status = STOPPED
+        return status, (end + 1 if status == VALID else next_start), column_count
+    while end > start and load_byte(end - 1) in (_CARRIAGE_RETURN, _SPACE):
+        end -= 1
+    _store_separator(separators, 0, start - 1)
+    _store_separator(separators, min(column_count, separators.last_index), end)
+    return VALID, next_start, (column_count if end > start else 0)

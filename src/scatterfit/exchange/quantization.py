@@ -1,0 +1,210 @@
+"""The kernels of the quantized block format, which `docs/reference/encoding.md` specifies.
+
+A *field* is one scalar column or one vector. `fields` has a row (kind, first column, width) for
+each. A magnitude `x`, relative to its field's maximum, is coded by the exponent and the first 3
+mantissa bits of the float32 `1 + x`. That scale is linear near 0 and logarithmic above, and adding
+a uniform dither to the discarded bits rounds without bias.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.exchange.columns import Kind
+from scatterfit.kernels.arithmetic import hash_counter, prefetch_row
+from scatterfit.kernels.arrays import Bytes, Floats, Indices
+from scatterfit.kernels.decorators import inline_kernel, kernel
+
+Fields = NDArray[np.int64]
+
+TILE_SIZE = 128
+"""The entries whose rows stay in the L1 cache while a kernel iterates over the columns."""
+LONG_GAP = 255
+SIGNED = int(Kind.SIGNED)
+VECTOR = int(Kind.VECTOR)
+ONE_BITS = 0x3F800000
+INFINITY_BITS = 0x7F800000
+MIN_MAXIMUM_BITS = 0x20000000
+DISCARDED_BIT_COUNT = 20
+MAX_DITHER = 2**DISCARDED_BIT_COUNT - 1
+
+
+@inline_kernel
+def compute_dither(seed: int, counter: int) -> np.uint32:
+    """Return 20 pseudorandom bits, or the midpoint of their range if `seed` is 0."""
+    return hash_counter(seed, counter) if seed else np.uint32(MAX_DITHER // 2)
+
+
+@inline_kernel
+def _decode_magnitude(code: int) -> np.float32:
+    return np.uint32((code << DISCARDED_BIT_COUNT) + ONE_BITS).view(np.float32) - np.float32(1)
+
+
+@inline_kernel
+def _encode_magnitude(magnitude: np.float32, dither: np.uint32, max_code: int) -> int:
+    bits = int(np.float32(magnitude + np.float32(1)).view(np.int32))
+    return min(int(np.int32(bits - ONE_BITS + dither)) >> DISCARDED_BIT_COUNT, max_code)
+
+
+@inline_kernel
+def _compute_unit(maximum_bits: int, max_code: int) -> np.float32:
+    return np.uint32(maximum_bits << 16).view(np.float32) / _decode_magnitude(max_code)
+
+
+@kernel
+def encode_gaps(indices: Indices, output: Bytes) -> int:
+    """Write the number of skipped rows before each ascending index, and return the size."""
+    size = next_index = 0
+    for entry in range(len(indices)):
+        gap = indices[entry] - next_index
+        next_index += gap + 1
+        while gap >= LONG_GAP:
+            output[size] = LONG_GAP
+            size = size + 1
+            gap = gap - LONG_GAP
+        output[size] = gap
+        size += 1
+    return size
+
+
+@kernel
+def decode_gaps(gaps: Bytes, indices: Indices) -> int:
+    """Fill the start of `indices`, which is as long as `gaps`, and return the index count."""
+    count = index = 0
+    for position in range(len(gaps)):
+        index += gaps[position]
+        indices[count] = index
+        count += gaps[position] != LONG_GAP
+        index += gaps[position] != LONG_GAP
+    return count
+
+
+@inline_kernel
+def _find_maximum_bits(values: Floats) -> int:
+    """Return the upper 16 bits of the largest magnitude, rounded up. Larger for a NaN."""
+    value_bits = values.view(np.int32)
+    maximum = np.int32(MIN_MAXIMUM_BITS)
+    for index in range(len(value_bits)):
+        maximum = max(maximum, np.int32(value_bits[index] & 0x7FFFFFFF))
+    return (int(maximum) + 0xFFFF) >> 16
+
+
+@kernel
+def quantize_columns(
+    columns: Floats, fields: Fields, bit_count: int, seed: int, maxima: Bytes, planes: Bytes
+) -> bool:
+    """Fill `maxima` and `planes`, which must be 0. Return whether all values are finite.
+
+    `columns` is the transposed block, so that every loop over the entries is vectorized.
+    """
+    entry_count = columns.shape[1]
+    plane = 0
+    factors = np.empty(entry_count, np.float32)
+    midpoint = np.float32(((1 << bit_count) - 1) / 2)
+    for field in range(len(fields)):
+        kind = fields[field, 0]
+        first = fields[field, 1]
+        width = fields[field, 2]
+        maximum_bits = 0
+        for column in range(first, first + width):
+            maximum_bits = max(maximum_bits, _find_maximum_bits(columns[column]))
+        if maximum_bits >= INFINITY_BITS >> 16:
+            return False
+        maxima[2 * field] = maximum_bits
+        maxima[2 * field + 1] = maximum_bits >> 8
+        max_code = 127 if kind == SIGNED else 255
+        unit = _compute_unit(maximum_bits, max_code)
+        factor = np.float32(1) / unit
+        values = columns[first]
+        codes = planes[plane]
+        plane += 1
+        if kind != VECTOR:
+            for entry in range(entry_count):
+                value = values[entry] * factor
+                magnitude = abs(value) if kind == SIGNED else max(value, np.float32(0))
+                dither = compute_dither(seed, first * entry_count + entry)
+                code = _encode_magnitude(magnitude, dither, max_code)
+                codes[entry] = code | (255 - max_code if value < 0 else 0)
+            continue
+        for lane in range(width):
+            values = columns[first + lane]
+            for entry in range(entry_count):
+                factors[entry] = max(factors[entry] if lane else np.float32(0), abs(values[entry]))
+        for entry in range(entry_count):
+            code = _encode_magnitude(factors[entry] * factor, np.uint32(MAX_DITHER), max_code)
+            codes[entry] = code
+            factors[entry] = midpoint / (_decode_magnitude(max(code, 1)) * unit)
+        for lane in range(width):
+            values = columns[first + lane]
+            codes = planes[plane + (lane * bit_count >> 3)]
+            for entry in range(entry_count):
+                dither = compute_dither(seed, (first + lane) * entry_count + entry)
+                level = values[entry] * factors[entry] + midpoint
+                level += np.float32(np.int32(dither)) * np.float32(1 / (MAX_DITHER + 1))
+                code = int(np.int32(min(level, midpoint + midpoint)))
+                codes[entry] |= code << (lane * bit_count & 7)
+        plane += width * bit_count + 7 >> 3
+    return True
+
+
+@inline_kernel
+def _round_mantissa(value: np.float32, cleared_bit_count: int) -> np.float32:
+    if not cleared_bit_count:
+        return value
+    bits = np.float32(value).view(np.int32) + (1 << cleared_bit_count - 1)
+    return np.int32(bits & -(1 << cleared_bit_count)).view(np.float32)
+
+
+@inline_kernel
+def _prefetch_share(table: Floats, indices: Indices, column: int, share: int) -> None:
+    """Prefetch `share` rows after each column, so that memory and arithmetic overlap."""
+    for entry in range(column * share, min((column + 1) * share, len(indices))):
+        prefetch_row(table, indices[entry])
+
+
+@kernel
+def add_quantized_rows(
+    table: Floats,
+    indices: Indices,
+    fields: Fields,
+    bit_count: int,
+    maxima: Bytes,
+    planes: Bytes,
+    cleared_bit_count: int,
+) -> None:
+    """Add the decoded entries to `table[indices]`, and round off `cleared_bit_count` bits."""
+    steps = np.empty(TILE_SIZE, np.float32)
+    share = TILE_SIZE // (fields[-1, 1] + fields[-1, 2]) + 1
+    mask = (1 << bit_count) - 1
+    midpoint = np.float32(mask / 2)
+    for start in range(0, len(indices), TILE_SIZE):
+        tile = indices[start : start + TILE_SIZE]
+        plane = 0
+        next_tile = indices[start + TILE_SIZE : start + 2 * TILE_SIZE]
+        for field in range(len(fields)):
+            kind = fields[field, 0]
+            first = fields[field, 1]
+            width = fields[field, 2]
+            max_code = 127 if kind == SIGNED else 255
+            unit = _compute_unit(maxima[2 * field] + 256 * maxima[2 * field + 1], max_code)
+            codes = planes[plane, start:]
+            plane += 1
+            for entry in range(len(tile)):
+                magnitude = _decode_magnitude(codes[entry] & max_code) * unit
+                steps[entry] = -magnitude if codes[entry] > max_code else magnitude
+            if kind != VECTOR:
+                for entry in range(len(tile)):
+                    total = table[tile[entry], first] + steps[entry]
+                    table[tile[entry], first] = _round_mantissa(total, cleared_bit_count)
+                _prefetch_share(table, next_tile, first, share)
+                continue
+            for entry in range(len(tile)):
+                steps[entry] /= midpoint
+            for lane in range(width):
+                codes = planes[plane + (lane * bit_count >> 3), start:]
+                shift = lane * bit_count & 7
+                for entry in range(len(tile)):
+                    level = np.float32(codes[entry] >> shift & mask) - midpoint
+                    total = table[tile[entry], first + lane] + level * steps[entry]
+                    table[tile[entry], first + lane] = _round_mantissa(total, cleared_bit_count)
+                _prefetch_share(table, next_tile, first + lane, share)
+            plane += width * bit_count + 7 >> 3

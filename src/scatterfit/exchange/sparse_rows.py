@@ -1,0 +1,144 @@
+"""Blocks of sparse table rows, for any columns. A payload is a concatenation of blocks.
+
+A block is its entry count and the size of its gaps, the gaps between its ascending row indices,
+and its rows: either float32, or the maximum of each field and then one plane per byte of a row.
+"""
+
+import struct
+from collections.abc import Callable, Sequence
+from itertools import accumulate
+
+import numpy as np
+import xxhash
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.errors import ModelError
+from scatterfit.exchange import quantization
+from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, Kind, count_columns
+from scatterfit.exchange.float32_rows import scatter_rows
+from scatterfit.kernels.arrays import (
+    Bytes,
+    Floats,
+    Indices,
+    check_finite,
+    create_non_finite_error,
+    view_bytes,
+    view_rows,
+)
+from scatterfit.kernels.pages import map_pages
+
+HEADER = struct.Struct("<II")
+EMPTY_BLOCK = HEADER.pack(0, 0)
+MAX_COPIED_SIZE = 16 * 2**20
+"""A payload that can be larger gets pages of its own, into which its blocks are written."""
+
+
+def derive_seed(rows: Floats) -> int:
+    """Return a positive seed that depends on `rows`, so that no two shards share their dither."""
+    return xxhash.xxh3_64_intdigest(rows.data) % 0xFFFFFFFF + 1
+
+
+class PayloadReader:
+    """Consumes a payload from its start."""
+
+    def __init__(self, payload: Buffer) -> None:
+        self._data = np.frombuffer(memoryview(payload).toreadonly(), np.uint8)
+        self._offset = 0
+
+    def read_bytes(self, size: int) -> Bytes:
+        start = self._offset
+        self._offset = self._offset + size
+        if self._offset > len(self._data):
+            raise ModelError(f"a payload of {len(self._data)} bytes is truncated")
+        return self._data[start : self._offset]
+
+    def check_consumed(self) -> None:
+        if self._offset != len(self._data):
+            raise ModelError(f"a payload has {len(self._data)} bytes, expected {self._offset}")
+
+
+class RowCodec:
+    """Encodes and decodes blocks with the columns of `layout`. Thread-safe."""
+
+    def __init__(self, layout: ColumnEncodings, settings: EncodingSettings) -> None:
+        self.column_count = count_columns(layout)
+        self._is_quantized = settings.is_quantized
+        self._bit_count = settings.vector_bit_count
+        fields: list[tuple[int, int, int]] = []
+        starts = accumulate((group.width for group in layout), initial=0)
+        for (kind, width, _), start in zip(layout, starts, strict=False):
+            if kind is Kind.VECTOR:
+                fields.append((kind, start, width))
+            else:
+                fields += [(kind, column, 1) for column in range(start, start + width)]
+        self._fields = np.array(fields, np.int64)
+        widths = (group.width for group in layout if group.kind is Kind.VECTOR)
+        self._plane_count = len(fields) + sum(-(-width * self._bit_count // 8) for width in widths)
+
+    def encode_block(self, indices: Indices, rows: Floats, seed: int, description: str) -> bytes:
+        """Return the block that has `rows` at `indices`.
+
+        Rounding is to the nearest level if `seed` is 0, and otherwise stochastic and unbiased.
+        Raises `ModelError`, with `description`, for a non-finite value.
+        """
+        if not len(indices):
+            return EMPTY_BLOCK
+        gaps = np.empty(len(indices) + int(indices[-1]) // quantization.LONG_GAP, np.uint8)
+        gaps = gaps[: quantization.encode_gaps(indices, gaps)]
+        header = HEADER.pack(len(indices), len(gaps))
+        if not self._is_quantized:
+            check_finite(rows, description)
+            return b"".join((header, gaps.data, view_bytes(rows)))
+        maxima = np.zeros(2 * len(self._fields), np.uint8)
+        planes = np.zeros((self._plane_count, len(indices)), np.uint8)
+        columns = np.ascontiguousarray(rows.T)
+        fields = self._fields
+        if not quantization.quantize_columns(
+            columns, fields, self._bit_count, seed, maxima, planes
+        ):
+            raise create_non_finite_error(description)
+        return b"".join((header, gaps.data, maxima.data, planes.data))
+
+    def join_blocks(self, blocks: Sequence[range], encode: Callable[[range], bytes]) -> Buffer:
+        """Return the payload of `encode(block)` for each range of table rows, called in order."""
+        row_size = 1 + (self._plane_count if self._is_quantized else 4 * self.column_count)
+        max_size = sum(HEADER.size + 2 * len(self._fields) + len(b) * row_size for b in blocks)
+        if max_size <= MAX_COPIED_SIZE:
+            return b"".join(map(encode, blocks))
+        payload = map_pages(max_size)
+        for block in blocks:
+            payload.write(encode(block))
+        return memoryview(payload)[: payload.tell()].toreadonly()
+
+    def add_block(self, table: Floats, reader: PayloadReader, is_bfloat16: bool = False) -> None:
+        """Add the next block to the first columns of `table`. Raises `ModelError` if invalid.
+
+        With `is_bfloat16`, the sums with a quantized block are rounded to that precision.
+        """
+        if not self._is_quantized:
+            scatter_rows(table, *self.read_float32_block(len(table), reader), True)
+        elif len(indices := _read_indices(len(table), reader)):
+            maxima = reader.read_bytes(2 * len(self._fields))
+            planes = reader.read_bytes(self._plane_count * len(indices)).reshape(-1, len(indices))
+            quantization.add_quantized_rows(
+                table, indices, self._fields, self._bit_count, maxima, planes, 16 * is_bfloat16
+            )
+
+    def read_float32_block(self, row_count: int, reader: PayloadReader) -> tuple[Indices, Floats]:
+        """Return the indices and rows of the next block, which is not quantized."""
+        indices = _read_indices(row_count, reader)
+        data = reader.read_bytes(4 * len(indices) * self.column_count)
+        return indices, view_rows(data.data, len(indices), self.column_count)
+
+
+def _read_indices(row_count: int, reader: PayloadReader) -> Indices:
+    entry_count, size = HEADER.unpack(reader.read_bytes(HEADER.size).data)
+    gaps = reader.read_bytes(size)
+    if size > row_count:
+        raise ModelError(f"a block has {size} bytes of gaps for a range of {row_count} rows")
+    indices = np.empty(size, np.uint32)
+    if quantization.decode_gaps(gaps, indices) != entry_count:
+        raise ModelError(f"the gaps of a block do not encode {entry_count} row indices")
+    if entry_count and (last_index := indices[entry_count - 1]) >= row_count:
+        raise ModelError(f"a block has row index {last_index} in a range of {row_count} rows")
+    return indices[:entry_count]

@@ -1,0 +1,62 @@
+"""The reason of a stalled run: the round, the missing shards and the failures behind them."""
+
+import asyncio
+
+from scatterfit.core.concurrency import gather
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.failures import Failure, list_latest_messages, read_failures, write_failure
+from scatterfit.protocol.garbage import list_directory
+from scatterfit.protocol.progress import read_round_start_time
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import Task
+from scatterfit.worker.liveness.children import Children
+
+LAST_ERROR_LABEL = "last error: "
+MAX_LISTED_SHARD_COUNT = 20
+FAILURE_INTERVAL_SECONDS = 4.0
+
+
+async def describe_stall(run: Run, control: Control, cause: str) -> str:
+    round_index = run.get_open_round_index()
+    step = run.topology.get_first_step(round_index)
+    present = set(await list_directory(run, f"rounds/{round_index:04}"))
+    missing = [
+        str(index)
+        for index in run.topology.shards
+        if run.keys.get_output(Task(round_index, step, index), control.generation) not in present
+    ]
+    if len(missing) > MAX_LISTED_SHARD_COUNT:
+        missing[MAX_LISTED_SHARD_COUNT:] = [f"and {len(missing) - MAX_LISTED_SHARD_COUNT} more"]
+    return (
+        f"round {round_index}: {cause}; missing shards: {', '.join(missing) or 'none'}; "
+        f"{LAST_ERROR_LABEL}{await _describe_failures(run, control)}"
+    )
+
+
+async def store_failures(run: Run, children: Children) -> None:
+    """Store what this worker knows about failures while a round is slow, once for each kind."""
+    round_index = None
+    while True:
+        if round_index != run.get_open_round_index():
+            round_index = run.get_open_round_index()
+            stored_kinds: set[str] = set()
+        await asyncio.sleep(FAILURE_INTERVAL_SECONDS)
+        if round_index != run.get_open_round_index():
+            continue
+        failures = {failure.kind: failure for failure in children.failures}
+        children.failures.clear()
+        if error := run.client.get_retried_error():
+            failures["worker"] = Failure("worker", error)
+        new_failures = [failures[kind] for kind in sorted(failures.keys() - stored_kinds)]
+        stored_kinds.update(failures)
+        await gather(write_failure(run.client, run.keys, failure) for failure in new_failures)
+
+
+async def _describe_failures(run: Run, control: Control) -> str:
+    start_time = await read_round_start_time(run, control)
+    if messages := list_latest_messages(await read_failures(run), start_time):
+        return "; ".join(messages)
+    if not await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
+        return "no worker has started, as when the function fails or its concurrency quota is used"
+    memory_mb = control.fleet.memory_mb
+    return f"no worker recorded one, as after a kill for exceeding workers.memory_mb = {memory_mb}"

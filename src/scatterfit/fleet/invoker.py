@@ -1,0 +1,179 @@
+"""Starts workers through Lambda's Invoke API."""
+
+import asyncio
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from importlib import import_module
+from typing import Any, NamedTuple
+
+import msgspec
+
+from scatterfit.config.platform import (
+    Credentials,
+    FunctionConfig,
+    StoreConfig,
+    get_function_name,
+)
+from scatterfit.errors import FunctionError
+from scatterfit.protocol.failures import QUOTA_FAILURE, Failure, create_invocation_failure
+from scatterfit.worker.runtime import Invocation
+
+CONCURRENCY = 32
+MAX_RESPONSE_SECONDS = 920
+MAX_REJECTION_SECONDS = 6.0
+ACTIVATION_POLL_SECONDS = 2.0
+ACTIVATION_ATTEMPT_COUNT = 60
+_PENDING_CODES = (
+    "CodeArtifactUserPendingException",
+    "ResourceConflictException",
+    "ResourceNotReadyException",
+)
+"""A function that was idle for weeks rejects invocations until Lambda has restored its image."""
+
+
+class Event(msgspec.Struct, frozen=True, kw_only=True):
+    """The payload of an invocation. Without `invocation`, it runs the watchdog."""
+
+    run_id: str | None = None
+    store: StoreConfig
+    function: FunctionConfig
+    invocation: Invocation | None = None
+
+
+class _Response(NamedTuple):
+    """The outcome of a synchronous invocation."""
+
+    is_rejected: bool
+    failure: Failure | None = None
+
+
+class LambdaLauncher:
+    """An `WorkerLauncher` on real clocks and sockets."""
+
+    def __init__(
+        self,
+        store: StoreConfig,
+        function: FunctionConfig,
+        credentials: Credentials | None = None,
+        launcher_id: str | None = None,
+    ) -> None:
+        self.launcher_id = launcher_id or uuid.uuid4().hex
+        self._store_config = store
+        self._function = function
+        self._credentials = credentials
+        self._invoke_executor = ThreadPoolExecutor(CONCURRENCY)
+        self._clients: dict[bool, Any] = {}
+        self._client_lock = threading.Lock()
+
+    def get_wall_time(self) -> float:
+        return time.time()
+
+    async def invoke(self, invocation: Invocation) -> None:
+        event = self._create_event(invocation)
+        fleet = invocation.fleet
+        await self.send_event(event, fleet.memory_mb, fleet.lifetime_seconds)
+
+    async def invoke_and_watch(self, invocation: Invocation) -> Failure | None:
+        """Invoke synchronously. The invocation continues if this process ends first."""
+        loop = asyncio.get_running_loop()
+        start_time = time.monotonic()
+        responses: asyncio.Queue[_Response] = asyncio.Queue()
+
+        def wait_for_response() -> None:
+            response = self._send_request(invocation)
+            with suppress(RuntimeError):  # The loop closes when the caller's invocation ends.
+                loop.call_soon_threadsafe(responses.put_nowait, response)
+
+        threading.Thread(target=wait_for_response, daemon=True).start()
+        response = await responses.get()
+        if response.is_rejected and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
+            await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
+        return response.failure
+
+    def create_watching_client(self) -> None:
+        """Create the client of `invoke_and_watch`, which may run concurrently."""
+        # Threads that enter a package through different modules can deadlock on their import locks.
+        import_module("botocore.exceptions")
+        self._get_client(is_synchronous=True)
+
+    async def send_event(
+        self, event: msgspec.Struct, memory_mb: int, lifetime_seconds: int
+    ) -> None:
+        """Invoke the function with these limits asynchronously, or raise `FunctionError`."""
+        name = get_function_name(self._function, memory_mb, lifetime_seconds)
+        loop = asyncio.get_running_loop()
+        await loop.run_in_executor(self._invoke_executor, self._send_event, name, event)
+
+    def _create_event(self, invocation: Invocation) -> Event:
+        return Event(
+            run_id=invocation.run_id,
+            store=self._store_config,
+            function=self._function,
+            invocation=invocation,
+        )
+
+    def _send_request(self, invocation: Invocation) -> _Response:
+        from botocore.exceptions import BotoCoreError, ClientError
+
+        fleet = invocation.fleet
+        try:
+            response = self._get_client(is_synchronous=True).invoke(
+                FunctionName=get_function_name(
+                    self._function, fleet.memory_mb, fleet.lifetime_seconds
+                ),
+                Payload=msgspec.json.encode(self._create_event(invocation)),
+            )
+            payload = response["Payload"].read()
+        except ClientError as error:
+            is_throttled = error.response["Error"]["Code"] == "TooManyRequestsException"
+            return _Response(is_rejected=True, failure=QUOTA_FAILURE if is_throttled else None)
+        except BotoCoreError:
+            return _Response(is_rejected=True)
+        if "FunctionError" not in response:
+            return _Response(is_rejected=False)
+        failure = create_invocation_failure(payload, fleet.memory_mb)
+        return _Response(is_rejected=False, failure=failure)
+
+    def _send_event(self, name: str, event: msgspec.Struct) -> None:
+        # Importing botocore takes 0.2 s, and most workers never invoke.
+        from botocore.exceptions import BotoCoreError, ClientError
+
+        request = {"FunctionName": name, "Payload": msgspec.json.encode(event)}
+        for attempt in range(1, ACTIVATION_ATTEMPT_COUNT + 1):
+            try:
+                self._get_client(is_synchronous=False).invoke(InvocationType="Event", **request)
+                return
+            except (BotoCoreError, ClientError) as error:
+                code = error.response["Error"]["Code"] if isinstance(error, ClientError) else None
+                if code not in _PENDING_CODES or attempt == ACTIVATION_ATTEMPT_COUNT:
+                    # The message of a signature error repeats the session token after line 1.
+                    summary = str(error).partition("\n")[0]
+                    raise FunctionError(f"cannot invoke {name}: {summary}") from None
+            time.sleep(ACTIVATION_POLL_SECONDS)
+
+    def _get_client(self, is_synchronous: bool) -> Any:
+        import botocore.config
+        import botocore.session
+
+        with self._client_lock:
+            if is_synchronous not in self._clients:
+                keys = msgspec.structs.asdict(self._credentials) if self._credentials else {}
+                self._clients[is_synchronous] = botocore.session.get_session().create_client(
+                    "lambda",
+                    region_name=self._store_config.region,
+                    endpoint_url=self._function.endpoint,
+                    config=botocore.config.Config(
+                        max_pool_connections=CONCURRENCY,
+                        connect_timeout=5,
+                        read_timeout=MAX_RESPONSE_SECONDS if is_synchronous else 20,
+                        retries={
+                            "mode": "standard",
+                            "total_max_attempts": 1 if is_synchronous else 6,
+                        },
+                    ),
+                    **{f"aws_{name}": value for name, value in keys.items()},
+                )
+            return self._clients[is_synchronous]

@@ -1,0 +1,92 @@
+"""Starting a fleet, as a tree."""
+
+import math
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from msgspec.structs import replace
+
+from scatterfit.core.concurrency import gather
+from scatterfit.core.grid import split_evenly
+from scatterfit.protocol.control import Control, append_control, get_launched_count
+from scatterfit.protocol.run import Run
+from scatterfit.worker.runtime import Invocation, WorkerLauncher
+
+MAX_DIRECT_INVOCATION_COUNT = 32
+
+Invoke = Callable[[Invocation], Coroutine[Any, Any, None]]
+
+
+async def invoke_workers(
+    invoke: Invoke,
+    template: Invocation,
+    worker_indices: range,
+) -> None:
+    """Start `worker_indices`: few directly, and many through about their square root of roots."""
+    await gather(
+        invoke(
+            replace(
+                template, worker_index=worker_indices[group[0]], descendant_count=len(group) - 1
+            )
+        )
+        for group in _split_into_subtrees(len(worker_indices))
+    )
+
+
+async def launch_fleet(
+    launcher: WorkerLauncher, run: Run, control: Control, invoke: Invoke | None = None
+) -> None:
+    template = Invocation(
+        run_id=run.spec.run_id,
+        fleet=control.fleet,
+        launch_epoch=control.launch_epoch,
+        replay=control.replay,
+        worker_index=0,
+        budget_usd=control.get_budget_usd(),
+    )
+    await invoke_workers(invoke or launcher.invoke, template, range(control.launched_count))
+
+
+async def relaunch_fleet(
+    launcher: WorkerLauncher,
+    run: Run,
+    previous: Control,
+    reason: str,
+    invoke: Invoke | None = None,
+    **changes: object,
+) -> Control:
+    """Replace all workers, unless a rival changes the run first. Return the next record.
+
+    `invoke` replaces `launcher.invoke`. Unless `changes` has a `restart_count`, the stall timeout
+    starts anew.
+    """
+    now = launcher.get_wall_time()
+    previous = replace(replace(previous, restart_count=0), **changes)
+    control = await append_control(
+        run,
+        previous,
+        launcher.launcher_id,
+        now,
+        state="running",
+        reason=reason,
+        is_invalid_input=False,
+        launch_epoch=previous.epoch + 1,
+        start_epoch=previous.start_epoch if previous.restart_count else previous.epoch + 1,
+        launch_time=now,
+        launch_round_index=run.get_open_round_index(),
+        launched_count=get_launched_count(run, previous.fleet.worker_count),
+    )
+    if control.author == launcher.launcher_id:
+        await launch_fleet(launcher, run, control, invoke)
+    return control
+
+
+def has_descendants(worker_index: int, worker_count: int) -> bool:
+    """Return whether `worker_index` starts other workers. Nobody is told of such a root's death."""
+    subtrees = _split_into_subtrees(worker_count)
+    return any(subtree.start == worker_index and len(subtree) > 1 for subtree in subtrees)
+
+
+def _split_into_subtrees(count: int) -> tuple[range, ...]:
+    root_count = count if count <= MAX_DIRECT_INVOCATION_COUNT else math.isqrt(count)
+    return split_evenly(count, root_count) if count else ()

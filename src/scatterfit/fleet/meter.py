@@ -1,0 +1,164 @@
+"""Enforces `limits.max_cost_usd` on metered usage. journal/run-limits.md derives the constants.
+
+Each launcher prices its own function time, requests and stored bytes. It writes a usage entry
+whenever it has spent an allowance, and lists all entries before the fleet can have spent the rest
+of the budget. No decision depends on a wall clock.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import NoReturn
+
+from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT
+from scatterfit.errors import StoreUnavailableError
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.usage import UsageEntry, list_usage_entries
+from scatterfit.storage.client import StoreClient
+
+STOP_FRACTION = 0.96
+"""The fleet stops at this fraction of the budget, because stopping is billed too."""
+ALLOWANCE_FRACTION = 0.12
+"""The sum of a fleet's allowances, as a fraction of the budget."""
+FIRST_ENTRY_FRACTION = 0.002
+"""A fleet that has spent less than this fraction of the budget sends no request for metering."""
+UNREAD_FRACTION = 0.6
+"""The fraction of the remaining budget that a fleet may spend between two listings."""
+MIN_ALLOWANCE_USD = 4 * USD_PER_PUT
+MIN_OUTAGE_SECONDS = 1.5
+OUTAGE_GRACE_FRACTION = 0.125
+"""A worker exits once an entry is overdue by both this time and this fraction of an allowance."""
+UNRECORDED_SECONDS = 1.5
+"""The function time that an open entry adds, because an outage takes that long to notice."""
+START_DELAY_SECONDS = 0.5
+"""A duplicate or stale invocation exits within this time, and needs no listing."""
+MIN_TICK_SECONDS = 0.1
+MAX_USD_PER_SECOND = 0.005
+"""More than one process can spend, even in a burst of requests."""
+OUTAGE_TICK_SECONDS = 0.25
+COLD_START_SECONDS = 0.5
+"""The billed time before the handler starts, which no worker can measure."""
+
+
+class UsageMeter:
+    """The usage entries of one process, which is one of `share_count` that spend `budget_usd`."""
+
+    def __init__(
+        self,
+        client: StoreClient,
+        keys: KeyLayout,
+        launcher_id: str,
+        get_cost_usd: Callable[[], float],
+        budget_usd: float,
+        share_count: int,
+        memory_mb: int = 0,
+    ) -> None:
+        self._unrecorded_usd = UNRECORDED_SECONDS * memory_mb / 1024 * USD_PER_GB_SECOND
+        self._client = client
+        self._keys = keys
+        self._agent_id = launcher_id
+        self._get_cost_usd = get_cost_usd
+        self._budget_usd = budget_usd
+        self._share_count = share_count
+        self._max_allowance_usd = ALLOWANCE_FRACTION * budget_usd / share_count
+        self._allowance_usd = self._max_allowance_usd
+        # The next write and the next listing are due when the metered cost reaches these values.
+        self._write_due_usd = FIRST_ENTRY_FRACTION * budget_usd / share_count
+        self._early_write_due_usd = self._write_due_usd
+        self._read_due_usd = self._write_due_usd
+        self._update_seconds = 0.0
+        """The time since this process was last up to date with its listings and entries."""
+        self._entry_count = 0
+        self._stored_entry: UsageEntry | None = None
+
+    async def wait_for_limit(self, must_read_first: bool = False) -> None:
+        """Record this process's usage, and return once the run has spent its budget.
+
+        A successor sets `must_read_first`: a chain of short invocations would otherwise never list.
+        """
+        if must_read_first:
+            self._read_due_usd = 0.0
+        await asyncio.sleep(START_DELAY_SECONDS)
+        while True:
+            if self._get_cost_usd() >= self._read_due_usd and await self._check_limit():
+                return
+            cost_usd = self._get_cost_usd()
+            if self._client.get_retried_error():
+                # In an outage, exit near the cost that the last entry states.
+                self._write_due_usd = min(self._write_due_usd, self._early_write_due_usd)
+            if cost_usd >= self._write_due_usd:
+                # If this process is killed, it has on average spent half of its next allowance.
+                expected_usd = cost_usd + self._allowance_usd / 2 + self._unrecorded_usd
+                await self._write_entry(expected_usd, is_final=False)
+                self._write_due_usd = cost_usd + self._allowance_usd
+                self._early_write_due_usd = cost_usd + self._allowance_usd / 4
+            self._update_seconds = 0.0
+            slack_usd = self._get_due_usd() - cost_usd
+            await asyncio.sleep(min(max(slack_usd / MAX_USD_PER_SECOND, MIN_TICK_SECONDS), 1.0))
+
+    async def raise_on_unrecorded_usage(self) -> NoReturn:
+        """Raise `StoreUnavailableError` if an outage lets this process overspend its allowance.
+
+        It counts ticks, not clock time, so that a pause of this process is not an outage.
+        """
+        while True:
+            await asyncio.sleep(OUTAGE_TICK_SECONDS)
+            self._update_seconds += OUTAGE_TICK_SECONDS
+            if self._update_seconds <= MIN_OUTAGE_SECONDS:
+                continue
+            excess_usd = self._get_cost_usd() - self._get_due_usd()
+            if excess_usd > OUTAGE_GRACE_FRACTION * self._max_allowance_usd:
+                cause = self._client.get_retried_error() or "the store does not respond"
+                raise StoreUnavailableError(f"cannot record usage for limits.max_cost_usd: {cause}")
+
+    async def write_final_entry(self, cost_usd: float) -> None:
+        await self._write_entry(cost_usd + USD_PER_PUT, is_final=True)
+
+    def _get_due_usd(self) -> float:
+        return min(self._write_due_usd, self._read_due_usd)
+
+    async def _check_limit(self) -> bool:
+        """Return whether the budget is spent. Otherwise adapt the allowance to what remains."""
+        entries = await list_usage_entries(self._client, self._keys)
+        others = [entry for entry in entries if entry.launcher_id != self._agent_id]
+        cost_usd = self._get_cost_usd()
+        total_usd = cost_usd + sum(entry.cost_usd for entry in others)
+        remaining_usd = STOP_FRACTION * self._budget_usd - total_usd
+        # A killed process's entry is wrong by up to half its allowance for good. Allowances that
+        # shrink with the square of the open entries keep the sum of these errors bounded.
+        open_count = sum(not entry.is_final for entry in others)
+        scale = (self._share_count / max(self._share_count, open_count)) ** 2
+        unread_usd = UNREAD_FRACTION * remaining_usd / self._share_count
+        unread_usd = max(unread_usd, self._max_allowance_usd / 4, MIN_ALLOWANCE_USD)
+        allowance_usd = min(scale * self._max_allowance_usd, unread_usd)
+        self._allowance_usd = max(allowance_usd, MIN_ALLOWANCE_USD)
+        self._read_due_usd = cost_usd + unread_usd
+        return remaining_usd <= 0
+
+    async def _write_entry(self, cost_usd: float, is_final: bool) -> None:
+        entry = UsageEntry(self._agent_id, self._entry_count, cost_usd, is_final)
+        self._entry_count += 1
+        await self._client.put(entry.get_location(self._keys), b"")
+        previous = self._stored_entry
+        self._stored_entry = entry
+        if previous is not None and not is_final:  # Deleting is free, and listing is not.
+            await self._client.delete([previous.get_location(self._keys)])
+
+
+def estimate_exit_cost(memory_mb: int) -> float:
+    """Return the cost of an invocation that finds its run ended: a second, and two records."""
+    return memory_mb / 1024 * USD_PER_GB_SECOND + 2 * USD_PER_PUT
+
+
+async def is_budget_spent(run: Run, control: Control) -> bool:
+    """Return whether a fleet with the limits of `control` would have to stop at once."""
+    entries = await list_usage_entries(run.client, run.keys)
+    return sum(entry.cost_usd for entry in entries) >= STOP_FRACTION * control.get_budget_usd()
+
+
+def describe_cost_limit(run: Run, control: Control) -> str:
+    return (
+        f"round {run.get_open_round_index()}: the bill reached "
+        f"limits.max_cost_usd = {control.limits.max_cost_usd}; resume with a higher limit"
+    )

@@ -1,0 +1,206 @@
+"""Restarts a run whose workers have all died. It runs on a schedule, and in an attached client."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from scatterfit.core.billing import USD_PER_GB_SECOND
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import FunctionError, ScatterfitError
+from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.launch import relaunch_fleet
+from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
+from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
+from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.failures import Failure, write_failure
+from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
+from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
+from scatterfit.protocol.outcome import has_succeeded, record_success
+from scatterfit.protocol.progress import read_output_time, read_stall_time, read_store_time
+from scatterfit.protocol.replay import read_replay_view
+from scatterfit.protocol.run import Run, read_run
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+from scatterfit.worker.runtime import Invocation, WorkerLauncher
+
+MAX_RESTART_COUNT = 3
+NEW_FLEET_SECONDS = 15.0
+MIN_OBSERVATION_SECONDS = 12.0
+"""Workers that could not write during an outage show a sign of life within this time after it."""
+FAILED_START_SECONDS = 3.0
+"""The assumed billed time of a worker that ended before it could write anything."""
+MAX_CLOCK_ERROR_SECONDS = 2.0
+"""`Last-Modified` has a resolution of one second, and the write takes time too."""
+
+
+class Activity(NamedTuple):
+    """A value that changes whenever any worker of a run shows a sign of life."""
+
+    control: Control
+    open_round_index: int
+    liveness_etags: tuple[str, ...]
+    last_time: float
+    """The wall time of the last sign of life."""
+
+    def is_abandoned(self, now: float) -> bool:
+        """Return whether any worker would have exited or recorded a stall by the time `now`."""
+        timeout = self.control.limits.stall_timeout_seconds + self.control.get_inactivity_timeout()
+        return now - self.last_time > timeout
+
+
+async def read_write_time(run: Run, location: Location, stated_time: float) -> float:
+    """Return the time that a record states, or the store's if the writer's clock was wrong."""
+    info = await run.client.head(location)
+    if info is None or abs(info.modified_time - stated_time) <= MAX_CLOCK_ERROR_SECONDS:
+        return stated_time
+    return info.modified_time
+
+
+async def read_activity(run: Run) -> Activity:
+    control = await find_latest_control(run)
+    await run.find_latest_commit()
+    if control.replay is not None:
+        run = await read_replay_view(run, control.replay)
+    commit = run.latest
+    objects = await run.client.list_objects(run.keys.liveness_prefix)
+    times = [info.modified_time for info in objects]
+    times.append(await read_write_time(run, run.keys.get_control(control.epoch), control.time))
+    if commit is not None:
+        location = run.get_manifest_location(commit.round_index)
+        times.append(await read_write_time(run, location, commit.manifest.commit_time))
+    etags = tuple(info.etag for info in objects)
+    return Activity(control, run.get_open_round_index(), etags, max(times))
+
+
+async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False) -> None:
+    """Observe `run` twice, and restart it if nothing happened in between. Trusts no clock.
+
+    An observer that `uses_quota` leaves a new fleet to the next check, because the fleet's events
+    may be queued behind the observer's own invocation.
+    """
+    activity = await read_activity(run)
+    if activity.control.replay is not None:
+        run = await read_replay_view(run, activity.control.replay)
+    control = await record_success(
+        run, activity.control, launcher.launcher_id, launcher.get_wall_time()
+    )
+    if has_succeeded(run, control):
+        await sweep_finished_run(run)
+        return
+    if control.state != "running":
+        await remove_active_markers(run, control)
+        return
+    launch_age_seconds = abs(launcher.get_wall_time() - control.launch_time)
+    if uses_quota and control.launch_epoch > 0 and launch_age_seconds < NEW_FLEET_SECONDS:
+        return
+    reports = await run.client.list_objects(run.keys.report_prefix)
+    silent_seconds = await _read_silent_seconds(launcher, run, activity)
+    await asyncio.sleep(
+        max(MIN_OBSERVATION_SECONDS, control.get_inactivity_timeout() - silent_seconds)
+    )
+    if await read_activity(run) != activity:
+        return
+    if (
+        control.launch_epoch > 0
+        and await run.client.list_objects(run.keys.report_prefix) != reports
+    ):
+        return  # The fleet may be queued behind the events of earlier launches, which now exit.
+    await _restart_or_stall(launcher, run, control)
+
+
+async def _read_silent_seconds(launcher: WorkerLauncher, run: Run, activity: Activity) -> float:
+    """Return the time since the last sign of life, or less. A lively run causes no request."""
+    if abs(launcher.get_wall_time() - activity.last_time) < MIN_OBSERVATION_SECONDS:
+        return 0.0
+    return max(0.0, await read_store_time(run) - activity.last_time - MAX_CLOCK_ERROR_SECONDS)
+
+
+async def _restart_or_stall(launcher: WorkerLauncher, run: Run, control: Control) -> None:
+    """Restart a dead fleet, or record the limit that forbids it."""
+    restart_count = control.get_restart_count(run.get_open_round_index()) + 1
+    if restart_count > 1 and await _has_stored_output(run, control):
+        restart_count = 1
+    spent_usd = control.spent_usd + await _estimate_failed_start_cost(run, control)
+    control = replace(control, spent_usd=spent_usd)
+    if await is_budget_spent(run, control):
+        reason = describe_cost_limit(run, control)
+    elif cause := await _find_stall_cause(run, control, restart_count):
+        reason = await describe_stall(run, control, cause)
+    else:
+        invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
+        await relaunch_fleet(
+            launcher, run, control, "all workers died", invoke=invoke, restart_count=restart_count
+        )
+        return
+    now = launcher.get_wall_time()
+    await append_control(run, control, launcher.launcher_id, now, state="stalled", reason=reason)
+
+
+async def _find_stall_cause(run: Run, control: Control, restart_count: int) -> str | None:
+    """The first restart is made however late it is: it ends an outage, or finds its cause."""
+    if restart_count > MAX_RESTART_COUNT:
+        return f"all workers died, also after {MAX_RESTART_COUNT} restarts"
+    if restart_count > 1:
+        now = await read_store_time(run)
+        if await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now:
+            return f"all workers died, and {describe_timeout(control)}"
+    return None
+
+
+async def _estimate_failed_start_cost(run: Run, control: Control) -> float:
+    """Return the cost of a fleet that wrote no claim, and thus no usage entry either."""
+    if await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
+        return 0.0
+    fleet_gb = control.launched_count * control.fleet.memory_mb / 1024
+    return FAILED_START_SECONDS * fleet_gb * USD_PER_GB_SECOND
+
+
+async def _invoke_and_store_failure(
+    launcher: WorkerLauncher, run: Run, timeout_seconds: float, invocation: Invocation
+) -> None:
+    """Invoke worker 0 synchronously, because only the caller learns why an invocation failed."""
+    if invocation.worker_index > 0:
+        with suppress(FunctionError):  # The other workers take over its index.
+            await launcher.invoke(invocation)
+        return
+    try:
+        failure = await asyncio.wait_for(launcher.invoke_and_watch(invocation), timeout_seconds)
+    except TimeoutError:
+        return
+    except FunctionError as error:
+        failure = Failure("invocation", str(error))
+    if failure is not None:
+        await write_failure(run.client, run.keys, failure)
+
+
+async def _has_stored_output(run: Run, control: Control) -> bool:
+    """Return whether the current fleet stored work of the open round, by the store's clock."""
+    launch = await run.client.head(run.keys.get_control(control.launch_epoch))
+    return launch is not None and await read_output_time(run) >= launch.modified_time
+
+
+async def list_active_runs(client: StoreClient, buckets: Sequence[str]) -> list[str]:
+    markers = await client.list_objects(Location(buckets[0], ACTIVE_RUN_PREFIX))
+    return sorted({info.key.split("/")[1] for info in markers})
+
+
+async def check_active_runs(
+    launcher: WorkerLauncher, client: StoreClient, buckets: Sequence[str]
+) -> None:
+    """Check every run that is not known to be complete, then raise the first error, if any."""
+
+    async def check_run_id(run_id: str) -> ScatterfitError | None:
+        try:
+            if run := await read_run(client, buckets, run_id):
+                await check_run(launcher, run, uses_quota=True)
+        except ScatterfitError as error:
+            return error
+        return None
+
+    for error in await map_concurrently(check_run_id, await list_active_runs(client, buckets), 64):
+        if error is not None:
+            raise error

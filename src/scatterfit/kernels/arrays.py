@@ -1,0 +1,69 @@
+"""Conversions between arrays and bytes that give every kernel a single signature."""
+
+from typing import Any, TypeVar
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.errors import ModelError
+from scatterfit.kernels.pages import map_pages
+
+Bytes = NDArray[np.uint8]
+DIGEST_BLOCK_ROW_COUNT = 16384
+
+Floats = NDArray[np.float32]
+Indices = NDArray[np.uint32]
+Scalar = TypeVar("Scalar", bound=np.generic)
+
+
+def view_read_only(array: NDArray[Scalar]) -> NDArray[Scalar]:
+    """Return `array` read-only, aligned and in C order. Copies only if that is necessary.
+
+    Numba compiles a kernel separately for writable and read-only arguments.
+    """
+    view = np.require(array, requirements=("C", "A")).view()
+    view.flags.writeable = False
+    return view
+
+
+def view_rows(data: Buffer, row_count: int, column_count: int) -> Floats:
+    """Return `data` as a read-only matrix. Raises `ModelError` if its size does not match."""
+    if len(data) != 4 * row_count * column_count:
+        raise ModelError(f"{len(data)} bytes are not {row_count} x {column_count} float32 values")
+    return view_read_only(np.frombuffer(data, np.float32).reshape(row_count, column_count))
+
+
+def view_bytes(array: NDArray[Any]) -> memoryview:
+    """Return the bytes of `array` in C order. Copies only if `array` is not contiguous."""
+    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+
+
+def allocate_rows(row_count: int, column_count: int) -> Floats:
+    """Return a page-aligned matrix of zeros, on huge pages where available.
+
+    Pages use memory from their first write until the matrix is released.
+    """
+    memory = map_pages(4 * row_count * column_count)
+    return np.ndarray((row_count, column_count), np.float32, memory)
+
+
+def create_non_finite_error(description: str) -> ModelError:
+    return ModelError(f"{description} has non-finite values; lower the learning rates")
+
+
+def check_finite(values: Floats, description: str) -> None:
+    """Raise `ModelError` if `values` holds an infinity or a NaN."""
+    if not np.isfinite(values).all():
+        raise create_non_finite_error(description)
+
+
+def compute_tensor_digest(tensors: dict[str, NDArray[Any]]) -> str:
+    """Return the XXH3-128 of the little-endian values of `tensors`, in the order of their names."""
+    digest = xxhash.xxh3_128()
+    for name in sorted(tensors):
+        rows = np.atleast_1d(tensors[name])
+        for start in range(0, len(rows), DIGEST_BLOCK_ROW_COUNT):
+            digest.update(view_bytes(rows[start : start + DIGEST_BLOCK_ROW_COUNT]))
+    return digest.hexdigest()

@@ -1,0 +1,1 @@
+"""The deep and cross network."""

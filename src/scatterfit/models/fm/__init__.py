@@ -1,0 +1,1 @@
+"""The factorization machine, and logistic regression as its case without factors."""

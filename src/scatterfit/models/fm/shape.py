@@ -1,0 +1,54 @@
+"""The columns of a hashed model's table. Imports no kernel."""
+
+from dataclasses import dataclass
+
+from scatterfit.exchange.columns import ColumnEncodings, ColumnGroup, Kind
+
+FACTOR_COUNT = 7
+
+
+@dataclass(frozen=True)
+class RowShape:
+    """The float32 columns of one hash bucket: parameters, accumulators, progress, padding.
+
+    The parameters are the linear weight, then the factors. These two parameter groups each have
+    one AdaGrad accumulator and one progress column. The *values* of a hash bucket, which belong to
+    a version, are its parameters and accumulators. All other columns are 0 outside of training.
+    """
+
+    parameter_count: int
+    group_count: int
+    column_count: int
+    """A power of two, so that no row spans two cache lines. The last one is the undo log's."""
+    min_column_count: int
+    """Without a column of the undo log's own."""
+
+    def get_column_count(self, is_bfloat16: bool, is_sequential: bool) -> int:
+        """The undo log is inline for bfloat16, and the sequential learner records no progress."""
+        return self.min_column_count if is_bfloat16 or is_sequential else self.column_count
+
+    @property
+    def value_count(self) -> int:
+        return self.parameter_count + self.group_count
+
+    @property
+    def value_encodings(self) -> ColumnEncodings:
+        accumulator = self.parameter_count
+        groups = (
+            ColumnGroup(Kind.SIGNED, 1, accumulator),
+            ColumnGroup(Kind.VECTOR, FACTOR_COUNT, accumulator + 1),
+        )
+        return (*groups[: self.group_count], ColumnGroup(Kind.NON_NEGATIVE, self.group_count))
+
+
+FM_SHAPE = RowShape(
+    parameter_count=1 + FACTOR_COUNT, group_count=2, column_count=16, min_column_count=16
+)
+LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4, min_column_count=3)
+ROW_SHAPES = {"fm": FM_SHAPE, "linear": LINEAR_SHAPE}
+
+# Kernels cannot read the attributes of a `RowShape`. The progress columns follow the values.
+FM_WIDTH = FM_SHAPE.parameter_count
+FM_VALUE_COUNT = FM_SHAPE.value_count
+LINEAR_WIDTH = LINEAR_SHAPE.parameter_count
+LINEAR_VALUE_COUNT = LINEAR_SHAPE.value_count

@@ -1,0 +1,1 @@
+"""The rules that combine the local updates of all shards."""

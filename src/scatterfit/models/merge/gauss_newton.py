@@ -1,0 +1,251 @@
+"""The merge rule of several shards. `journal/merge-rule.md` has the effect of each constant.
+
+A learner whose step sizes times curvatures sum to `t` has covered `1 - exp(-collinearity * t)` of
+the distance to its optimum. A shard divides its change by that coverage, and reports this
+distance times its curvature. The owner moves toward the curvature-weighted mean of these optima
+by the coverage of one learner that sees the rows of all shards. Momentum follows.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from scatterfit.config.model import TrainingConfig
+from scatterfit.core.model import Statistics
+from scatterfit.core.rows import InputSummary
+from scatterfit.core.schedule import list_round_positions
+from scatterfit.kernels.arithmetic import compute_exp
+from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.vector import fill_vector, get_lane
+from scatterfit.models.fm.logits import load_parameters, store_parameters
+from scatterfit.models.fm.shape import FM_WIDTH, LINEAR_WIDTH, RowShape
+from scatterfit.models.fm.step_sizes import (
+    LINEAR_PRIOR,
+    StepSettings,
+    StepSize,
+    compute_factor_prior,
+    compute_inverse_step,
+)
+from scatterfit.models.fm.undo_log import LocalChanges
+from scatterfit.models.merge.click_scale import ClickCountWeights, derive_click_count_weights
+from scatterfit.models.merge.round_settings import RoundSettings, derive_round_settings
+
+
+class GroupSettings(NamedTuple):
+    """The owner's settings for the linear weights or for the factors."""
+
+    collinearity: float
+    """The number of fields that are assumed to move a logit together."""
+    learning_rate: float
+    prior: float
+    precision: float
+    """Added to the inverse step size, like the precision of a Gaussian prior on the parameters."""
+    momentum: float
+    saturated_momentum: float
+    """Added in proportion to the coverage, since frequent features lag the most."""
+    max_step: float
+    """The radius of the trust region, outside of which the linearization is not valid."""
+
+
+class GaussNewtonRule:
+    """Reports each group's distance times its curvature, the curvatures, and a sampling weight."""
+
+    def __init__(
+        self, shape: RowShape, training: TrainingConfig, summary: InputSummary, steps: StepSettings
+    ) -> None:
+        assert training.round_count
+        self.update_encodings = shape.value_encodings
+        self.squared_error_column: int | None = shape.value_count
+        self.state_column_count = shape.parameter_count
+        self._steps = steps
+        self._field_count = summary.field_count
+        self._positions = list_round_positions(training)
+        self._scale = derive_click_count_weights(summary, training.round_count)
+        self._groups = _derive_group_settings(training, summary, self._scale)
+        # Their ratio to the owner's is the gain of the stiffest direction, and must stay below 1.
+        self._local_collinearities = (
+            self._scale.interpolate(0.186, 0.2, 0.31) * summary.field_count,
+            self._scale.interpolate(0.57, 0.52, 0.52) * summary.field_count,
+        )
+
+    def compute_local_update(self, changes: LocalChanges) -> Floats:
+        row_count, value_count = changes.old_values.shape
+        report = np.empty((row_count, value_count + 1), np.float32)
+        fill_report = _fill_fm_report if self.state_column_count > 1 else _fill_linear_report
+        fill_report(changes, self._steps, self._local_collinearities, report)
+        return report
+
+    def merge_rows(
+        self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
+    ) -> None:
+        if len(history) == 1:  # A warm start must not inherit a velocity.
+            state[:] = 0
+        settings = derive_round_settings(history, self._positions, self._scale, self._field_count)
+        _merge_rows(values, state, totals, self._groups, settings)
+
+
+def _derive_group_settings(
+    training: TrainingConfig, summary: InputSummary, scale: ClickCountWeights
+) -> tuple[GroupSettings, GroupSettings]:
+    """Return the settings of the linear weights and of the factors."""
+    assert training.linear_learning_rate and training.factor_learning_rate
+    interpolate = scale.interpolate
+    field_count = summary.field_count
+    root = math.sqrt(field_count)
+    # Under label noise, the best learning rates fall faster with the field count than the defaults.
+    ratio = math.sqrt(math.sqrt(4 / root))
+    cube = ratio * ratio * ratio
+    linear = GroupSettings(
+        collinearity=interpolate(0.21, 0.226, 0.35) * field_count,
+        learning_rate=interpolate(1.16 * ratio, 1.16 * ratio, 0.8) * training.linear_learning_rate,
+        prior=LINEAR_PRIOR,
+        precision=interpolate(0.36, 0.41, 0.0) * field_count,
+        momentum=interpolate(0.16, 0.12, 0.2),
+        saturated_momentum=interpolate(0.2, 0.24, 0.2),
+        max_step=interpolate(0.6, 0.8, 1.3) / root,
+    )
+    factor = GroupSettings(
+        collinearity=interpolate(0.66, 0.6, 0.6) * field_count,
+        learning_rate=interpolate(1.3 * cube, 0.85 * cube, 0.8) * training.factor_learning_rate,
+        prior=compute_factor_prior(summary),
+        precision=0.0,
+        momentum=interpolate(0.07, 0.21, 0.25),
+        saturated_momentum=interpolate(0.26, 0.38, 0.3),
+        max_step=interpolate(0.25, 0.33, 0.4) / root,
+    )
+    return linear, factor
+
+
+@inline_kernel
+def _compute_coverage_ratio(exponent: float) -> float:
+    """Return `(1 - exp(-exponent)) / exponent`, which is 1 at 0."""
+    return 1 - 0.5 * exponent if exponent < 1e-3 else (1 - compute_exp(-exponent)) / exponent
+
+
+@kernel
+def _fill_report_scales(
+    size: StepSize,
+    amplification: np.float32,
+    collinearity: float,
+    accumulators: Floats,
+    curvatures: Floats,
+    scales: Floats,
+) -> None:
+    """Compute curvature times collinearity over coverage. The loop is vectorized."""
+    for row in range(len(curvatures)):
+        start = accumulators[row]
+        curvature = curvatures[row]
+        end = start + amplification * curvature
+        inverse_step = 0.5 * (compute_inverse_step(size, start) + compute_inverse_step(size, end))
+        scales[row] = inverse_step / _compute_coverage_ratio(
+            collinearity * curvature / inverse_step
+        )
+
+
+@inline_kernel
+def _fill_report(
+    changes: LocalChanges,
+    steps: StepSettings,
+    collinearities: tuple[float, float],
+    report: Floats,
+    has_factors: bool,
+) -> None:
+    old_values, new_values, progress = changes
+    width, group_count = (FM_WIDTH, 2) if has_factors else (LINEAR_WIDTH, 1)
+    columns = np.empty((3, group_count, len(report)), np.float32)
+    accumulators = columns[0]
+    curvatures = columns[1]
+    scales = columns[2]
+    for row in range(len(report)):
+        for group in range(group_count):
+            accumulators[group, row] = old_values[row, width + group]
+            curvatures[group, row] = progress[row, group]
+    for group in range(group_count):
+        _fill_report_scales(
+            (steps.linear, steps.factor)[group],
+            steps.amplification,
+            collinearities[group],
+            accumulators[group],
+            curvatures[group],
+            scales[group],
+        )
+    for row in range(len(report)):
+        old = load_parameters(old_values, has_factors, row)
+        new = load_parameters(new_values, has_factors, row)
+        distances = fill_vector(scales[0, row], scales[group_count - 1, row]) * (new - old)
+        store_parameters(report, has_factors, row, distances)
+        for group in range(group_count):
+            report[row, width + group] = curvatures[group, row]
+        # The first column is about the sum of the errors. A frequent row must always be reported.
+        error = get_lane(distances, 0)
+        curvature = curvatures[0, row]
+        report[row, width + group_count] = error * error + curvature * curvature
+
+
+@kernel
+def _fill_fm_report(
+    changes: LocalChanges, steps: StepSettings, collinearities: tuple[float, float], report: Floats
+) -> None:
+    _fill_report(changes, steps, collinearities, report, True)
+
+
+@kernel
+def _fill_linear_report(
+    changes: LocalChanges, steps: StepSettings, collinearities: tuple[float, float], report: Floats
+) -> None:
+    _fill_report(changes, steps, collinearities, report, False)
+
+
+@inline_kernel
+def _compute_step_size(settings: GroupSettings, is_factor: bool, accumulator: float) -> float:
+    """Return AdaGrad's step size. That of the factors falls with the power 3/8 instead of 1/2."""
+    step_size = settings.learning_rate / math.sqrt(settings.prior + accumulator)
+    if is_factor:
+        step_size *= math.sqrt(math.sqrt(math.sqrt(1 + accumulator / settings.prior)))
+    return step_size / (1 + settings.precision * step_size)
+
+
+@kernel
+def _merge_rows(
+    values: Floats,
+    velocity: Floats,
+    totals: Floats,
+    groups: tuple[GroupSettings, GroupSettings],
+    round_settings: RoundSettings,
+) -> None:
+    parameter_count = velocity.shape[1]
+    step_scale, momentum_scale, lookahead, factor_scale, damping, row_ratio, shift = round_settings
+    for row in range(len(values)):
+        for group in range(values.shape[1] - parameter_count):
+            settings = groups[group]
+            accumulator = parameter_count + group
+            curvature = totals[row, accumulator]
+            if curvature == 0:
+                continue
+            midpoint = values[row, accumulator] + 0.5 * curvature
+            scale = step_scale * _compute_step_size(settings, group > 0, midpoint)
+            scale *= factor_scale if group else 1.0
+            # The accumulator can include the curvature of a warm start's base, which is older.
+            run_curvature = min(midpoint, row_ratio * curvature)
+            scale /= 1 + damping * settings.collinearity * scale * run_curvature
+            exponent = settings.collinearity * scale * curvature
+            ratio = _compute_coverage_ratio(exponent)
+            momentum = settings.momentum + settings.saturated_momentum * ratio * exponent
+            momentum *= momentum_scale
+            columns = range(group, parameter_count if group else 1)
+            square_sum = 0.0
+            for column in columns:
+                square_sum += np.float64(totals[row, column]) * totals[row, column]
+            scale *= ratio
+            relative_scale = scale / settings.max_step
+            scale /= math.sqrt(1 + square_sum * relative_scale * relative_scale)
+            for column in columns:
+                step = momentum * velocity[row, column] + scale * totals[row, column]
+                values[row, column] += step + lookahead * (step - velocity[row, column])
+                velocity[row, column] = step
+            if shift and group == 0:
+                values[row, 0] += shift
+            values[row, accumulator] += curvature

@@ -1,0 +1,130 @@
+"""The events that the function handles besides workers. Only the heavy ones import kernels."""
+
+import datetime
+import time
+from collections.abc import Awaitable
+from functools import partial
+
+import msgspec
+
+from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
+from scatterfit.core.concurrency import gather
+from scatterfit.errors import ScatterfitError
+from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
+from scatterfit.nightly.attempts import claim_attempt
+from scatterfit.nightly.promotion import promote_run, read_promotion
+from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
+from scatterfit.protocol.outcome import read_success
+from scatterfit.protocol.run import read_run
+from scatterfit.service.connection import Connection
+
+MAX_LIFETIME_SECONDS = 900
+SUBMISSION_MEMORY_MB = 3008
+MAX_SUBMISSION_RETRY_SECONDS = 900
+"""Logs that arrive late are picked up within this time."""
+MAX_PROMOTION_RETRY_SECONDS = 86_400
+
+
+class Promote(msgspec.Struct, frozen=True, tag="promote"):
+    run_id: str
+
+
+class Submit(msgspec.Struct, frozen=True, tag="submit"):
+    name: str
+    date: datetime.date
+
+
+class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
+    """The payload of an invocation. Without `action`, it is the watchdog's periodic event."""
+
+    run_id: str | None = None
+    """The run that the invocation is billed to."""
+    store: StoreConfig
+    function: FunctionConfig
+    action: Promote | Submit | None = None
+
+    def open_connection(self) -> Connection:
+        return Connection(PlatformConfig(store=self.store, function=self.function))
+
+
+async def handle_service_event(event: ServiceEvent) -> str:
+    """Return a description of the outcome. Any event may be delivered more than once."""
+    connection = event.open_connection()
+    action = event.action
+    if isinstance(action, Submit):
+        from scatterfit.nightly.submission import submit_scheduled_job
+
+        run_id = await submit_scheduled_job(connection, action.name, action.date)
+        return f"the run of {action.name} for {action.date} is {run_id}"
+    if isinstance(action, Promote):
+        from scatterfit.nightly.comparison import compare_runs
+
+        run = await connection.open_run(action.run_id)
+        run.client = connection.create_billed_client(action.run_id)
+        return repr(await promote_run(run, compare_runs, time.time()))
+    await check_store(connection, time.time())
+    return "the watchdog checked all schedules and active runs"
+
+
+async def check_store(connection: Connection, now: float) -> None:
+    """Restart dead runs and request due work. One failure does not keep the rest from running."""
+
+    async def capture_error(check: Awaitable[None]) -> ScatterfitError | None:
+        try:
+            await check
+        except ScatterfitError as error:
+            return error
+        return None
+
+    client = connection.client
+    buckets = connection.buckets
+    names = await list_schedule_names(client, buckets[0])
+    run_ids = await list_active_runs(client, buckets)
+    checks = [
+        check_active_runs(connection.create_launcher(), client, buckets),
+        *map(partial(request_submission, connection, now=now), names),
+        *map(partial(request_promotion, connection, now=now), run_ids),
+    ]
+    for error in filter(None, await gather(map(capture_error, checks))):
+        raise error
+
+
+async def request_submission(connection: Connection, name: str, now: float) -> None:
+    """Invoke the submission of a schedule's due date, unless its run has started."""
+    client = connection.client
+    bucket = connection.buckets[0]
+    schedule = await read_schedule(client, bucket, name)
+    if schedule is None or (date := schedule.get_due_date(now)) is None:
+        return
+    keys = SubmissionKeys(bucket, name, date)
+    if await client.head(keys.started_marker):
+        return
+    if await claim_attempt(client, keys.attempt_prefix, now, MAX_SUBMISSION_RETRY_SECONDS):
+        memory_mb = max(connection.platform.function.memory_sizes_mb, default=SUBMISSION_MEMORY_MB)
+        await invoke_action(connection, Submit(name, date), memory_mb)
+
+
+async def request_promotion(connection: Connection, run_id: str, now: float) -> None:
+    """Invoke the promotion of a run that has succeeded and still awaits its outcome."""
+    run = await read_run(connection.client, connection.buckets, run_id)
+    if run is None or run.spec.job.registry is None:
+        return
+    if not await read_success(run) or await read_promotion(run):
+        return
+    prefix = run.keys.promotion_attempt_prefix
+    if await claim_attempt(run.client, prefix, now, MAX_PROMOTION_RETRY_SECONDS):
+        memory_mb = max(SUBMISSION_MEMORY_MB, run.spec.job.workers.memory_mb or 0)
+        memory_mb = max(connection.platform.function.memory_sizes_mb, default=memory_mb)
+        await invoke_action(connection, Promote(run_id), memory_mb)
+
+
+async def invoke_action(connection: Connection, action: Promote | Submit, memory_mb: int) -> None:
+    platform = connection.platform
+    event = ServiceEvent(
+        run_id=action.run_id if isinstance(action, Promote) else None,
+        store=platform.store,
+        function=platform.function,
+        action=action,
+    )
+    lifetime_seconds = max(platform.function.lifetimes_seconds, default=MAX_LIFETIME_SECONDS)
+    await connection.create_launcher().send_event(event, memory_mb, lifetime_seconds)

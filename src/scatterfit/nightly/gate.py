@@ -1,0 +1,86 @@
+"""The promotion gate: plain functions of a run's metrics."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from scatterfit.config.nightly import RegistryConfig
+from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics, sum_statistics
+
+
+class Comparison(NamedTuple):
+    """The metrics of two models on the same rows of the candidate's holdout."""
+
+    candidate: Metrics
+    incumbent: Metrics
+
+
+def list_gate_failures(
+    config: RegistryConfig,
+    metrics: Metrics,
+    history: Sequence[Statistics],
+    comparison: Comparison | None,
+) -> list[str]:
+    """Return why the candidate must not be promoted. An empty list means that it passes."""
+    totals = sum_statistics(history)
+    rate = totals.positive_count / max(1, totals.row_count)
+    checks = [
+        ("holdout normalized entropy", metrics.normalized_entropy, "max_normalized_entropy"),
+        ("training normalized entropy", _compute_late_entropy(history), "max_normalized_entropy"),
+        ("holdout calibration ratio", _get_ratio(metrics.calibration), "max_calibration_ratio"),
+    ]
+    if comparison is None:
+        checks.append(("training positive rate", rate, "max_first_positive_rate"))
+    else:
+        checks += _list_comparison_checks(comparison)
+    return list(filter(None, (_describe_failure(config, *check) for check in checks)))
+
+
+def _list_comparison_checks(comparison: Comparison) -> Iterator[tuple[str, float | None, str]]:
+    """A candidate fits labels that are wrong in both inputs. Only the incumbent shows that."""
+    candidate, incumbent = comparison
+    loss_ratio = None
+    if candidate.log_loss is not None and incumbent.log_loss:
+        loss_ratio = candidate.log_loss / incumbent.log_loss
+    yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
+    yield "incumbent's AUC on this holdout", incumbent.auc, "min_incumbent_auc"
+    yield (
+        "incumbent's calibration ratio on this holdout",
+        _get_ratio(incumbent.calibration),
+        "max_incumbent_calibration_ratio",
+    )
+
+
+def _describe_failure(
+    config: RegistryConfig, description: str, value: float | None, key: str
+) -> str | None:
+    bound = getattr(config, key)
+    if value is None:
+        return f"the {description} is undefined, because the labels lack a class"
+    if value >= bound if key.startswith("min_") else value <= bound:
+        return None
+    return f"the {description} is {value:.4f}, and registry.{key} = {bound:g}"
+
+
+def _get_ratio(calibration: float | None) -> float | None:
+    """Return the factor, at least 1, between the mean prediction and the positive rate."""
+    if calibration is None:
+        return None
+    return max(calibration, 1 / calibration) if calibration else math.inf
+
+
+def _compute_late_entropy(history: Sequence[Statistics]) -> float | None:
+    """Return the normalized progressive loss of the last rounds that hold a third of the rows.
+
+    Each row is scored before it is trained on, so labels without signal give at least about 1.
+    """
+    total_row_count = sum_statistics(history).row_count
+    late = Statistics()
+    for statistics in reversed(history):
+        if 3 * late.row_count < total_row_count:
+            late = sum_statistics([late, statistics])
+    if late.positive_count in (0, late.row_count):
+        return None
+    rate = late.positive_count / late.row_count
+    entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
+    return late.scaled_loss_sum / LOSS_SCALE / late.row_count / entropy

@@ -1,0 +1,98 @@
+"""What became of the recent dates of a schedule."""
+
+import datetime
+from typing import Literal
+
+import msgspec
+
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import CorruptObjectError
+from scatterfit.nightly.promotion import Promotion
+from scatterfit.nightly.schedules import Schedule, SubmissionError, SubmissionKeys
+from scatterfit.protocol.records import read_record
+from scatterfit.protocol.run import Run
+from scatterfit.service.connection import Connection
+from scatterfit.service.operations import list_run_ids, map_runs, read_listed_status
+from scatterfit.service.status import RunResult, State
+
+HISTORY_DATE_COUNT = 14
+SECONDS_PER_DAY = 86_400
+
+
+class DateStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A due date. A run that `train` started for the date counts like a scheduled one."""
+
+    date: datetime.date
+    state: State | Literal["pending", "missed"]
+    """The state of the run. Without one, the last due date is `pending`, and others `missed`."""
+    run_id: str | None = None
+    reason: str | None = None
+    """Why the run ended early, or why the last submission failed."""
+    promotion: Promotion | None = None
+
+
+class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    time: str | None = None
+    first_date: datetime.date | None = None
+    dates: list[DateStatus] = []
+    """The last `HISTORY_DATE_COUNT` due dates, newest first."""
+    error: str | None = None
+    """Why the stored schedule cannot be read. It then submits nothing, and has only its name."""
+
+
+async def describe_schedule(connection: Connection, stored: Schedule, now: float) -> ScheduleStatus:
+    job = stored.job
+    assert job.schedule is not None
+    due_date = job.schedule.get_due_date(now)
+    dates = [due_date - datetime.timedelta(index) for index in range(HISTORY_DATE_COUNT)]
+    # A date can be trained one day early, and can be due for nearly a day.
+    min_submit_time = now - (HISTORY_DATE_COUNT + 2) * SECONDS_PER_DAY
+    runs = await _read_job_runs(connection, job.name, min_submit_time)
+    runs_by_date = {run.date: run for run in sorted(runs, key=_rank_run)}
+
+    async def describe_date(date: datetime.date) -> DateStatus:
+        if run := runs_by_date.get(date):
+            return DateStatus(
+                date=date,
+                state=run.state,
+                run_id=run.run_id,
+                reason=run.reason,
+                promotion=run.promotion,
+            )
+        keys = SubmissionKeys(connection.buckets[0], job.name, date)
+        try:
+            error = await read_record(connection.client, keys.error, SubmissionError)
+        except CorruptObjectError as damage:
+            error = SubmissionError(str(damage))
+        return DateStatus(
+            date=date,
+            state="pending" if date == due_date else "missed",
+            reason=error.message if error else None,
+        )
+
+    return ScheduleStatus(
+        name=job.name,
+        time=job.schedule.time,
+        first_date=stored.first_date,
+        dates=await map_concurrently(describe_date, [d for d in dates if d >= stored.first_date]),
+    )
+
+
+async def _read_job_runs(
+    connection: Connection, name: str, min_submit_time: float
+) -> list[RunResult]:
+    async def read_job_run(connection: Connection, run: Run) -> RunResult | None:
+        return await read_listed_status(connection, run) if run.spec.job.name == name else None
+
+    run_ids = [
+        id_ for id_ in await list_run_ids(connection, min_submit_time) if id_.startswith(name)
+    ]
+    # A run without a readable spec has no date. Only `list` shows it.
+    return list(filter(None, await map_runs(connection, run_ids, read_job_run, lambda *_: None)))
+
+
+def _rank_run(run: RunResult) -> tuple[bool, bool, bool]:
+    """Of several runs of one date, the highest is shown, and of equal ones the newest."""
+    is_promoted = run.promotion is not None and run.promotion.is_promoted
+    return is_promoted, run.state == "running", run.state == "succeeded"

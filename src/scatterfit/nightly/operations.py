@@ -1,0 +1,126 @@
+"""The Python API of schedules and the registry."""
+
+import datetime
+import logging
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
+from scatterfit.core.concurrency import run_coroutine
+from scatterfit.errors import CorruptObjectError, InvalidJobError
+from scatterfit.nightly.history import ScheduleStatus, describe_schedule
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.nightly.schedules import (
+    Schedule,
+    get_schedule_location,
+    list_schedule_names,
+    read_schedule,
+    write_schedule,
+)
+from scatterfit.service.connection import Connection, PlatformSource, find_platform, open_connection
+
+_logger = logging.getLogger(__name__)
+
+
+def schedule(
+    job: JobSource, *, first_date: datetime.date | None = None, platform: PlatformSource = None
+) -> ScheduleStatus:
+    """Store or replace the daily schedule of `job`.
+
+    `first_date` defaults to that of the replaced schedule, or else to the next `schedule.time`.
+    """
+    template = load_job_template(job)
+    if template.schedule is None or template.date is not None:
+        raise InvalidJobError("a scheduled job needs a [schedule] table and no `date` key")
+    next_date = template.schedule.get_due_date(time.time()) + datetime.timedelta(1)
+    data = load_job(template, next_date).data
+    paths = list_patterns(data.train) + list_patterns(data.holdout)
+
+    async def store_schedule(connection: Connection) -> ScheduleStatus:
+        local_paths = [path for path in paths if not path.startswith("s3://")]
+        if local_paths and not connection.platform.is_emulated:
+            raise InvalidJobError(f"a scheduled job needs s3:// input, got {local_paths[0]}")
+        client = connection.client
+        bucket = connection.buckets[0]
+        previous = None
+        with suppress(CorruptObjectError):  # Storing the schedule again is the repair.
+            previous = await read_schedule(client, bucket, template.name)
+        stored = Schedule(template, first_date or (previous.first_date if previous else next_date))
+        await write_schedule(client, bucket, stored)
+        return await describe_schedule(connection, stored, time.time())
+
+    if find_platform(platform, template) is None:
+        _logger.warning("note: a local schedule fires only while `scatterfit emulator` runs here")
+    with open_connection(platform, template) as connection:
+        return run_coroutine(store_schedule(connection))
+
+
+def unschedule(name: str, *, platform: PlatformSource = None) -> None:
+    """Remove the schedule of the job `name`. Its runs and its registry stay."""
+
+    async def delete_schedule(connection: Connection) -> None:
+        location = get_schedule_location(connection.buckets[0], name)
+        if await connection.client.head(location) is None:
+            raise InvalidJobError(f"job {name} has no schedule")
+        await connection.client.delete([location])
+
+    with open_connection(platform) as connection:
+        run_coroutine(delete_schedule(connection))
+
+
+def list_schedules(*, platform: PlatformSource = None) -> list[ScheduleStatus]:
+    """Return each schedule with the outcomes of its recent dates."""
+
+    async def describe_schedules(connection: Connection) -> list[ScheduleStatus]:
+        client = connection.client
+        bucket = connection.buckets[0]
+        statuses = []
+        for name in await list_schedule_names(client, bucket):
+            try:
+                if stored := await read_schedule(client, bucket, name):
+                    statuses.append(await describe_schedule(connection, stored, time.time()))
+            except CorruptObjectError as error:
+                statuses.append(ScheduleStatus(name=name, error=str(error)))
+        return statuses
+
+    with open_connection(platform) as connection:
+        return run_coroutine(describe_schedules(connection))
+
+
+def list_models(
+    name: str, *, platform: PlatformSource = None
+) -> list[RegistryEntry | DamagedEntry]:
+    """Return the promoted models of the job `name`, in order of their numbers."""
+    with open_connection(platform) as connection:
+        return run_coroutine(_open_registry(connection, name).list_entries())
+
+
+def export_promoted(
+    name: str,
+    output_directory: str | os.PathLike[str],
+    *,
+    number: int | None = None,
+    platform: PlatformSource = None,
+) -> RegistryEntry:
+    """Write a promoted model of the job `name`, by default the latest, and return its entry."""
+    from scatterfit.service.export import export_final_version  # Only this needs kernels.
+
+    async def export_entry(connection: Connection) -> RegistryEntry:
+        registry = _open_registry(connection, name)
+        last_number = await registry.find_last_number()
+        selected_number = last_number if number is None else number
+        if not 1 <= selected_number <= last_number:
+            suffix = "" if number is None else f" {number}"
+            raise InvalidJobError(f"the registry of job {name} has no model{suffix}")
+        entry = await registry.get_intact_entry(selected_number)
+        await export_final_version(await connection.open_run(entry.run_id), Path(output_directory))
+        return entry
+
+    with open_connection(platform) as connection:
+        return run_coroutine(export_entry(connection))
+
+
+def _open_registry(connection: Connection, name: str) -> Registry:
+    return Registry(connection.client, connection.buckets[0], name)

@@ -1,0 +1,173 @@
+"""Decides once whether a run enters the registry, however many callers race or die.
+
+A verdict compares the run with one incumbent and is write-once. A passing verdict allows exactly
+the number after that incumbent. If another run takes that number, the next verdict follows.
+"""
+
+import itertools
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import (
+    CorruptObjectError,
+    InvalidInputError,
+    InvalidJobError,
+    ModelError,
+    ObjectMissingError,
+    RunEndedError,
+    WorkerImageError,
+)
+from scatterfit.nightly.gate import Comparison, list_gate_failures
+from scatterfit.nightly.registry import Registry, RegistryEntry
+from scatterfit.protocol.garbage import sweep_finished_run
+from scatterfit.protocol.outcome import read_evaluation, read_success
+from scatterfit.protocol.records import create_record, read_record
+from scatterfit.protocol.run import Run, open_run
+from scatterfit.protocol.versions import open_version
+
+CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
+
+COMPARISON_ERRORS = (
+    CorruptObjectError,
+    InvalidInputError,
+    InvalidJobError,
+    ModelError,
+    ObjectMissingError,
+    WorkerImageError,
+)
+"""These lead to a verdict. After any other error, such as an outage, the gate runs again."""
+
+
+class Promotion(msgspec.Struct, frozen=True, kw_only=True):
+    """A verdict of the gate. The last verdict of a run is its outcome."""
+
+    is_promoted: bool
+    model_number: int | None = None
+    incumbent_number: int | None = None
+    failures: tuple[str, ...] = ()
+    is_compared: bool = False
+    """Whether the incumbent was scored on this run's holdout."""
+    comparison_error: str | None = None
+    """Why the incumbent could not be scored."""
+    time: float
+
+    def format_outcome(self) -> str:
+        if self.is_promoted:
+            note = self.comparison_error and f" without a comparison: {self.comparison_error}"
+            return f"promoted as model {self.model_number}{note or ''}"
+        return f"not promoted: {'; '.join(self.failures)}"
+
+
+async def read_promotion(run: Run) -> Promotion | None:
+    """Return the outcome, or None while it is open or if the job has no registry."""
+    if run.spec.job.registry is None or not run.is_finished():
+        return None
+    return await read_record(run.client, run.keys.promotion, Promotion)
+
+
+async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
+    """Return the outcome for a run that has succeeded, and delete the inputs that it needed."""
+    if not await read_success(run):
+        raise RunEndedError(f"run {run.spec.run_id} has not succeeded, so it cannot be promoted")
+    outcome = await read_promotion(run)
+    if outcome is None:
+        verdict = await _find_last_verdict(run, compare_runs, now)
+        outcome = await create_record(run.client, run.keys.promotion, verdict)
+    await sweep_finished_run(run)
+    return outcome
+
+
+async def _find_last_verdict(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
+    registry = Registry(run.client, run.spec.buckets[0], run.spec.job.name)
+    for index in itertools.count():
+        location = run.keys.get_verdict(index)
+        verdict = await read_record(run.client, location, Promotion)
+        if verdict is None:
+            verdict = await _evaluate_gate(run, registry, compare_runs, now)
+            verdict = await create_record(run.client, location, verdict)
+        if verdict.model_number is None:
+            break
+        entry = await registry.create_entry(await _describe_model(run, verdict.model_number))
+        if isinstance(entry, RegistryEntry) and entry.run_id == run.spec.run_id:
+            break
+    assert verdict is not None
+    return verdict
+
+
+async def _evaluate_gate(
+    run: Run, registry: Registry, compare_runs: CompareRuns, now: float
+) -> Promotion:
+    """Judge `run` against the registry's last number, whether or not that model is readable."""
+    config = run.spec.job.registry
+    assert config and run.latest
+    last_number = await registry.find_last_number()
+    failures = await _list_date_failures(run, registry, last_number)
+    comparison = None
+    comparison_error = None
+    if last_number and not failures:
+        try:
+            comparison = await compare_runs(run, await _open_model(run, registry, last_number))
+        except COMPARISON_ERRORS as error:
+            comparison_error = str(error)
+    if comparison_error is not None and config.require_comparison:
+        failures.append(
+            f"the comparison with model {last_number} failed: {comparison_error}. To promote "
+            "without a comparison, train this date again with registry.require_comparison = false"
+        )
+    metrics = (await read_evaluation(run)).metrics
+    history = run.latest.manifest.history
+    failures = failures or list_gate_failures(config, metrics, history, comparison)
+    failures = failures or await _list_storage_failures(run)
+    return Promotion(
+        is_promoted=not failures,
+        model_number=None if failures else last_number + 1,
+        incumbent_number=last_number or None,
+        failures=tuple(failures),
+        is_compared=comparison is not None,
+        comparison_error=comparison_error,
+        time=now,
+    )
+
+
+async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
+    date = run.spec.job.date
+    assert date
+    latest = await registry.find_latest(last_number, lambda entry: isinstance(entry, RegistryEntry))
+    if isinstance(latest, RegistryEntry) and latest.date > date:
+        return [f"model {latest.number} is for {latest.date}, later than {date}"]
+    return []
+
+
+async def _open_model(run: Run, registry: Registry, number: int) -> Run:
+    entry = await registry.get_intact_entry(number)
+    return await open_run(run.client, run.spec.buckets, entry.run_id)
+
+
+async def _list_storage_failures(run: Run) -> list[str]:
+    """Read the whole last version. The workers evaluated their replicas, not the stored slices."""
+
+    async def check_slice(index: int) -> None:
+        await version.read_state(index)
+
+    try:
+        version = await open_version(run, run.spec.round_count)
+        await map_concurrently(check_slice, range(len(version.manifest.slice_digests)))
+    except CorruptObjectError as error:
+        return [f"the model cannot be read: {error}"]
+    return []
+
+
+async def _describe_model(run: Run, number: int) -> RegistryEntry:
+    job = run.spec.job
+    assert job.date
+    evaluation = await read_evaluation(run)
+    return RegistryEntry(
+        number=number,
+        date=job.date,
+        run_id=run.spec.run_id,
+        warm_start_run=job.warm_start_run,
+        model_digest=evaluation.model_digest,
+        metrics=evaluation.metrics,
+    )

@@ -1,0 +1,146 @@
+"""The promoted models of a job name: write-once entries with gapless numbers from 1.
+
+Each entry is stored twice, so that the loss of one object loses neither a model nor its number.
+"""
+
+import datetime
+import re
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from scatterfit.config.job import NAME_PATTERN
+from scatterfit.core.concurrency import gather, map_concurrently
+from scatterfit.core.model import Metrics
+from scatterfit.errors import CorruptObjectError, InvalidJobError
+from scatterfit.protocol.backups import create_both_copies, read_either_copy, restore_copies
+from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
+from scatterfit.protocol.records import read_record
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+
+
+class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
+    """Names the last version of a run, which `prune` never deletes."""
+
+    number: int
+    date: datetime.date
+    """The date of the run. It never decreases from one number to the next."""
+    run_id: str
+    warm_start_run: str | None
+    model_digest: str
+    metrics: Metrics
+
+
+class DamagedEntry(msgspec.Struct, frozen=True):
+    """A number that is taken, but has no intact copy of its entry."""
+
+    number: int
+    error: str
+
+
+class _Outcome(msgspec.Struct, frozen=True):
+    """The part of a run's `Promotion` that names an entry."""
+
+    model_number: int | None = None
+
+
+def check_job_name(name: str) -> str:
+    """Return `name`, provided that it is valid and therefore safe in a key."""
+    if not re.match(NAME_PATTERN, name):
+        raise InvalidJobError(f"{name!r} is not a job name")
+    return name
+
+
+class Registry:
+    """The numbers come from listings, so that a missing entry never hides a later one."""
+
+    def __init__(self, client: StoreClient, bucket: str, name: str) -> None:
+        self._client = client
+        self._bucket = bucket
+        self._name = check_job_name(name)
+        self._prefixes = RecordCopies(
+            Location(bucket, f"registry/{name}/"), Location(bucket, f"backups/registry/{name}/")
+        )
+
+    async def find_last_number(self) -> int:
+        """Return the highest number that is taken, or 0 for an empty registry."""
+        primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
+        last_number = max(primary_numbers | backup_numbers, default=0)
+        if last_number in backup_numbers:
+            return last_number
+        # Release 0.1.0 wrote no backups, so only the runs can show that a later entry was deleted.
+        return max([last_number, *await self._list_reported_numbers()])
+
+    async def read_entry(self, number: int) -> RegistryEntry | DamagedEntry:
+        """Return the entry of a number that is taken."""
+        copies = self._get_copies(number)
+        try:
+            stored = await read_either_copy(self._client, copies, RegistryEntry)
+        except CorruptObjectError as error:
+            return DamagedEntry(number, str(error))
+        return stored.record if stored else DamagedEntry(number, f"{copies.primary.key} is missing")
+
+    async def get_intact_entry(self, number: int) -> RegistryEntry:
+        """Like `read_entry`, but raise `CorruptObjectError` for a damaged entry."""
+        entry = await self.read_entry(number)
+        if isinstance(entry, DamagedEntry):
+            raise CorruptObjectError(f"the entry of model {number} is damaged: {entry.error}")
+        return entry
+
+    async def list_entries(self) -> list[RegistryEntry | DamagedEntry]:
+        return await map_concurrently(self.read_entry, range(1, await self.find_last_number() + 1))
+
+    async def find_latest(
+        self, last_number: int, predicate: Callable[[RegistryEntry | DamagedEntry], bool]
+    ) -> RegistryEntry | DamagedEntry | None:
+        """Return the last entry up to `last_number` for which `predicate` holds."""
+        for number in range(last_number, 0, -1):
+            if predicate(entry := await self.read_entry(number)):
+                return entry
+        return None
+
+    async def create_entry(self, entry: RegistryEntry) -> RegistryEntry | DamagedEntry:
+        """Return the entry that holds `entry.number`. The previous number must be taken."""
+        # A deletion reopens the key, so the conditional write alone could reuse a number.
+        if entry.number > await self.find_last_number():
+            await create_both_copies(self._client, self._get_copies(entry.number), entry)
+        await self._restore_missing_copies()
+        return await self.read_entry(entry.number)
+
+    async def _restore_missing_copies(self) -> None:
+        primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
+        await map_concurrently(
+            lambda number: restore_copies(self._client, self._get_copies(number), RegistryEntry),
+            primary_numbers ^ backup_numbers,
+        )
+
+    async def _list_numbers(self, prefix: Location) -> set[int]:
+        names = (
+            info.key.removeprefix(prefix.key) for info in await self._client.list_objects(prefix)
+        )
+        return {
+            int(match[1]) for name in names if (match := re.fullmatch(r"([0-9]{6})\.json", name))
+        }
+
+    async def _list_reported_numbers(self) -> list[int]:
+        """Return the numbers in the readable promotion outcomes of the job's runs."""
+
+        async def read_number(run_id: str) -> int | None:
+            location = KeyLayout(run_id, [self._bucket]).promotion
+            with suppress(CorruptObjectError):
+                if outcome := await read_record(self._client, location, _Outcome):
+                    return outcome.model_number
+            return None
+
+        markers = await self._client.list_objects(Location(self._bucket, RUN_INDEX_PREFIX))
+        run_ids = (info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers)
+        # A run id is the job's name, a date, a time and a random suffix.
+        own_run_ids = [run_id for run_id in run_ids if run_id.rsplit("-", 3)[0] == self._name]
+        return list(filter(None, await map_concurrently(read_number, own_run_ids)))
+
+    def _get_copies(self, number: int) -> RecordCopies:
+        return RecordCopies(
+            *(Location(bucket, f"{key}{number:06}.json") for bucket, key in self._prefixes)
+        )

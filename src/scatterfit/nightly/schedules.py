@@ -1,0 +1,61 @@
+"""Schedules and their submissions in the store. One date of a schedule has at most one run."""
+
+import datetime
+
+import msgspec
+
+from scatterfit.config.job import Job
+from scatterfit.nightly.registry import check_job_name
+from scatterfit.protocol.records import encode_record, read_record
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+
+SCHEDULE_PREFIX = "schedules/"
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    job: Job
+    """The job with its date templates."""
+    first_date: datetime.date
+
+    def get_due_date(self, now: float) -> datetime.date | None:
+        assert self.job.schedule is not None
+        date = self.job.schedule.get_due_date(now)
+        return date if date >= self.first_date else None
+
+
+class Submission(msgspec.Struct, frozen=True):
+    run_id: str
+
+
+class SubmissionError(msgspec.Struct, frozen=True):
+    message: str
+
+
+class SubmissionKeys:
+    """The keys of one date of one schedule."""
+
+    def __init__(self, bucket: str, name: str, date: datetime.date) -> None:
+        prefix = f"submissions/{check_job_name(name)}/{date}/"
+        self.attempt_prefix = Location(bucket, f"{prefix}attempts/")
+        self.submission = Location(bucket, f"{prefix}run.json")
+        """Write-once: it decides which of several stored specs becomes the date's run."""
+        self.started_marker = Location(bucket, f"{prefix}started")
+        self.error = Location(bucket, f"{prefix}error.json")
+
+
+def get_schedule_location(bucket: str, name: str) -> Location:
+    return Location(bucket, SCHEDULE_PREFIX + check_job_name(name))
+
+
+async def write_schedule(client: StoreClient, bucket: str, schedule: Schedule) -> None:
+    await client.put(get_schedule_location(bucket, schedule.job.name), encode_record(schedule))
+
+
+async def read_schedule(client: StoreClient, bucket: str, name: str) -> Schedule | None:
+    return await read_record(client, get_schedule_location(bucket, name), Schedule)
+
+
+async def list_schedule_names(client: StoreClient, bucket: str) -> list[str]:
+    listing = await client.list_objects(Location(bucket, SCHEDULE_PREFIX))
+    return [info.key.removeprefix(SCHEDULE_PREFIX) for info in listing]

@@ -1,0 +1,68 @@
+"""Submits one date of a schedule. Duplicates and retries end with the same single run."""
+
+import datetime
+
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job, load_job
+from scatterfit.errors import InvalidJobError, ScatterfitError
+from scatterfit.nightly.schedules import (
+    Submission,
+    SubmissionError,
+    SubmissionKeys,
+    read_schedule,
+)
+from scatterfit.protocol.garbage import list_directory
+from scatterfit.protocol.records import (
+    create_record,
+    encode_record,
+    read_record,
+    wait_until_visible,
+)
+from scatterfit.protocol.run import read_run
+from scatterfit.service.connection import Connection
+from scatterfit.service.submission import activate_run, store_run
+from scatterfit.service.training import prepare_spec
+
+
+async def submit_scheduled_job(connection: Connection, name: str, date: datetime.date) -> str:
+    """Return the id of the date's run, which has started. An error is also left in the store."""
+    client = connection.client
+    keys = SubmissionKeys(connection.buckets[0], name, date)
+    try:
+        submission = await read_record(client, keys.submission, Submission)
+        run_id = (submission or await _store_submission(connection, keys, name, date)).run_id
+        billed_client = connection.create_billed_client(run_id)
+        run = await wait_until_visible(
+            client, lambda: read_run(billed_client, connection.buckets, run_id), run_id
+        )
+        await activate_run(connection.create_launcher(), run)
+    except ScatterfitError as error:
+        await client.put(keys.error, encode_record(SubmissionError(str(error))))
+        raise
+    await client.create(keys.started_marker, b"")
+    return run_id
+
+
+def _remove_ignored_keys(job: Job) -> Job:
+    """Release 0.1.0 accepted the learning rates and batch size of other model types."""
+    unused_keys = job.training.list_unused_keys(job.model.type)
+    keys = [key for key in unused_keys if key.endswith("_learning_rate") or key == "batch_size"]
+    return replace(job, training=replace(job.training, **dict.fromkeys(keys)))
+
+
+async def _store_submission(
+    connection: Connection, keys: SubmissionKeys, name: str, date: datetime.date
+) -> Submission:
+    """Store a spec and propose it. A spec that loses has no workers and is deleted."""
+    client = connection.client
+    schedule = await read_schedule(client, connection.buckets[0], name)
+    if schedule is None:
+        raise InvalidJobError(f"job {name} has no schedule")
+    spec = await prepare_spec(connection, load_job(_remove_ignored_keys(schedule.job), date))
+    run = await store_run(connection.create_billed_client(spec.run_id), spec)
+    submission = await create_record(client, keys.submission, Submission(spec.run_id))
+    if submission.run_id != spec.run_id:
+        unused = await list_directory(run, "inputs") + await list_directory(run, "rounds")
+        await client.delete([*unused, run.keys.spec])
+    return submission

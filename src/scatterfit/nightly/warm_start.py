@@ -1,0 +1,108 @@
+"""Chooses the run that a job continues from, and adopts the settings that fix its layout."""
+
+import datetime
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from scatterfit.config.job import Job
+from scatterfit.errors import InvalidJobError
+from scatterfit.nightly.registry import DamagedEntry, Registry
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.outcome import read_success
+from scatterfit.protocol.run import Run, open_run
+from scatterfit.protocol.spec import describe_layout_conflict
+from scatterfit.storage.client import StoreClient
+
+Settings = TypeVar("Settings", bound=msgspec.Struct)
+
+FEATURE_KEYS = ("numeric_field_count", "categorical_field_count", "numeric", "categorical")
+"""The keys of `[data]` that decide which features a row has."""
+LAYOUT_KEYS = ("shard_count", "encoding")
+"""The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
+
+
+def may_warm_start(job: Job) -> bool:
+    return job.warm_start_run is not None or (job.registry is not None and job.registry.warm_start)
+
+
+async def resolve_warm_start(
+    client: StoreClient, buckets: Sequence[str], job: Job, inputs: Inputs
+) -> tuple[Job, Inputs]:
+    """Set `job.warm_start_run`, and fill the job's open layout settings from that run.
+
+    The registry's choice is its last model of an earlier date, so that a repeated night does not
+    train on its rows twice. A conflicting setting raises `InvalidJobError`.
+    """
+    run_id = job.warm_start_run
+    if run_id is None and may_warm_start(job) and job.date is not None:
+        run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
+    if run_id is None:
+        return job, inputs
+    base = await open_run(client, buckets, run_id)
+    if job.warm_start_run is not None and not await read_success(base):
+        raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
+    job = _adopt_layout(job, base)
+    # A model's constant bias follows from this rate, and is not part of any slice.
+    base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
+    summary = replace(inputs.train.summary, positive_rate=base_summary.positive_rate)
+    return job, replace(inputs, train=replace(inputs.train, summary=summary))
+
+
+def list_feature_differences(job: Job, other: Job) -> list[str]:
+    return _list_differences("data", job.data, other.data, FEATURE_KEYS)
+
+
+async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | None:
+    """Return the run of the last model before `date`. A damaged entry may be that model."""
+    entry = await registry.find_latest(
+        await registry.find_last_number(),
+        lambda entry: isinstance(entry, DamagedEntry) or entry.date < date,
+    )
+    if isinstance(entry, DamagedEntry):
+        raise InvalidJobError(
+            f"cannot warm start from model {entry.number}: {entry.error}. "
+            "To train from the beginning, set registry.warm_start = false"
+        )
+    return entry.run_id if entry else None
+
+
+def _adopt_layout(job: Job, base: Run) -> Job:
+    base_job = base.spec.job
+    model_keys = [key for key in asdict(job.model) if key != "import_directory"]
+    remedy = "remove warm_start_run" if job.warm_start_run else "set registry.warm_start = false"
+    model = _fill_open_settings(job.model, base_job.model, model_keys)
+    if model.type == base_job.model.type == "dcn":  # Each of its arguments has a default.
+        model = replace(model, arguments=base_job.model.arguments | model.arguments)
+    job = replace(
+        job,
+        warm_start_run=base.spec.run_id,
+        model=model,
+        training=_fill_open_settings(job.training, base_job.training, LAYOUT_KEYS),
+    )
+    conflicts = list_feature_differences(job, base_job)
+    conflicts += _list_differences("model", job.model, base_job.model, model_keys)
+    conflicts += _list_differences("training", job.training, base_job.training, LAYOUT_KEYS)
+    if conflict := describe_layout_conflict(base.spec):
+        conflicts.append(conflict)
+    if conflicts:
+        raise InvalidJobError(
+            f"cannot warm start from run {base.spec.run_id}: {'; '.join(conflicts)}. "
+            f"To train from the beginning, {remedy}"
+        )
+    return job
+
+
+def _fill_open_settings(table: Settings, base: Settings, keys: Sequence[str]) -> Settings:
+    open_keys = (key for key, value in asdict(table).items() if key in keys and value is None)
+    return replace(table, **{key: getattr(base, key) for key in open_keys})
+
+
+def _list_differences(name: str, table: Settings, base: Settings, keys: Sequence[str]) -> list[str]:
+    return [
+        f"{name}.{key} is {value!r}, and that run has {getattr(base, key)!r}"
+        for key, value in asdict(table).items()
+        if key in keys and value != getattr(base, key)
+    ]

@@ -1,0 +1,115 @@
+"""The steps of a round from the end of local training until the next version is applied."""
+
+import math
+
+from scatterfit.core.grid import Grid
+from scatterfit.planner.models import ModelProfile
+from scatterfit.planner.sizes import Payloads
+from scatterfit.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.worker.budget import MemoryBudget
+
+# CPU times on the calibration machine, per value of a hash bucket.
+ENCODING_SECONDS = 5e-9
+DECODING_SECONDS = 1.8e-9
+MERGE_SECONDS = 19e-9
+RESTORE_SECONDS = 20e-9
+"""Per touched hash bucket: to sort it and to undo its change."""
+SECTION_SECONDS = 120e-6
+"""To encode, verify or decode one section, whatever its size."""
+
+
+def list_exchange_steps(
+    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid, budget: MemoryBudget
+) -> list[Step]:
+    """Return the critical path, in order."""
+    section_seconds = grid.shard_count * SECTION_SECONDS
+    encoding_seconds = payloads.touched_count * model.report_count * ENCODING_SECONDS
+    encoding_seconds += payloads.touched_count * RESTORE_SECONDS
+    encoding_seconds = fleet.worker_shard_count * (encoding_seconds + section_seconds)
+    apply_seconds = payloads.changed_count * model.value_count * DECODING_SECONDS + section_seconds
+    task_seconds = fleet.estimate_cpu_time(payloads.task_row_count * model.train_seconds_per_row)
+    return [
+        fleet.estimate_computation("encode contribution", encoding_seconds),
+        fleet.estimate_write(
+            "write contribution", grid.shard_count, payloads.contribution_bytes, task_seconds
+        ),
+        *(_list_partial_sum_steps(fleet, model, payloads, grid) if grid.is_two_level else ()),
+        *_list_slice_steps(fleet, model, payloads, grid, budget),
+        *_list_update_steps(fleet, payloads, grid),
+        fleet.estimate_computation("apply deltas", apply_seconds),
+    ]
+
+
+def _list_partial_sum_steps(
+    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid
+) -> list[Step]:
+    column_count = len(grid.slice_groups)
+    fan_in = grid.shard_count / len(grid.shard_groups)
+    task_count = len(grid.shard_groups) * column_count
+    count = fleet.worker_shard_count
+    entry_count = fan_in * payloads.reported_count + model.hash_bucket_count
+    seconds = entry_count * DECODING_SECONDS + payloads.summed_count * ENCODING_SECONDS
+    seconds = seconds * model.report_count / column_count + grid.shard_count * SECTION_SECONDS
+    read_bytes = fan_in * payloads.contribution_bytes / column_count
+    written_bytes = payloads.partial_sum_bytes / column_count
+    return [
+        fleet.estimate_read(
+            "read for partial-sum", task_count, fan_in, read_bytes, is_pipelined=True
+        ),
+        fleet.estimate_computation("compute partial-sum", count * seconds, min(count, 2)),
+        fleet.estimate_write("write partial-sum", task_count, written_bytes),
+    ]
+
+
+def _list_slice_steps(
+    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid, budget: MemoryBudget
+) -> list[Step]:
+    shard_count = grid.shard_count
+    count = fleet.worker_shard_count
+    fan_in = shard_count
+    size = payloads.contribution_bytes
+    entry_count = payloads.reported_count
+    if grid.is_two_level:
+        fan_in = len(grid.shard_groups)
+        size = payloads.partial_sum_bytes * fan_in / shard_count
+        entry_count = payloads.summed_count * fan_in / shard_count
+    seconds = entry_count * model.report_count * DECODING_SECONDS + fan_in * SECTION_SECONDS
+    seconds += model.hash_bucket_count / shard_count * model.value_count * MERGE_SECONDS
+    merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
+    slice_bytes = payloads.version_bytes / shard_count
+    steps = [
+        fleet.estimate_read("read for slice", shard_count, fan_in, size, not grid.is_two_level),
+        merge,
+        fleet.estimate_write("write slice", shard_count, slice_bytes, merge.seconds / count),
+    ]
+    if count <= min(budget.merge_count, budget.cached_count):
+        return steps
+    # Each of `merge_count` tasks at a time reads, merges and writes in turn.
+    environment = fleet.environment
+    parent_count = max(0, count - budget.cached_count)
+    task_seconds = environment.estimate_read_seconds(fan_in) + environment.estimate_write_seconds()
+    task_seconds += fleet.estimate_cpu_time(seconds)
+    task_seconds += fleet.estimate_transfer_time(size + slice_bytes * (1 + parent_count / count))
+    wait_seconds = math.ceil(count / budget.merge_count) * task_seconds - sum_seconds(steps)
+    wait = Step(
+        "wait for memory",
+        max(0.0, wait_seconds),
+        downloaded_bytes=parent_count * slice_bytes,
+        get_count=2 * parent_count * fleet.fleet.worker_count,
+        connection_count=budget.merge_count,
+    )
+    return [wait, *steps]
+
+
+def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> list[Step]:
+    """The manifest is committed while the workers read the deltas."""
+    count = len(grid.slice_groups)
+    size = payloads.delta_bytes
+    steps = []
+    if grid.is_two_level:
+        steps = [
+            fleet.estimate_read("read for bundle", count, grid.shard_count / count, size / count),
+            fleet.estimate_write("write bundle", count, size / count),
+        ]
+    deltas = fleet.estimate_read("read deltas", fleet.fleet.worker_count, count, size)
+    return [*steps, deltas, fleet.estimate_commit(count, concurrent_seconds=deltas.seconds)]

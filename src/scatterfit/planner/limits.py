@@ -1,0 +1,107 @@
+"""Finds the limits that a job exceeds, and the values that would work."""
+
+import dataclasses
+import math
+
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job
+from scatterfit.config.model import ModelConfig
+from scatterfit.planner.choice import MEMORY_MARGIN, MEMORY_SIZES_MB
+from scatterfit.planner.environment import Environment
+from scatterfit.planner.inputs import InputProfile
+from scatterfit.planner.prediction import Prediction, predict_run
+
+CERTAINTY_FACTOR = 0.8
+"""A job is refused only if this fraction of the prediction exceeds its limit."""
+MAX_MACHINE_MEMORY_FRACTION = 0.9
+"""Here a doubt counts against the job, because the kernel would kill other programs too."""
+TIME_MARGIN = 1.5
+MAX_LIFETIME_SECONDS = 900
+MIN_ADVISED_PARAMETER_COUNT = 1000
+
+
+def list_refusals(job: Job, inputs: InputProfile, environment: Environment) -> list[str]:
+    """Return why a resolved job clearly cannot work. This machine's cores play no part."""
+    environment = dataclasses.replace(
+        environment, cpu_time_factor=1.0, core_count=None, has_cuda_libraries=False
+    )
+    bounded_job = job
+    if job.model.type == "torch":  # Nothing is known about the module but that it reads the rows.
+        bounded_job = replace(job, model=ModelConfig(type="linear", parameter_count=1))
+    prediction = predict_run(bounded_job, inputs, environment)
+    return list_limit_violations(job, inputs, environment, prediction, CERTAINTY_FACTOR)
+
+
+def list_limit_violations(
+    job: Job, inputs: InputProfile, environment: Environment, prediction: Prediction, factor: float
+) -> list[str]:
+    """Return a message for each limit that `factor` times `prediction` exceeds."""
+    workers = job.workers
+    messages = []
+    assert workers.memory_mb
+    if factor * prediction.peak_memory_mb > workers.memory_mb:
+        messages.append(
+            f"workers.memory_mb is {workers.memory_mb}, but a worker needs about "
+            f"{prediction.peak_memory_mb:.0f} MB: {_advise_memory(job, inputs, environment)}"
+        )
+    elif prediction.fleet_memory_mb > MAX_MACHINE_MEMORY_FRACTION * environment.machine_memory_mb:
+        messages.append(
+            f"workers.count is {workers.count}, but the emulated workers need about "
+            f"{prediction.fleet_memory_mb:.0f} MB, and this machine has "
+            f"{environment.machine_memory_mb:.0f} MB: {_advise_count(job, inputs, environment)}"
+        )
+    if prediction.compute_min_lifetime(factor) > workers.lifetime_seconds:
+        messages.append(
+            f"workers.lifetime_seconds is {workers.lifetime_seconds}, but a task takes about "
+            f"{prediction.task_seconds:.1f} s and a cold start {prediction.start_seconds:.1f} s, "
+            f"which needs a lifetime of {prediction.compute_min_lifetime():.1f} s: "
+            f"{_advise_lifetime(job, prediction)}"
+        )
+    cost = prediction.cost
+    if factor * cost.total > job.limits.max_cost_usd:
+        bound = TIME_MARGIN * cost.total
+        messages.append(
+            f"limits.max_cost_usd is {job.limits.max_cost_usd:g}, but the run costs about "
+            f"${cost.total:.3g}: set limits.max_cost_usd = {math.ceil(bound * 100) / 100:.2f}"
+        )
+    return messages
+
+
+def _advise_memory(job: Job, inputs: InputProfile, environment: Environment) -> str:
+    for memory_mb in sorted({*environment.memory_sizes_mb, *MEMORY_SIZES_MB}):
+        larger_job = replace(job, workers=replace(job.workers, memory_mb=memory_mb))
+        if MEMORY_MARGIN * predict_run(larger_job, inputs, environment).peak_memory_mb <= memory_mb:
+            return f"set workers.memory_mb = {memory_mb}"
+    parameter_count = job.model.parameter_count or 0
+    workers = replace(job.workers, memory_mb=memory_mb)
+    while (parameter_count := parameter_count * 3 // 4) > MIN_ADVISED_PARAMETER_COUNT:
+        model = replace(job.model, parameter_count=parameter_count)
+        prediction = predict_run(replace(job, model=model, workers=workers), inputs, environment)
+        if MEMORY_MARGIN * prediction.peak_memory_mb <= memory_mb:
+            break
+    return (
+        f"no function has more than {memory_mb} MB; with that size, "
+        f"set model.parameter_count = {float(f'{parameter_count:.1e}'):.0f}"
+    )
+
+
+def _advise_count(job: Job, inputs: InputProfile, environment: Environment) -> str:
+    count = job.workers.count or 1
+    while count := count * 3 // 4:
+        smaller_job = replace(job, workers=replace(job.workers, count=count))
+        fleet_memory_mb = predict_run(smaller_job, inputs, environment).fleet_memory_mb
+        if MEMORY_MARGIN * fleet_memory_mb <= environment.machine_memory_mb:
+            return f"set workers.count = {count}, which gives the same model"
+    return f"lower model.parameter_count (now {job.model.parameter_count})"
+
+
+def _advise_lifetime(job: Job, prediction: Prediction) -> str:
+    assert job.training.shard_count
+    lifetime_seconds = math.ceil(prediction.compute_min_lifetime(TIME_MARGIN))
+    if lifetime_seconds <= MAX_LIFETIME_SECONDS:
+        return f"set workers.lifetime_seconds = {lifetime_seconds}"
+    shard_count = math.ceil(
+        job.training.shard_count * lifetime_seconds / job.workers.lifetime_seconds
+    )
+    return f"set training.shard_count = {shard_count}"

@@ -1,0 +1,109 @@
+"""The result of `scatterfit plan`."""
+
+import dataclasses
+
+import msgspec
+
+from scatterfit.config.job import Job
+from scatterfit.core.billing import Cost, RequestCounts
+from scatterfit.planner.cluster import ClusterQuote, quote_cluster
+from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
+from scatterfit.planner.inputs import InputProfile
+from scatterfit.planner.limits import list_limit_violations, list_refusals
+from scatterfit.planner.models import ASSUMED_TORCH_PARAMETER_COUNT
+from scatterfit.planner.prediction import Prediction, predict_run
+
+MIN_NOTED_SLOWDOWN = 1.1
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    """The settings that `train` would use, and the prediction for a run without faults."""
+
+    shard_count: int
+    round_count: int
+    parameter_count: int | None
+    worker_count: int
+    memory_mb: int
+    lifetime_seconds: int
+    row_count: int
+    """Exact for a small input, otherwise estimated from a sample."""
+    row_order: str
+    """The order in which training reads the rows, and the reason."""
+    wall_seconds: float
+    invocation_count: int
+    requests: RequestCounts
+    cost_usd: Cost
+    peak_memory_mb: int
+    step_seconds: dict[str, float]
+    """The steps on the critical path. They add up to `wall_seconds`."""
+    cluster: ClusterQuote
+    notes: tuple[str, ...]
+    """Assumptions, and limits that the run may exceed."""
+    refusals: tuple[str, ...]
+    """Why `train` would refuse the job. Empty if it would run it."""
+
+
+def create_plan(job: Job, inputs: InputProfile, environment: Environment) -> Plan:
+    """Describe the run of a job that has no open setting."""
+    training = job.training
+    workers = job.workers
+    assert training.shard_count and training.round_count and workers.count and workers.memory_mb
+    prediction = predict_run(job, inputs, environment)
+    refusals = list_refusals(job, inputs, environment)
+    notes = _list_notes(job, inputs, environment, prediction)
+    if not refusals:
+        notes += list_limit_violations(job, inputs, environment, prediction, 1.0)
+    input_bytes = sum(
+        dataset.read_bytes - dataset.part_bytes + dataset.staged_file_bytes
+        for dataset in (inputs.train, inputs.holdout)
+    )
+    cpu_seconds = prediction.cpu_seconds * LAMBDA_CPU_TIME_FACTOR
+    return Plan(
+        shard_count=training.shard_count,
+        round_count=training.round_count,
+        parameter_count=job.model.parameter_count,
+        worker_count=workers.count,
+        memory_mb=workers.memory_mb,
+        lifetime_seconds=workers.lifetime_seconds,
+        row_count=inputs.summary.row_count,
+        row_order=inputs.order.describe(),
+        wall_seconds=round(prediction.wall_seconds, 2),
+        invocation_count=prediction.usage.invocation_count,
+        requests=prediction.usage.requests,
+        cost_usd=prediction.cost,
+        peak_memory_mb=round(prediction.peak_memory_mb),
+        step_seconds={name: round(value, 3) for name, value in prediction.step_seconds.items()},
+        cluster=quote_cluster(cpu_seconds, input_bytes, job.limits.deadline_seconds),
+        notes=tuple(notes),
+        refusals=tuple(refusals),
+    )
+
+
+def _list_notes(
+    job: Job, inputs: InputProfile, environment: Environment, prediction: Prediction
+) -> list[str]:
+    notes = []
+    deadline_seconds = job.limits.deadline_seconds
+    unshared = predict_run(job, inputs, dataclasses.replace(environment, core_count=None))
+    if prediction.wall_seconds > MIN_NOTED_SLOWDOWN * unshared.wall_seconds:
+        notes.append(
+            f"{job.workers.count} emulated workers share this machine's {environment.core_count} "
+            f"cores: with enough cores, the run would take {unshared.wall_seconds:.1f} s and cost "
+            f"${unshared.cost.total:.4f}"
+        )
+    if prediction.wall_seconds > deadline_seconds:
+        notes.append(f"the run misses limits.deadline_seconds = {deadline_seconds:g}")
+    if environment.cpu_time_factor != 1:
+        notes.append(
+            f"a Lambda vCPU is assumed to need {environment.cpu_time_factor} times the CPU time "
+            "of the calibration machine; the prediction has not been checked on AWS"
+        )
+    if job.model.type == "torch":
+        notes.append(
+            "model.builder is not run: the module is assumed to cost as much as a default dcn with "
+            f"{job.model.parameter_count or ASSUMED_TORCH_PARAMETER_COUNT:,} parameters "
+            "(model.parameter_count)"
+        )
+    if environment.config.faults != "none" or environment.config.rules:
+        notes.append("the prediction excludes the faults that [emulator] injects")
+    return notes

@@ -1,0 +1,237 @@
+"""Adds the steps of a run up to its time, bill and memory."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import lru_cache
+
+from scatterfit.config.job import Job
+from scatterfit.config.model import TrainingConfig
+from scatterfit.core.billing import Cost, RequestCounts, Usage, compute_cost
+from scatterfit.core.grid import create_grid, split_evenly
+from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.planner.environment import Environment
+from scatterfit.planner.exchange import list_exchange_steps
+from scatterfit.planner.inputs import PARQUET_IMPORT_SECONDS, InputProfile
+from scatterfit.planner.models import MB, profile_model
+from scatterfit.planner.rows import RowPipeline, estimate_staging
+from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
+from scatterfit.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.protocol.control import Fleet
+from scatterfit.worker.budget import plan_memory_budget
+from scatterfit.worker.worker import EXIT_MARGIN_SECONDS
+
+MAX_MODELED_ROUND_COUNT = 12
+PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
+DIGEST_SECONDS_PER_VALUE = 1.0e-9
+EVALUATION_BYTES = 50_000
+JOIN_SECONDS = 1.2
+"""The sequential requests of a successor: spec, control log, claim, manifests, rows and output."""
+
+
+@dataclass(frozen=True)
+class Prediction:
+    """A run without faults."""
+
+    wall_seconds: float
+    usage: Usage
+    peak_memory_mb: float
+    fleet_memory_mb: float
+    """That of all workers on one machine, which share the pages of their libraries."""
+    task_seconds: float
+    """The time of the longest task, which a successor would have to repeat."""
+    start_seconds: float
+    """The time in which a successor loads its kernels and a version."""
+    step_seconds: dict[str, float]
+    """The critical path, summed over the rounds."""
+    cpu_seconds: float
+    """The CPU time for the rows alone: to parse, train and evaluate."""
+
+    @property
+    def cost(self) -> Cost:
+        return compute_cost(self.usage)
+
+    def compute_min_lifetime(self, factor: float = 1.0) -> float:
+        """Return the lifetime for a start and a task, and for two tasks. `factor` scales each."""
+        work_seconds = factor * (self.start_seconds + self.task_seconds)
+        return max(
+            JOIN_SECONDS + work_seconds + EXIT_MARGIN_SECONDS, 2 * factor * self.task_seconds
+        )
+
+
+def predict_run(job: Job, inputs: InputProfile, environment: Environment) -> Prediction:
+    """Predict the run of a job that has no open setting."""
+    return _RunModel(job, inputs, environment).create_prediction()
+
+
+@lru_cache(maxsize=64)
+def _group_rounds(training: TrainingConfig) -> list[tuple[int, float]]:
+    """Return groups of consecutive rounds: their count and their mean fraction of the input."""
+    assert training.round_count and training.shard_count
+    groups = split_evenly(training.round_count, min(training.round_count, MAX_MODELED_ROUND_COUNT))
+    sizes = [
+        float(sum(end - start for start, end in list_shard_intervals(training, index + 1, 0)))
+        for index in range(training.round_count)
+    ]
+    return [(len(g), training.shard_count * sum(sizes[g.start : g.stop]) / len(g)) for g in groups]
+
+
+class _RunModel:
+    def __init__(self, job: Job, inputs: InputProfile, environment: Environment) -> None:
+        shard_count = job.training.shard_count
+        workers = job.workers
+        assert shard_count and workers.count and workers.memory_mb
+        worker_count = min(workers.count, environment.config.concurrency_quota)
+        self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
+        self._job = job
+        self._inputs = inputs
+        self._grid = create_grid(shard_count)
+        self._fleet = FleetModel(environment, self._limits, self._grid)
+        self._budget = plan_memory_budget(job, self._fleet.worker_shard_count, workers.memory_mb)
+        self._model = model = profile_model(job, inputs.summary, environment.has_cuda_libraries)
+        self._rounds = _group_rounds(job.training)
+        self._max_fraction = max(fraction for _, fraction in self._rounds)
+        self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
+        self._pipeline = RowPipeline(
+            self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
+        )
+        self._import_seconds = model.import_seconds
+        self._import_seconds += inputs.train.has_parquet_files * PARQUET_IMPORT_SECONDS
+        self._launch = self._fleet.estimate_launch(self._import_seconds)
+        fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
+        self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 2)
+        version_size = model.hash_bucket_count * model.stored_value_size
+        self._load = self._fleet.estimate_read(
+            "load version", worker_count, shard_count, version_size
+        )
+        self._steps: list[tuple[int, Step]] = []
+        """Each step of the critical path, and how often it occurs."""
+
+    def create_prediction(self) -> Prediction:
+        self._add_start()
+        self._add_rounds()
+        self._add_evaluation()
+        handover_count, overlap_seconds = self._add_handovers()
+        step_seconds: dict[str, float] = defaultdict(float)
+        for count, step in self._steps:
+            if count and step.seconds:
+                step_seconds[step.name] += count * step.seconds
+        fleet = self._fleet
+        train = self._inputs.train
+        holdout = self._inputs.holdout
+        cpu_seconds = train.parse_seconds + train.row_count * self._model.train_seconds_per_row
+        cpu_seconds = cpu_seconds * self._job.training.epoch_count + train.staging_seconds
+        cpu_seconds += holdout.row_count * self._model.evaluation_seconds_per_row
+        fractions = [fraction for count, fraction in self._rounds for _ in range(min(count, 4))]
+        peak_bytes = estimate_peak_bytes(
+            self._model, train, self._max_payloads, fleet, self._budget, fractions
+        )
+        private_bytes = peak_bytes - self._model.runtime_bytes / 2
+        return Prediction(
+            wall_seconds=self._sum_seconds(),
+            usage=self._sum_usage(handover_count, overlap_seconds),
+            peak_memory_mb=peak_bytes / MB,
+            fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
+            task_seconds=self._estimate_task_seconds(),
+            start_seconds=fleet.estimate_cpu_time(self._import_seconds)
+            + sum_seconds([self._creation, self._load]),
+            step_seconds=dict(step_seconds),
+            cpu_seconds=cpu_seconds + holdout.parse_seconds + holdout.staging_seconds,
+        )
+
+    def _add_steps(self, steps: list[Step], count: int = 1) -> None:
+        self._steps += ((count, step) for step in steps)
+
+    def _sum_seconds(self) -> float:
+        return sum(count * step.seconds for count, step in self._steps)
+
+    def _add_start(self) -> None:
+        fleet = self._fleet
+        datasets = (self._inputs.train, self._inputs.holdout)
+        staging = [estimate_staging(fleet, d) for d in datasets if d.staging_unit_count]
+        if staging:
+            staging.append(fleet.estimate_write("stage", fleet.shard_count, 0))
+            staging.append(fleet.estimate_commit(fleet.shard_count))
+        creation = [self._creation] + [self._load] * (self._job.warm_start_run is not None)
+        self._add_steps([self._launch, *staging, *self._pipeline.prefetch_during(creation)])
+
+    def _add_rounds(self) -> None:
+        model = self._model
+        inputs = self._inputs
+        for count, fraction in self._rounds:
+            payloads = estimate_payloads(model, inputs, self._grid, fraction)
+            exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
+            for repeat_count in (1, count - 1)[: min(count, 2)]:
+                rows = self._pipeline.consume_rows(
+                    "train", inputs.train, fraction, model.train_seconds_per_row
+                )
+                self._add_steps([rows, *self._pipeline.prefetch_during(exchange)], repeat_count)
+
+    def _add_evaluation(self) -> None:
+        """The run ends with the write of its result, which no worker has to read."""
+        fleet = self._fleet
+        model = self._model
+        count = self._grid.shard_count
+        row_seconds = model.evaluation_seconds_per_row
+        digest_seconds = model.hash_bucket_count * model.value_count * DIGEST_SECONDS_PER_VALUE
+        self._add_steps(
+            [
+                self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds),
+                fleet.estimate_computation("evaluate", digest_seconds),
+                fleet.estimate_write("evaluate", count, EVALUATION_BYTES),
+                fleet.estimate_read("commit", 1, count, count * EVALUATION_BYTES),
+                fleet.estimate_write("commit", 1, 0),
+            ]
+        )
+
+    def _add_handovers(self) -> tuple[int, float]:
+        """Return how often each worker hands over, and how long two invocations overlap.
+
+        A successor starts beside its predecessor, but has neither its slices nor its rows.
+        """
+        fleet = self._fleet
+        lifetime_seconds = self._limits.lifetime_seconds
+        round_seconds = self._sum_seconds() / sum(count for count, _ in self._rounds)
+        start_seconds = sum_seconds([self._launch, self._creation, self._load])
+        overlap_seconds = min(start_seconds + min(round_seconds, 10) / 2, lifetime_seconds / 2)
+        lead_seconds = min(2 * overlap_seconds + 2, lifetime_seconds / 2)
+        count = math.floor(self._sum_seconds() / (lifetime_seconds - lead_seconds))
+        slice_bytes = self._max_payloads.version_bytes / fleet.shard_count
+        slices = fleet.estimate_read("handover", fleet.shard_count, 1, slice_bytes)
+        get_count = slices.get_count + self._launch.get_count + self._load.get_count
+        put_count = 4 * self._limits.worker_count
+        self._add_steps([slices._replace(get_count=get_count, put_count=put_count)], count)
+        return count, overlap_seconds
+
+    def _estimate_task_seconds(self) -> float:
+        """Staging resumes from checkpoints, so the longest task is a contribution or a slice."""
+        fleet = self._fleet
+        train = self._inputs.train
+        payloads = self._max_payloads
+        share = self._max_fraction / fleet.shard_count
+        row_seconds = max(
+            fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),
+            fleet.estimate_transfer_time(share * train.read_bytes * train.download_factor),
+        )
+        return max(
+            row_seconds + fleet.estimate_transfer_time(payloads.contribution_bytes),
+            fleet.estimate_transfer_time(payloads.version_bytes / fleet.shard_count),
+        )
+
+    def _sum_usage(self, handover_count: int, overlap_seconds: float) -> Usage:
+        limits = self._limits
+        bucket_count = self._fleet.environment.config.bucket_count
+        worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
+        round_count = sum(count for count, _ in self._rounds)
+        requests = RequestCounts(
+            put=round(sum(count * step.put_count for count, step in self._steps)),
+            get=round(sum(count * step.get_count for count, step in self._steps)),
+            list=3 * bucket_count + 2,  # The final sweep.
+            delete=round_count * min(bucket_count, self._grid.shard_count),
+        )
+        return Usage(
+            requests,
+            stored_bytes=round(sum(count * step.stored_bytes for count, step in self._steps)),
+            invocation_count=limits.worker_count * (1 + handover_count),
+            gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
+        )

@@ -1,0 +1,116 @@
+"""The payloads of a round and the memory of a worker, from the hash buckets that rows touch."""
+
+import math
+from dataclasses import dataclass
+
+from scatterfit.core.grid import Grid
+from scatterfit.data.staging.shards import BYTES_PER_LIFETIME_SECOND, PART_SIZE
+from scatterfit.planner.inputs import DatasetProfile, InputProfile
+from scatterfit.planner.models import ModelProfile
+from scatterfit.planner.steps import FleetModel
+from scatterfit.worker.budget import MemoryBudget
+from scatterfit.worker.prefetch import MAX_PENDING_BYTES
+from scatterfit.worker.rounds.round import PREFETCHED_ROUND_COUNT
+
+RELATIVE_ERROR = 1.75
+"""The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
+UNREUSED_FRACTION = 0.25
+"""The part of the memory that staging frees and the rounds cannot reuse."""
+PARQUET_RUNTIME_BYTES = 120 * 2**20
+"""pyarrow's libraries and the pages that it is decoding."""
+STAGING_PART_COUNT = 9
+"""The memory of a staging task, in parts: its batches, their copies and the uploads."""
+
+
+@dataclass(frozen=True)
+class Payloads:
+    """The sizes of one round. All counts but the first are numbers of hash buckets."""
+
+    task_row_count: float
+    touched_count: float
+    """Those of one shard."""
+    reported_count: float
+    summed_count: float
+    """Those that a shard group reports."""
+    changed_count: float
+    contribution_bytes: float
+    partial_sum_bytes: float
+    """All partial sums of a shard group, or 0 with one level."""
+    delta_bytes: float
+    """All deltas."""
+    version_bytes: float
+    """All slices, with their deltas."""
+
+
+def estimate_payloads(
+    model: ModelProfile, inputs: InputProfile, grid: Grid, fraction: float
+) -> Payloads:
+    """Return the sizes of a round that trains on `fraction` of the input."""
+    row_count = inputs.train.row_count
+    hash_bucket_count = model.hash_bucket_count
+    encoding = model.encoding
+    task_row_count = fraction * row_count / grid.shard_count
+
+    def count_hash_buckets(row_count: float, probability: float = 1.0) -> float:
+        feature_count = probability * inputs.skew.estimate_feature_count(row_count)
+        return -hash_bucket_count * math.expm1(-feature_count / hash_bucket_count)
+
+    probability = 1.0
+    if encoding.is_quantized and encoding.sampling_threshold:
+        rate = inputs.summary.positive_rate
+        error = min(rate, 1 - rate) * RELATIVE_ERROR
+        probability = -math.expm1(-error / encoding.sampling_threshold)
+    reported_count = count_hash_buckets(task_row_count, probability)
+    summed_count = count_hash_buckets(task_row_count * len(grid.shard_groups[0]), probability)
+    changed_count = count_hash_buckets(fraction * row_count)
+    if encoding.is_quantized:  # A residual keeps a hash bucket in the deltas of later rounds.
+        changed_count = min(
+            count_hash_buckets(row_count / 2), encoding.delta_row_fraction * hash_bucket_count
+        )
+    delta_bytes = changed_count * model.delta_size + model.dense_bytes
+    return Payloads(
+        task_row_count=task_row_count,
+        touched_count=count_hash_buckets(task_row_count),
+        reported_count=reported_count,
+        summed_count=summed_count,
+        changed_count=changed_count,
+        contribution_bytes=reported_count * model.report_size + model.dense_bytes,
+        partial_sum_bytes=(summed_count * model.report_size + model.dense_bytes)
+        * grid.is_two_level,
+        delta_bytes=delta_bytes,
+        version_bytes=hash_bucket_count * model.version_size + 2 * model.dense_bytes + delta_bytes,
+    )
+
+
+def estimate_peak_bytes(
+    model: ModelProfile,
+    train: DatasetProfile,
+    payloads: Payloads,
+    fleet: FleetModel,
+    budget: MemoryBudget,
+    round_fractions: list[float],
+) -> float:
+    """Return the peak resident size of a worker, given the `payloads` of the largest round."""
+    count = fleet.worker_shard_count
+    concurrent_count = min(count, budget.merge_count)
+    planned_fraction = sum(sorted(round_fractions)[-1 - PREFETCHED_ROUND_COUNT :])
+    planned_bytes = planned_fraction * train.read_bytes * count / fleet.shard_count
+    buffered_bytes = min(planned_bytes, budget.prefetch_bytes)
+    row_bytes = buffered_bytes * train.row_count * train.record_size / train.read_bytes
+    row_bytes += 2 * train.resident_bytes  # Loading holds the chunks and their concatenation.
+    row_bytes += min(planned_bytes, 2 * MAX_PENDING_BYTES)
+    replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
+    # A merge overwrites its slice. It copies one that also has dense parameters.
+    copy_count = min(count, budget.cached_count + concurrent_count)
+    copy_count += concurrent_count * (model.dense_bytes > 0)
+    slice_bytes = (payloads.version_bytes - payloads.delta_bytes) / fleet.shard_count * copy_count
+    training_bytes = payloads.touched_count * model.touched_size + payloads.contribution_bytes
+    merge_bytes = concurrent_count * payloads.contribution_bytes + payloads.delta_bytes
+    part_size = min(PART_SIZE, fleet.fleet.lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
+    staging_bytes = min(
+        STAGING_PART_COUNT * part_size, 4 * train.part_bytes * train.max_unit_fraction
+    )
+    round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
+    smaller, larger = sorted((round_bytes, staging_bytes))
+    runtime_bytes = model.runtime_bytes + train.has_parquet_files * PARQUET_RUNTIME_BYTES
+    return runtime_bytes + larger + UNREUSED_FRACTION * smaller

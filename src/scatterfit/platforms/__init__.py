@@ -1,0 +1,1 @@
+"""Where runs execute: on AWS or on the local emulator."""

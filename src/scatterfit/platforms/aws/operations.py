@@ -1,0 +1,87 @@
+"""The Python API that sets up and removes a platform on AWS."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import botocore.session
+import msgspec
+import tomli_w
+from botocore.exceptions import BotoCoreError, ClientError
+
+from scatterfit.config.job import Job, JobSource, convert_table, list_patterns, load_job_template
+from scatterfit.config.platform import PlatformConfig, check_function_exists
+from scatterfit.errors import DeploymentError, InvalidJobError
+from scatterfit.nightly.operations import schedule
+from scatterfit.platforms.aws.settings import DEFAULT_NAME, Deployment
+from scatterfit.platforms.aws.stack import Stack
+from scatterfit.platforms.aws.template import create_template
+
+DEFAULT_PLATFORM_PATH = Path("platform.toml")
+
+
+def deploy(
+    deployment: Deployment,
+    platform_path: str | os.PathLike[str] = DEFAULT_PLATFORM_PATH,
+    jobs: Sequence[JobSource] = (),
+) -> PlatformConfig:
+    """Create or update the stack, write the platform file, and schedule `jobs`.
+
+    Invalid settings, and a job that the stack could not run, are refused before any request.
+    """
+    deployment = convert_table(msgspec.to_builtins(deployment), Deployment, "deploy")
+    platform = deployment.get_platform()
+    loaded_jobs = [load_job_template(job) for job in jobs]
+    for job in loaded_jobs:
+        _check_job(deployment, job)
+    if Path(platform_path).is_dir() or not os.access(Path(platform_path).parent, os.W_OK):
+        raise InvalidJobError(f"{platform_path}: the platform file cannot be written there")
+    with _open_stack(deployment.name, platform.store.region) as stack:
+        stack.apply_template(create_template(deployment))
+    Path(platform_path).write_text(_format_platform(platform), encoding="utf-8")
+    for job in loaded_jobs:
+        schedule(job, platform=platform)
+    return platform
+
+
+def remove_deployment(name: str = DEFAULT_NAME, region: str | None = None) -> None:
+    """Delete the functions, roles and watchdog schedule. The buckets and their models stay."""
+    with _open_stack(name, region) as stack:
+        stack.delete()
+
+
+def _create_client(region: str | None) -> Any:
+    return botocore.session.get_session().create_client("cloudformation", region_name=region)
+
+
+@contextmanager
+def _open_stack(name: str, region: str | None) -> Iterator[Stack]:
+    try:
+        yield Stack(_create_client(region), name)
+    except (BotoCoreError, ClientError) as error:
+        # The message of a signature error repeats the session token after line 1.
+        raise DeploymentError(f"stack {name}: " + str(error).partition("\n")[0]) from None
+
+
+def _check_job(deployment: Deployment, job: Job) -> None:
+    if job.schedule is None or job.date is not None:
+        raise InvalidJobError(f"job {job.name} needs a [schedule] table and no `date` key")
+    platform = deployment.get_platform()
+    memory_mb = job.workers.memory_mb or platform.function.memory_sizes_mb[0]
+    check_function_exists(platform.function, memory_mb, job.workers.lifetime_seconds)
+    locations = (*deployment.log_locations, *(f"s3://{name}" for name in platform.store.buckets))
+    for pattern in list_patterns(job.data.train) + list_patterns(job.data.holdout):
+        if not any(f"{pattern}/".startswith(url.rstrip("/") + "/") for url in locations):
+            raise InvalidJobError(f"job {job.name} reads {pattern}, which is outside all --logs")
+
+
+def _format_platform(platform: PlatformConfig) -> str:
+    tables = {"store": platform.store, "function": platform.function}
+    return tomli_w.dumps(
+        {
+            name: {key: value for key, value in msgspec.to_builtins(table).items() if value}
+            for name, table in tables.items()
+        }
+    )

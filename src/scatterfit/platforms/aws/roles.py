@@ -1,0 +1,62 @@
+"""The IAM roles of the functions and of the schedule."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from scatterfit.platforms.aws.settings import Deployment
+
+Json = dict[str, Any]
+
+DELETABLE_PREFIXES = ("runs/", "active/")
+"""Outside these, notably in the registry, the functions cannot delete."""
+
+
+def get_arn(logical_id: str) -> Json:
+    return {"Fn::GetAtt": [logical_id, "Arn"]}
+
+
+def create_function_role(deployment: Deployment, function_names: Iterable[str]) -> Json:
+    buckets = [f"arn:aws:s3:::{name}" for name in deployment.get_platform().store.buckets]
+    logs = [url.removeprefix("s3://").rstrip("/") for url in deployment.log_locations]
+    log_buckets = sorted({f"arn:aws:s3:::{path.partition('/')[0]}" for path in logs})
+    log_objects = {f"{path}/*" for path in logs} | {path for path in logs if "/" in path}
+    # The functions depend on this role, so it cannot refer to their Arn attributes.
+    function_arn = "arn:aws:lambda:${AWS::Region}:${AWS::AccountId}:function:"
+    deletable = [f"{buckets[0]}/{prefix}*" for prefix in DELETABLE_PREFIXES]
+    resources_by_actions: dict[tuple[str, ...], list[Any]] = {
+        # Without ListBucket on the whole bucket, a missing key gives 403 instead of 404.
+        ("s3:ListBucket",): buckets + log_buckets,
+        ("s3:GetObject", "s3:PutObject"): [f"{bucket}/*" for bucket in buckets],
+        ("s3:DeleteObject",): deletable + [f"{bucket}/runs/*" for bucket in buckets[1:]],
+        ("s3:GetObject",): [f"arn:aws:s3:::{path}" for path in sorted(log_objects)],
+        ("kms:Decrypt",): list(deployment.kms_key_arns),
+        ("lambda:InvokeFunction",): [{"Fn::Sub": function_arn + name} for name in function_names],
+        ("logs:CreateLogStream", "logs:PutLogEvents"): [get_arn("LogGroup")],
+    }
+    return _create_role({"Principal": {"Service": "lambda.amazonaws.com"}}, resources_by_actions)
+
+
+def create_schedule_role(function_id: str) -> Json:
+    trust = {
+        "Principal": {"Service": "scheduler.amazonaws.com"},
+        "Condition": {"StringEquals": {"aws:SourceAccount": {"Ref": "AWS::AccountId"}}},
+    }
+    return _create_role(trust, {("lambda:InvokeFunction",): [get_arn(function_id)]})
+
+
+def _create_role(trust: Json, resources_by_actions: dict[tuple[str, ...], list[Any]]) -> Json:
+    def create_policy(statements: list[Json]) -> Json:
+        return {"Version": "2012-10-17", "Statement": [{"Effect": "Allow"} | s for s in statements]}
+
+    statements = [
+        {"Action": list(actions), "Resource": resources}
+        for actions, resources in resources_by_actions.items()
+        if resources
+    ]
+    return {
+        "Type": "AWS::IAM::Role",
+        "Properties": {
+            "AssumeRolePolicyDocument": create_policy([{"Action": "sts:AssumeRole"} | trust]),
+            "Policies": [{"PolicyName": "scatterfit", "PolicyDocument": create_policy(statements)}],
+        },
+    }

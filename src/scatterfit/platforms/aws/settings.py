@@ -1,0 +1,80 @@
+"""What to deploy, and the names that follow from it without a call to AWS."""
+
+import re
+from typing import Annotated
+
+import msgspec
+
+from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
+from scatterfit.config.section import ConfigSection
+
+DEFAULT_NAME = "scatterfit"
+DEFAULT_BUCKET_COUNT = 8
+DEFAULT_MEMORY_SIZES_MB = (1769, 3008)
+DEFAULT_LIFETIMES_SECONDS = (900,)
+MAX_FUNCTION_COUNT = 12
+"""The template must fit CloudFormation's 51,200 bytes, and the role's policy IAM's 10,240."""
+
+_IMAGE_URI = re.compile(
+    r"(?P<account>\d{12})\.dkr\.ecr\.(?P<region>[a-z]{2}-[a-z]+-\d)\.amazonaws\.com/"
+    r"[a-z0-9._/-]+(:[\w.-]+|@sha256:[0-9a-f]{64})"
+)
+_LOG_LOCATION = re.compile(r"s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[^*?${}\x00-\x1f]*)?")
+_KMS_KEY_ARN = r"\Aarn:aws:kms:[a-z0-9-]+:\d{12}:key/[a-z0-9-]+\Z"
+
+
+class Deployment(ConfigSection, frozen=True, kw_only=True):
+    """The settings of `scatterfit deploy`."""
+
+    image: str
+    """The URI of the worker image in ECR. Its region is the region of the stack."""
+    name: Annotated[str, msgspec.Meta(pattern=r"\A[a-z][a-z0-9-]{0,23}\Z")] = DEFAULT_NAME
+    """The name of the stack, and the prefix of its buckets and functions."""
+    log_locations: tuple[str, ...] = ()
+    """The s3:// buckets, directories or objects that workers may read."""
+    kms_key_arns: tuple[Annotated[str, msgspec.Meta(pattern=_KMS_KEY_ARN)], ...] = ()
+    """The keys that encrypt the logs, if they use SSE-KMS."""
+    bucket_count: Annotated[int, msgspec.Meta(ge=1, le=24)] = DEFAULT_BUCKET_COUNT
+    memory_sizes_mb: tuple[Annotated[int, msgspec.Meta(ge=128, le=10240)], ...] = (
+        DEFAULT_MEMORY_SIZES_MB
+    )
+    lifetimes_seconds: tuple[Annotated[int, msgspec.Meta(ge=1, le=900)], ...] = (
+        DEFAULT_LIFETIMES_SECONDS
+    )
+    """There is one function for each pair of a memory size and a lifetime."""
+
+    def __post_init__(self) -> None:
+        self._parse_image()
+        for location in self.log_locations:
+            if not _LOG_LOCATION.fullmatch(location):
+                raise ValueError(
+                    f"log location {location!r} must be s3://BUCKET or s3://BUCKET/DIRECTORY, "
+                    "without wildcards or templates"
+                )
+        count = len(set(self.memory_sizes_mb)) * len(set(self.lifetimes_seconds))
+        if not 1 <= count <= MAX_FUNCTION_COUNT:
+            raise ValueError(
+                f"memory_sizes_mb and lifetimes_seconds give {count} functions, "
+                f"expected 1 to {MAX_FUNCTION_COUNT}"
+            )
+
+    def get_platform(self) -> PlatformConfig:
+        """Return the platform. Bucket names are static, so a later stack can import them."""
+        account, region = self._parse_image()
+        buckets = (f"{self.name}-{account}-{region}-{index}" for index in range(self.bucket_count))
+        return PlatformConfig(
+            store=StoreConfig(buckets=tuple(buckets), region=region),
+            function=FunctionConfig(
+                name=f"{self.name}-worker",
+                memory_sizes_mb=tuple(sorted(set(self.memory_sizes_mb))),
+                lifetimes_seconds=tuple(sorted(set(self.lifetimes_seconds))),
+            ),
+        )
+
+    def _parse_image(self) -> tuple[str, str]:
+        if (match := _IMAGE_URI.fullmatch(self.image)) is None:
+            raise ValueError(
+                f"image {self.image!r} must be ACCOUNT.dkr.ecr.REGION.amazonaws.com/REPOSITORY "
+                "followed by :TAG or @sha256:DIGEST"
+            )
+        return match["account"], match["region"]

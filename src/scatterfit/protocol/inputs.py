@@ -1,0 +1,75 @@
+"""The input files of a run in the store. Imports no kernel."""
+
+import msgspec
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.rows import InputFile
+from scatterfit.data.dataset import Dataset
+from scatterfit.errors import (
+    InputUnavailableError,
+    ObjectChangedError,
+    StoreUnavailableError,
+)
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.visibility import wait_briefly
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+
+
+class Inputs(msgspec.Struct, frozen=True):
+    """The content of `RunSpec.inputs`."""
+
+    train: Dataset
+    holdout: Dataset | None
+
+    def list_datasets(self) -> list[Dataset]:
+        return [self.train, *filter(None, [self.holdout])]
+
+
+async def read_input_range(client: StoreClient, file: InputFile, start: int, end: int) -> Buffer:
+    """Read from the version of `file` that the spec froze, or raise `InputUnavailableError`."""
+
+    async def read_once() -> Buffer:
+        location = Location(file.bucket, file.key)
+        try:
+            data = await wait_briefly(
+                lambda: client.get_confirmed(location, range(start, end), if_match=file.etag)
+            )
+        except ObjectChangedError:
+            raise InputUnavailableError(f"{file.name}: the file changed during the run") from None
+        if data is None:
+            raise InputUnavailableError(f"{file.name}: the file was deleted during the run")
+        if len(data) != end - start:
+            raise StoreUnavailableError(f"{file.name}: the store returned a truncated body")
+        return data
+
+    return await client.retry(read_once)
+
+
+class StoreInputStorage:
+    """An `InputStorage` whose calls, made from threads, run on the event loop of `bridge`."""
+
+    def __init__(self, client: StoreClient, keys: KeyLayout, bridge: ThreadBridge) -> None:
+        self._client = client
+        self._keys = keys
+        self._bridge = bridge
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        return self._bridge.run(read_input_range(self._client, file, start, end))
+
+    def read_part(self, name: str, start: int, end: int) -> Buffer:
+        client = self._client
+        location = self._keys.get_part(name)
+        return self._bridge.run(
+            wait_until_visible(
+                client, lambda: client.get(location, range(start, end)), location.key
+            )
+        )
+
+    def find_part(self, name: str) -> Buffer | None:
+        return self._bridge.run(self._client.get(self._keys.get_part(name)))
+
+    def write_part(self, name: str, data: Buffer) -> None:
+        self._bridge.run(self._client.create(self._keys.get_part(name), data))

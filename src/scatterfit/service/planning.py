@@ -1,0 +1,36 @@
+"""The Python API that plans jobs."""
+
+from contextlib import ExitStack
+
+from scatterfit.config.job import Job, JobSource, load_job
+from scatterfit.core.concurrency import run_coroutine
+from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
+from scatterfit.planner.environment import Environment, describe_environment
+from scatterfit.planner.plans import Plan, create_plan
+from scatterfit.service.connection import Connection, PlatformSource, find_platform, open_connection
+from scatterfit.service.defaults import resolve_job
+from scatterfit.service.inputs import has_store_input, inspect_inputs
+
+
+def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
+    """Predict the run of `job`. Nothing is written or invoked.
+
+    Only s3:// input and warm starts need a store. An invalid job or input raises as in `train`,
+    and a job that `train` would refuse for its limits has `refusals`.
+    """
+    job = load_job(job)
+    environment = describe_environment(find_platform(platform, job), job.emulator)
+    with ExitStack() as stack:
+        connection = None
+        if has_store_input(job) or may_warm_start(job):
+            connection = stack.enter_context(open_connection(platform, job))
+        return run_coroutine(_compute_plan(job, connection, environment))
+
+
+async def _compute_plan(job: Job, connection: Connection | None, environment: Environment) -> Plan:
+    client = connection.client if connection else None
+    inputs = await inspect_inputs(job, client)
+    if connection is not None:
+        job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
+    job, profile = await resolve_job(job, inputs, client, environment)
+    return create_plan(job, profile, environment)

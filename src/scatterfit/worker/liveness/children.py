@@ -1,0 +1,37 @@
+"""The invocations that a worker has started, whose deaths the platform reports to it."""
+
+import asyncio
+
+from scatterfit.core.concurrency import TaskScope
+from scatterfit.errors import FunctionError
+from scatterfit.protocol.failures import Failure
+from scatterfit.worker.runtime import Invocation, Runtime
+
+
+class Children:
+    """A report is only a shortcut: deadlines detect every death that is not reported."""
+
+    def __init__(self, runtime: Runtime, scope: TaskScope) -> None:
+        self.failed_indices: asyncio.Queue[int] = asyncio.Queue()
+        self.failures: list[Failure] = []
+        """The failures that are not stored yet."""
+        self.queued_count = 0
+        """The invocations that had to wait for the concurrency quota."""
+        self._runtime = runtime
+        self._scope = scope
+
+    async def invoke(self, invocation: Invocation) -> None:
+        """Start `invocation` in the background. If it cannot start, its index is taken over."""
+        self._scope.start(self._watch_invocation(invocation))
+
+    async def _watch_invocation(self, invocation: Invocation) -> None:
+        try:
+            failure = await self._runtime.invoke_and_watch(invocation)
+        except FunctionError as error:
+            self.failures.append(Failure("invocation", str(error)))
+            return
+        if failure is not None:
+            self.failures.append(failure)
+            self.queued_count += failure.kind == "quota"
+            if failure.kind == "invocation":
+                self.failed_indices.put_nowait(invocation.worker_index)

@@ -1,0 +1,200 @@
+"""The worker indices that an invocation serves, and how it gains and loses them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.errors import FunctionError
+from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
+from scatterfit.protocol.run import Run
+from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.liveness.children import Children
+from scatterfit.worker.runtime import Invocation, Runtime
+from scatterfit.worker.timing import Durations, Timeline
+
+REINVOCATION_DELAYS_SECONDS = (15, 45, 180, 600)
+"""An event can be dropped. It can also be queued behind a quota, so repetitions get rarer."""
+MAX_UNANSWERED_TAKEOVER_COUNT = 8
+"""More replacements that do not start indicate a quota, whose queue repetitions would lengthen."""
+
+
+class ClaimManager:
+    """A holder that is superseded finishes the current round and then releases the index."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        run: Run,
+        invocation: Invocation,
+        scope: TaskScope,
+        timeline: Timeline,
+        durations: Durations,
+        children: Children,
+    ) -> None:
+        self.claims = ClaimLog(run, invocation.launch_epoch)
+        self.own_index = invocation.worker_index
+        self.has_joined = False
+        self.held: dict[int, Claim] = {}
+        self.on_takeover: Callable[[int], None] | None = None
+        """Set while a round is serving the indices in `held`."""
+        self._children = children
+        self._claim_times: dict[int, float] = {}
+        self._superseded: set[int] = set()
+        self._is_handing_over = False
+        self._runtime = runtime
+        self._run = run
+        self._invocation = invocation
+        self._scope = scope
+        self._timeline = timeline
+        self._durations = durations
+
+    async def join(self, is_ready: bool) -> None:
+        """Claim the invocation's own index, or raise `WorkerExit` if another invocation has it.
+
+        While the index has a holder, this one claims it only if it `is_ready` to train.
+        """
+        while not self.has_joined:
+            previous = await self.claims.find_latest(self.own_index)
+            kind: ClaimKind
+            if previous is None:
+                kind = "launch"
+            elif previous.invocation_id == self._invocation.predecessor_id:
+                kind = "handover"
+            elif previous.kind == "takeover":
+                kind = "replacement"
+            else:
+                raise WorkerExit(f"invocation {previous.invocation_id} has this worker index")
+            if previous is not None and not is_ready:
+                return
+            self.has_joined = await self._claim(self.own_index, previous, kind)
+
+    async def take_over(self, worker_index: int, previous: Claim | None) -> bool:
+        """Try to serve `worker_index` until a replacement, which this starts, claims it."""
+        # A claim that is written while the round ends must not be forgotten.
+        return await asyncio.shield(self._scope.start(self._adopt_index(worker_index, previous)))
+
+    async def take_over_failed_children(self, max_attempt_count: int) -> None:
+        while True:
+            index = await self._children.failed_indices.get()
+            claim = await self.claims.find_latest(index)
+            is_served = claim is not None and claim.kind == "takeover"
+            if not is_served and self.get_attempt_count(claim) < max_attempt_count:
+                await self.take_over(index, claim)
+
+    async def hand_over(self, has_progressed: bool) -> None:
+        """Start the successor of this invocation."""
+        self._is_handing_over = True
+        if self.own_index in self.held:
+            invocation = replace(
+                self._create_invocation(),
+                predecessor_id=self._runtime.launcher_id,
+                has_predecessor_progressed=has_progressed,
+            )
+            claim = self.held[self.own_index]
+            await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
+
+    async def refresh(self) -> None:
+        """Learn which held indices have a newer claim."""
+        await gather(self.refresh_index(index) for index in self.list_current_indices())
+
+    def list_current_indices(self) -> list[int]:
+        return [index for index in self.held if index not in self._superseded]
+
+    def release_superseded(self) -> None:
+        """Raise `WorkerExit` if no index remains."""
+        self.held = {index: self.held[index] for index in self.list_current_indices()}
+        self._superseded.clear()
+        if self.has_joined and not self.held:
+            raise WorkerExit("handed over" if self._is_handing_over else "superseded")
+
+    async def write_heartbeats(self, heartbeat: Heartbeat) -> None:
+        now = get_monotonic_time()
+        heartbeats = {
+            index: replace(
+                heartbeat,
+                claim_attempt=claim.attempt,
+                claim_age_seconds=now - self._claim_times[index],
+            )
+            for index, claim in self.held.items()
+        }
+        await gather(self.claims.write_heartbeat(*item) for item in heartbeats.items())
+
+    def get_attempt_count(self, previous: Claim | None) -> int:
+        """Return how many attempts on the index of `previous` have failed in the open round."""
+        if previous is None or previous.round_index < self._run.get_open_round_index():
+            return 0
+        return previous.round_attempt_count
+
+    async def refresh_index(self, worker_index: int) -> bool:
+        """Return whether this invocation still has the last claim of `worker_index`."""
+        latest = await self.claims.find_latest(worker_index)
+        while latest is not None and latest.invocation_id != self._runtime.launcher_id:
+            is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
+            if not is_spurious_takeover or self._is_handing_over:
+                self._superseded.add(worker_index)
+                return False
+            await self._claim(worker_index, latest, "reclaim")
+            latest = await self.claims.find_latest(worker_index)
+        return True
+
+    async def _adopt_index(self, worker_index: int, previous: Claim | None) -> bool:
+        if not await self._claim(worker_index, previous, "takeover"):
+            return False
+        invocation = replace(self._create_invocation(), worker_index=worker_index)
+        claim = self.held[worker_index]
+        self._scope.start(self._invoke_until_superseded(self._children.invoke, invocation, claim))
+        if self.on_takeover is not None:
+            self.on_takeover(worker_index)
+        return True
+
+    async def _claim(self, worker_index: int, previous: Claim | None, kind: ClaimKind) -> bool:
+        is_sound_handover = kind == "handover" and self._invocation.has_predecessor_progressed
+        is_first_attempt = kind == "reclaim" or is_sound_handover
+        claim = Claim(
+            worker_index=worker_index,
+            attempt=0 if previous is None else previous.attempt + 1,
+            invocation_id=self._runtime.launcher_id,
+            kind=kind,
+            time=self._runtime.get_wall_time(),
+            round_index=self._run.get_open_round_index(),
+            round_attempt_count=1 if is_first_attempt else self.get_attempt_count(previous) + 1,
+        )
+        start_time = get_monotonic_time()
+        has_won = await self.claims.create(claim)
+        if has_won:
+            self._claim_times[worker_index] = start_time
+            self.held[worker_index] = claim
+            self._superseded.discard(worker_index)
+        return has_won
+
+    def _create_invocation(self) -> Invocation:
+        return Invocation(
+            run_id=self._invocation.run_id,
+            fleet=self._invocation.fleet,
+            launch_epoch=self._invocation.launch_epoch,
+            replay=self._invocation.replay,
+            worker_index=self.own_index,
+            budget_usd=self._invocation.budget_usd,
+            durations=self._durations.summarize(),
+            elapsed_seconds=self._invocation.elapsed_seconds + self._timeline.get_elapsed_seconds(),
+        )
+
+    async def _invoke_until_superseded(
+        self, invoke: Callable[[Invocation], Awaitable[None]], invocation: Invocation, claim: Claim
+    ) -> None:
+        index = claim.worker_index
+        waited_seconds = 0.0
+        for delay in REINVOCATION_DELAYS_SECONDS:
+            elapsed_seconds = invocation.elapsed_seconds + waited_seconds
+            is_quota_reached = len(self.held) > MAX_UNANSWERED_TAKEOVER_COUNT
+            try:
+                if not (waited_seconds and claim.kind == "takeover" and is_quota_reached):
+                    await invoke(replace(invocation, elapsed_seconds=elapsed_seconds))
+            except FunctionError:
+                delay = REINVOCATION_DELAYS_SECONDS[0]
+            await asyncio.sleep(delay)
+            waited_seconds += delay
+            if self.held.get(index) != claim or index in self._superseded:
+                return

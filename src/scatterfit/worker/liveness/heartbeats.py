@@ -1,0 +1,78 @@
+"""Signs of life between commits. Rounds of a few seconds write none."""
+
+import asyncio
+
+from scatterfit.protocol.claims import Heartbeat
+from scatterfit.protocol.run import Run
+from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.liveness.supervisor import MIN_BUSY_TIMEOUT_SECONDS, Supervisor
+from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
+from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.timing import Progress
+
+MAX_ADVANCING_ATTEMPT_COUNT = 3
+"""The first attempt, a takeover and its replacement. Later attempts postpone no stall."""
+
+
+class HeartbeatWriter:
+    def __init__(
+        self,
+        runtime: Runtime,
+        run: Run,
+        supervisor: Supervisor,
+        claim_manager: ClaimManager,
+        progress: Progress,
+    ) -> None:
+        self._runtime = runtime
+        self._run = run
+        self._supervisor = supervisor
+        self._claim_manager = claim_manager
+        self._progress = progress
+        self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
+
+    async def write_task_heartbeats(self) -> None:
+        """Show that a long task is alive."""
+        while True:
+            busy_seconds = self._progress.get_busy_seconds()
+            if not self._progress.busy_count:
+                await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
+            elif busy_seconds < FIRST_HEARTBEAT_SECONDS:
+                await asyncio.sleep(FIRST_HEARTBEAT_SECONDS - busy_seconds + 0.01)
+            else:
+                interval = max(FIRST_HEARTBEAT_SECONDS, busy_seconds / 4)
+                interval = min(interval, self._max_interval_seconds)
+                await self._write_heartbeat(interval)
+                await asyncio.sleep(interval)
+
+    async def write_round_heartbeats(self) -> None:
+        """Show that a long series of short tasks, such as the merges of many shards, advances."""
+        progress = self._progress
+        while True:
+            round_index = self._run.get_open_round_index()
+            task_count = progress.finished_task_count
+            await asyncio.sleep(self._max_interval_seconds)
+            is_same_round = self._run.get_open_round_index() == round_index
+            is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
+            if is_same_round and progress.finished_task_count > task_count and not is_long_task:
+                # This is for the watchdog. A longer stated interval would delay a takeover.
+                await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
+
+    async def _write_heartbeat(self, interval_seconds: float) -> None:
+        claim_manager = self._claim_manager
+        progress = self._progress
+        restart_count = self._supervisor.control.get_restart_count(self._run.get_open_round_index())
+        attempt_count = max(
+            map(claim_manager.get_attempt_count, claim_manager.held.values()), default=0
+        )
+        is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
+        is_retry = attempt_count > 1 or restart_count > 0
+        is_advancing = not is_failing and (progress.has_started_task or not is_retry)
+        is_blocked = self._run.client.get_retried_error() is not None
+        heartbeat = Heartbeat(
+            self._runtime.get_wall_time(),
+            interval_seconds,
+            idle_seconds=progress.idle_seconds if is_advancing else None,
+            is_retry=is_retry,
+            is_computing=not is_blocked and progress.idle_seconds < MIN_BUSY_TIMEOUT_SECONDS,
+        )
+        await claim_manager.write_heartbeats(heartbeat)

@@ -1,0 +1,137 @@
+"""The worker's view of the control log, and the limits that end a run or an invocation."""
+
+import asyncio
+from typing import NoReturn
+
+from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.errors import DamagedVersionError
+from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.launch import relaunch_fleet
+from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
+from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.replay import plan_next_replay, read_replay_view
+from scatterfit.protocol.run import Run
+from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.runtime import Invocation, Runtime
+from scatterfit.worker.timing import Progress
+
+CORE_WORKER_COUNT = 8
+"""These workers wait for the whole stall timeout. They restart the others if the run recovers."""
+MIN_EARLY_EXIT_SECONDS = 40.0
+MIN_BUSY_TIMEOUT_SECONDS = 60.0
+MIN_PROGRESS_BYTES = 100_000
+MAX_REPLAY_ATTEMPT_COUNT = 10
+TICK_SECONDS = 0.5
+
+
+class Supervisor:
+    def __init__(
+        self,
+        runtime: Runtime,
+        run: Run,
+        invocation: Invocation,
+        control: Control,
+        progress: Progress,
+    ) -> None:
+        self.control = control
+        self.is_core_worker = invocation.worker_index < CORE_WORKER_COUNT
+        self._runtime = runtime
+        self._run = run
+        self._invocation = invocation
+        self._progress = progress
+        self.launch_time = get_monotonic_time() - invocation.elapsed_seconds
+        self._accept(control)
+        self._idle_timeout_seconds = timeout = control.limits.stall_timeout_seconds
+        if not self.is_core_worker:
+            self._idle_timeout_seconds = min(timeout, max(timeout / 3, MIN_EARLY_EXIT_SECONDS))
+        run.client.retry_timeout_seconds = self._idle_timeout_seconds
+
+    async def refresh(self) -> None:
+        """Read new control records. Raises `WorkerExit` if they end this launch."""
+        self._accept(await find_latest_control(self._run, self.control))
+
+    async def end_run(self, state: str, reason: str, is_invalid_input: bool = False) -> NoReturn:
+        """Record a final state, unless the run has changed in the meantime."""
+        while True:
+            await self._append(state=state, reason=reason, is_invalid_input=is_invalid_input)
+
+    async def stall_run(self, cause: str) -> None:
+        """End the run as stalled, unless its open round turns out to be committed."""
+        round_index = self._run.get_open_round_index()
+        await self.refresh()
+        reason = await describe_stall(self._run, self.control, cause)
+        if await self._run.read_commit(round_index) is None:
+            await self.end_run("stalled", reason)
+
+    async def start_next_generation(self, generation: int, reason: str) -> None:
+        await self.refresh()
+        if self.control.generation == generation:
+            await self._append(generation=generation + 1, reason=reason)
+
+    async def start_replay(self, error: DamagedVersionError) -> NoReturn:
+        """Replace the fleet by one that first computes the damaged version again."""
+        reason = f"version {error.version} is damaged: {error.cause}"
+        while True:
+            control = self.control
+            generation = control.generation + 1
+            replay = await plan_next_replay(self._run, control.replay, error.version, generation)
+            if replay.attempt_count > MAX_REPLAY_ATTEMPT_COUNT:
+                reason = f"{reason}, also after {MAX_REPLAY_ATTEMPT_COUNT} repairs"
+                await self.end_run("stalled", reason)
+            view = await read_replay_view(self._run, replay)
+            await self._relaunch(view, reason, replay=replay, generation=generation)
+
+    async def expand_fleet(self) -> None:
+        """Replace the workers of a long staging pass by the whole fleet."""
+        while self.control.launched_count < self.control.fleet.worker_count:
+            await self._relaunch(self._run, "staging is complete")
+
+    async def record_stalls(self) -> None:
+        """End the run as stalled once the store shows no progress for the stall timeout."""
+        # The store's times are rounded down to seconds.
+        margin_seconds = self.control.get_heartbeat_interval() + 1
+        while True:
+            await wait_for_stall(self._run, lambda: self.control, margin_seconds)
+            await self.stall_run(describe_timeout(self.control))
+
+    async def enforce_idle_timeouts(self) -> None:
+        """End the invocation if its task hangs, or if it waits for long and is no core worker.
+
+        It counts ticks, not clock time, so that a pause of this process is not idle time.
+        """
+        progress = self._progress
+        usage = self._run.client.usage
+        stall_timeout_seconds = self.control.limits.stall_timeout_seconds
+        while True:
+            downloaded_bytes = usage.downloaded_bytes
+            await asyncio.sleep(TICK_SECONDS)
+            progress.idle_seconds += TICK_SECONDS
+            if progress.busy_count:
+                if usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES:
+                    progress.reset_idle_time()
+                if progress.idle_seconds > max(stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS):
+                    message = f"a task made no progress for {progress.idle_seconds} s"
+                    cause = self._run.client.get_retried_error()
+                    raise TimeoutError(f"{message}: {cause}" if cause else message)
+            elif self._idle_timeout_seconds < min(progress.idle_seconds, stall_timeout_seconds):
+                raise WorkerExit("the run makes no progress")
+
+    async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
+        self._accept(
+            await relaunch_fleet(self._runtime, run, self.control, reason, None, **changes)
+        )
+
+    async def _append(self, **changes: object) -> None:
+        author = self._runtime.launcher_id
+        now = self._runtime.get_wall_time()
+        self._accept(await append_control(self._run, self.control, author, now, **changes))
+
+    def _accept(self, control: Control) -> None:
+        if control.epoch > self.control.epoch:
+            self.control = control
+        if self.control.state == "succeeded":
+            raise WorkerExit("the run is complete")
+        if self.control.state != "running":
+            raise WorkerExit(f"the run is {self.control.state}")
+        if self.control.launch_epoch != self._invocation.launch_epoch:
+            raise WorkerExit("the run has a newer fleet")

@@ -1,0 +1,114 @@
+"""Waiting for the outputs of other workers with few requests."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from random import Random
+from typing import TypeVar
+
+from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
+from scatterfit.core.grid import Grid
+from scatterfit.protocol.topology import Task
+from scatterfit.worker.timing import Durations, Progress
+
+Result = TypeVar("Result")
+
+POLL_INTERVAL_FACTOR = 0.09
+"""Polling every `0.09 * sqrt(waited seconds)` balances the price of a GET and of an idle worker."""
+MAX_POLL_INTERVAL_SECONDS = 1.0
+FIRST_ATTEMPT_FACTOR = 0.7
+MIN_PROBE_SECONDS = 0.15
+MAX_FIRST_ATTEMPT_SECONDS = 0.3
+MAX_OVERDUE_SECONDS = 4.0
+READ_CONCURRENCY = 48
+MAX_EAGER_SHARD_COUNT = 16
+"""With so few inputs, the polls that a late first attempt saves cost less than its delay."""
+
+
+def is_polling_eager(grid: Grid, worker_count: int) -> bool:
+    """Return whether a reader polls all its inputs from the start of a wait.
+
+    With several shards per worker, the first waits last while the later shards train.
+    """
+    return grid.shard_count <= min(worker_count, MAX_EAGER_SHARD_COUNT) and not grid.is_two_level
+
+
+@dataclass(eq=False)
+class Wait:
+    """The inputs that one reader still lacks."""
+
+    pending: list[Task]
+    overdue_time: float
+
+
+class Waiter:
+    """Reads task outputs as they appear, and shows the takeover monitor what is overdue."""
+
+    def __init__(
+        self,
+        durations: Durations,
+        progress: Progress,
+        random: Random,
+        is_eager: bool,
+        is_own_task: Callable[[Task], bool],
+    ) -> None:
+        self.waits: list[Wait] = []
+        self.present: set[Task] = set()
+        self._durations = durations
+        self._progress = progress
+        self._random = random
+        self._is_eager = is_eager
+        self._is_own_task = is_own_task
+
+    async def read_all(
+        self, activity: str, tasks: Sequence[Task], read: Callable[[Task], Awaitable[Result | None]]
+    ) -> list[Result]:
+        """Return `read(task)` for all `tasks`, once none of them is None.
+
+        Unless polling is eager, the first attempt comes shortly before the last output usually
+        appears. If that is far off, one output is polled until it appears, and then the others.
+        """
+        start_time = ready_time = get_monotonic_time()
+        typical_seconds = self._durations.get_typical(activity, default=0.6)
+        overdue_time = start_time + min(1.3 * typical_seconds + 0.2, MAX_OVERDUE_SECONDS)
+        wait = Wait(self._random.sample(tasks, len(tasks)), overdue_time)
+        results: dict[Task, Result] = {}
+
+        async def poll_input(task: Task, is_probe: bool = False) -> None:
+            nonlocal ready_time
+            while (result := await read(task)) is None:
+                self._progress.has_waited_for_others |= not self._is_own_task(task)
+                ready_time = get_monotonic_time()
+                poll_count = 1 if is_probe else len(wait.pending)
+                await asyncio.sleep(self._get_poll_interval(start_time, poll_count))
+            results[task] = result
+            wait.pending.remove(task)
+            self.present.add(task)
+            self._progress.reset_idle_time()
+
+        self.waits.append(wait)
+        try:
+            ready_seconds = self._get_ready_seconds(activity)
+            delay = FIRST_ATTEMPT_FACTOR * ready_seconds if ready_seconds < math.inf else 0.0
+            await asyncio.sleep(min(delay, MAX_FIRST_ATTEMPT_SECONDS))
+            ready_time = start_time + delay / 2
+            if ready_seconds > MIN_PROBE_SECONDS:
+                await poll_input(wait.pending[0], is_probe=True)
+            await map_concurrently(poll_input, list(wait.pending), READ_CONCURRENCY)
+        finally:
+            self.waits.remove(wait)
+        self._durations.add_sample(activity, get_monotonic_time() - start_time)
+        self._durations.add_sample(f"{activity} delay", ready_time - start_time)
+        return [results[task] for task in tasks]
+
+    def _get_ready_seconds(self, activity: str) -> float:
+        """Return how long after the start of `activity` its last input is expected."""
+        if self._is_eager:
+            return 0.0
+        return self._durations.get_typical(f"{activity} delay", default=math.inf)
+
+    def _get_poll_interval(self, start_time: float, poll_count: int) -> float:
+        waited_seconds = get_monotonic_time() - start_time
+        interval = POLL_INTERVAL_FACTOR * math.sqrt(waited_seconds * max(1, poll_count / 2))
+        return min(interval, MAX_POLL_INTERVAL_SECONDS) * self._random.uniform(0.6, 1.0)

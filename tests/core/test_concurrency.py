@@ -1,0 +1,34 @@
+import subprocess
+import sys
+
+# It holds obstore's thread in the call that delivers a result, as a loaded machine does, and makes
+# the interpreter's shutdown long enough for that thread to request the GIL again.
+SLOW_DELIVERY_SCRIPT = """
+import asyncio, time
+import obstore.store
+from scatterfit.core.concurrency import run_coroutine
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)
+
+async def write_object():
+    loop = asyncio.get_running_loop()
+    deliver = loop.call_soon_threadsafe
+
+    def deliver_slowly(*arguments, **options):
+        deliver(*arguments, **options)
+        time.sleep(0.5)
+
+    loop.call_soon_threadsafe = deliver_slowly
+    await obstore.put_async(obstore.store.MemoryStore(), "key", b"")
+
+obstore.finalizer = SlowFinalizer()
+run_coroutine(write_object())
+"""
+
+
+def test_program_exits_normally_while_a_store_thread_delivers_a_result():
+    command = [sys.executable, "-c", SLOW_DELIVERY_SCRIPT]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (process.returncode, process.stderr) == (0, "")

@@ -1,0 +1,62 @@
+from fractions import Fraction
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from scatterfit.config.model import TrainingConfig
+from scatterfit.core.model import Statistics
+from scatterfit.core.schedule import (
+    get_holdout_interval,
+    list_check_intervals,
+    list_shard_intervals,
+    sum_first_epoch,
+)
+
+
+def assert_partition(intervals):
+    starts, ends = zip(*intervals, strict=True)
+    assert (*starts, 1) == (0, *ends)
+
+
+def list_round_intervals(training, round_index):
+    shards = range(training.shard_count)
+    return [part for shard in shards for part in list_shard_intervals(training, round_index, shard)]
+
+
+@settings(deadline=None, derandomize=True)
+@given(
+    st.integers(1, 9), st.integers(0, 20), st.integers(1, 4), st.sampled_from(["equal", "strided"])
+)
+def test_each_epoch_covers_the_input_once(shard_count, extra_count, epoch_count, schedule):
+    training = TrainingConfig(
+        shard_count=shard_count,
+        round_count=epoch_count + extra_count,
+        epoch_count=epoch_count,
+        schedule=schedule,
+    )
+    epochs = []
+    intervals = []
+    for round_index in range(1, training.round_count + 1):
+        intervals += list_round_intervals(training, round_index)
+        if sum(end - start for start, end in intervals) == 1:
+            assert_partition(intervals if schedule == "equal" else sorted(intervals))
+            epochs = [*epochs, round_index]
+            intervals = []
+    assert (len(epochs), intervals) == (epoch_count, [])
+    history = [Statistics(row_count=1)] * training.round_count
+    assert sum_first_epoch(history, training).row_count == epochs[0]
+
+
+def test_strided_rounds_sample_the_start_and_end_with_the_latest_rows():
+    training = TrainingConfig(shard_count=10, round_count=12, schedule="strided")
+    first, last = (list_round_intervals(training, index) for index in (1, 12))
+    assert first[0][0] == 0
+    assert first[-1][0] > Fraction(1, 2)
+    assert last[0][0] > Fraction(9, 10)
+    assert last[-1][1] == 1
+
+
+def test_holdout_is_covered_once_and_one_shard_checks_for_divergence():
+    assert_partition([get_holdout_interval(3, index) for index in range(3)])
+    training = TrainingConfig(shard_count=3, divergence_check_fraction=0.25)
+    assert [list_check_intervals(training, index) for index in range(3)] == [[], [], [(0.75, 1)]]

@@ -1,0 +1,241 @@
+import gzip
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+import scatterfit
+from scatterfit.config.data import DataConfig
+from scatterfit.core.rows import InputFile, RowOptions
+from scatterfit.data.dataset import inspect_files
+from scatterfit.data.order.path_dates import parse_path_dates
+from scatterfit.data.order.row_order import FILE_ORDER, OrderRequest
+from tests.data.formats import encode_table
+from tests.data.helpers import MemoryStorage
+
+CONFIG = DataConfig(train="unused", categorical=("campaign", "ad", "site"))
+ROW_COUNT = 48_000
+LABEL, CAMPAIGN, AD, SITE = range(4)
+
+
+def generate_rows(row_count=ROW_COUNT, click_rate=0.2, seed=0):
+    """Return rows of a label, a campaign, one of its ads and a site."""
+    generator = np.random.default_rng(seed)
+    campaigns = (40 * generator.random(row_count) ** 2).astype(int)
+    ads = 4 * campaigns + generator.integers(0, 4, row_count)
+    sites = generator.integers(0, 10, row_count)
+    rates = click_rate * (0.4 + 1.2 * (campaigns % 2)) * (0.5 + sites % 2)
+    return np.column_stack([generator.random(row_count) < rates, campaigns, ads, sites])
+
+
+def sort_rows(rows, column):
+    return rows[np.argsort(rows[:, column], kind="stable")]
+
+
+def encode_rows(rows, encoding="text", config=CONFIG):
+    names = ["label", *config.categorical]
+    if encoding == "parquet":
+        return encode_table(pa.table(list(rows.T), names), row_group_size=12_000)
+    text = "\n".join(",".join(map(str, row)) for row in [names, *rows.tolist()]).encode()
+    return gzip.compress(text, 1) if encoding == "gzip" else text
+
+
+def inspect_rows(files, encoding="text", config=CONFIG, holdout=None, **arguments):
+    """Return the dataset of `files`, a mapping from paths to rows, and the bytes that were read."""
+    storage = MemoryStorage()
+    contents = files if holdout is None else files | {"holdout": holdout}
+    storage.contents = {
+        name: encode_rows(rows, encoding, config) for name, rows in contents.items()
+    }
+    listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
+    arguments.setdefault("order", OrderRequest(0, listing[len(files) :]))
+    dataset = inspect_files(listing[: len(files)], config, storage, **arguments)
+    return dataset, sorted(storage.read_sizes)
+
+
+def choose_order(*arguments, **keywords):
+    """Return whether labels are interleaved, whether blocks are shuffled, and the period count."""
+    order = inspect_rows(*arguments, **keywords)[0].order
+    return order.interleaves_labels, order.shuffles_blocks, len(order.period_starts)
+
+
+def split_rows(rows, template, sort_column=None, file_count=4):
+    parts = np.array_split(rows, file_count)
+    if sort_column is not None:
+        parts = [sort_rows(part, sort_column) for part in parts]
+    return {template.format(index + 1): part for index, part in enumerate(parts)}
+
+
+def replace_ads(rows, generation_count):
+    """Replace each ad that many times, at times of its own."""
+    rows = rows.copy()
+    times = np.arange(len(rows)) / len(rows)
+    rows[:, AD] += 1000 * (generation_count * times + rows[:, AD] * 0.618 % 1).astype(int)
+    return rows
+
+
+@pytest.fixture(
+    params=[("text", 10**8), ("text", 0), ("gzip", 0), ("parquet", 0)],
+    ids=["small", "text", "gzip", "parquet"],
+)
+def encoding(request, monkeypatch):
+    name, size_limit = request.param
+    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", size_limit)
+    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 3000)
+    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_ROW_COUNT", 512)
+    return name
+
+
+@pytest.mark.parametrize("template", ["part-{}", "dt=2026-03-0{}/part"])
+@pytest.mark.parametrize("generation_count", [0, 1])
+def test_unsorted_and_drifting_logs_are_inspected_as_in_file_order(
+    encoding, template, generation_count
+):
+    files = split_rows(replace_ads(generate_rows(), generation_count), template, file_count=9)
+    assert inspect_rows(files, encoding) == inspect_rows(files, encoding, order=FILE_ORDER)
+
+
+@pytest.mark.parametrize("click_rate", [0.03, 0.2])
+@pytest.mark.parametrize("layout", ["ascending", "descending", "files", "daily", "directories"])
+def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(encoding, click_rate, layout):
+    rows = generate_rows(click_rate=click_rate)
+    days = split_rows(rows, "dt=2026-03-0{}", LABEL)
+    files, period_count = {
+        "ascending": ({"part": sort_rows(rows, LABEL)}, 1),
+        "descending": ({"part": sort_rows(rows, LABEL)[::-1]}, 1),
+        "files": (split_rows(sort_rows(rows, LABEL), "part-{}"), 1),
+        "daily": (days, 4),
+        "directories": (
+            {
+                f"label={label}/{day}/part": part[part[:, LABEL] == label]
+                for label in (0, 1)
+                for day, part in days.items()
+            },
+            4,
+        ),
+    }[layout]
+    dataset, _ = inspect_rows(files, encoding)
+    assert dataset.order.interleaves_labels
+    assert not dataset.order.shuffles_blocks
+    assert len(dataset.order.period_starts) == period_count
+    assert len(dataset.staged_file_indices) == len(files)
+    assert dataset.summary.positive_rate == pytest.approx(rows[:, LABEL].mean(), rel=0.4)
+    if layout == "directories":
+        assert [file.name[-6] for file in dataset.files] == list("11223344")
+
+
+def test_logs_sorted_by_campaign_are_shuffled_within_periods(encoding):
+    rows = generate_rows()
+    sorted_rows = sort_rows(rows, CAMPAIGN)
+    holdout = generate_rows(5000, seed=1)
+    assert choose_order({"part": sorted_rows}, encoding, holdout=holdout) == (False, True, 1)
+    assert choose_order(split_rows(sorted_rows, "part-{}"), encoding) == (False, True, 1)
+    for template in ("day_{}", "part-{}"):
+        assert choose_order(split_rows(rows, template, CAMPAIGN), encoding) == (False, True, 4)
+    assert choose_order({"part": sort_rows(sorted_rows, LABEL)}, encoding) == (True, True, 1)
+
+
+def test_sort_key_that_is_no_feature_is_found_through_its_ads(encoding):
+    rows = sort_rows(generate_rows(), CAMPAIGN)[:, [LABEL, AD, SITE]]
+    config = replace(CONFIG, categorical=("ad", "site"))
+    assert choose_order({"part": rows}, encoding, config) == (False, True, 1)
+    days = split_rows(replace_ads(generate_rows(), 1), "part-{}", CAMPAIGN)
+    files = {name: rows[:, [LABEL, AD, SITE]] for name, rows in days.items()}
+    assert choose_order(files, encoding, config) == (False, True, 4)
+
+
+@pytest.mark.parametrize("generation_count", [5, 15, 40])
+def test_ads_with_short_overlapping_lifetimes_keep_file_order(encoding, generation_count):
+    rows = generate_rows()
+    rows[:, AD] %= 12
+    files = split_rows(replace_ads(rows, generation_count), "part-{}")
+    assert choose_order(files, encoding) == (False, False, 1)
+
+
+def test_short_groups_are_shuffled_if_they_also_group_the_labels():
+    rows = generate_rows()
+    rows[:, CAMPAIGN] = np.arange(ROW_COUNT) // 30
+    assert choose_order({"part": rows}) == (False, False, 1)
+    rows[:, LABEL] = rows[:, CAMPAIGN] % 5 == 0
+    assert choose_order({"part": rows}) == (True, True, 1)
+
+
+def test_evidence_for_time_order_keeps_file_order():
+    rows = generate_rows(ROW_COUNT + 2000)
+    days = np.arange(len(rows)) * 25 // len(rows)
+    rows[:, AD] = 10 * days + rows[:, AD] % 4
+    train = {"part": rows[:ROW_COUNT]}
+    assert choose_order(train) == (False, True, 1)
+    assert choose_order(train, holdout=rows[:ROW_COUNT:10]) == (False, True, 1)
+    assert choose_order(train, holdout=rows[ROW_COUNT:]) == (False, False, 1)
+    assert choose_order(train, holdout=rows[ROW_COUNT - 1000 : ROW_COUNT]) == (False, False, 1)
+    assert choose_order({f"day_{day}": rows[days == day] for day in range(25)}) == (False, False, 1)
+    config = replace(CONFIG, categorical=(*CONFIG.categorical, "event_date"))
+    assert choose_order({"part": np.column_stack([rows, days])}, config=config) == (False, False, 1)
+
+
+def test_dates_that_separate_the_labels_are_not_periods():
+    rows = generate_rows()
+    files = {f"export-2026-03-0{label + 1}": rows[rows[:, LABEL] == label] for label in (0, 1)}
+    assert choose_order(files) == (True, False, 1)
+
+
+def test_sorted_regression_targets_are_shuffled():
+    rows = generate_rows()
+    rows[:, LABEL] = np.arange(ROW_COUNT) // 2000
+    assert choose_order({"part": rows}, options=RowOptions(has_real_labels=True)) == (
+        False,
+        True,
+        1,
+    )
+
+
+def test_explicit_setting_wins():
+    rows = generate_rows()
+    files = {"part": sort_rows(rows, LABEL)}
+    assert choose_order(files, config=replace(CONFIG, shuffle=False)) == (False, False, 1)
+    config = replace(CONFIG, shuffle=True)
+    assert choose_order(files, config=config) == (True, True, 1)
+    assert choose_order(split_rows(rows, "day_{}"), config=config) == (False, True, 1)
+
+
+@pytest.mark.parametrize(
+    ("paths", "expected"),
+    [
+        (["a/20260301.gz", "a/2026-02-28-01.gz"], [(2026, 3, 1, 0), (2026, 2, 28, 0)]),
+        (["dt=2026-03-01/hour=7/a", "dt=2026-03-01/hour=08/a"], [(2026, 3, 1, 7), (2026, 3, 1, 8)]),
+        (
+            ["year=2026/month=3/day=9/a", "year=2026/month=3/day=1/a"],
+            [(2026, 3, 9, 0), (2026, 3, 1, 0)],
+        ),
+        (["2026-04-01/day_2", "2026-04-01/day_10"], [(2, 0), (10, 0)]),
+        (["2026-04-01/part-0", "2026-04-01/part-1"], None),
+        (["2026-04-01", "2026-04-02", "rest"], None),
+    ],
+)
+def test_dates_in_paths(paths, expected):
+    assert parse_path_dates(paths) == expected
+
+
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_sorted_logs_train_as_well_as_mixed_ones(tmp_path, caplog, shard_count):
+    (tmp_path / "holdout").write_bytes(encode_rows(generate_rows(20_000, seed=1)))
+    data = {"train": str(tmp_path / "train"), "holdout": str(tmp_path / "holdout")}
+    job = {
+        "data": data | {"categorical": CONFIG.categorical},
+        "model": {"parameter_count": 40_000},
+        "training": {"shard_count": shard_count},
+    }
+
+    def compute_loss(rows):
+        (tmp_path / "train").write_bytes(encode_rows(rows))
+        return scatterfit.train_reference(job).metrics.log_loss
+
+    rows = generate_rows()
+    mixed_loss = compute_loss(rows)
+    assert "training order" not in caplog.text
+    assert compute_loss(sort_rows(rows, LABEL)) < 1.01 * mixed_loss
+    assert "labels interleaved" in caplog.text
+    assert compute_loss(sort_rows(rows, CAMPAIGN)) < 1.005 * mixed_loss
+    assert scatterfit.plan(job).row_order == "shuffled (rows are grouped by 'campaign')"

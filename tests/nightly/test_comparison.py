@@ -1,0 +1,142 @@
+"""The gate's comparison across changes of features, model and release, on the emulator."""
+
+import asyncio
+import datetime
+import gzip
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from pyarrow import csv, parquet
+
+import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.errors import InvalidJobError, ModelError
+from scatterfit.nightly.comparison import compare_runs
+from scatterfit.nightly.gate import Comparison
+from scatterfit.nightly.promotion import promote_run
+from scatterfit.protocol import spec
+from scatterfit.protocol.topology import Step, Task
+from scatterfit.service.connection import Connection
+from tests.jobs import INSTANT_EMULATOR
+from tests.released.archive import EXPECTED, open_released_store
+from tests.service.damage import damage_object
+
+NEXT_DATE = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
+
+
+def create_rows(seed, row_count):
+    random = np.random.default_rng(seed)
+    strong, weak, noise = random.integers(0, 4, (3, row_count))
+    logits = 0.9 * strong + 0.6 * weak - 3.5
+    labels = random.random(row_count) < 1 / (1 + np.exp(-logits))
+    return pa.table({"label": labels.astype(int), "strong": strong, "weak": weak, "noise": noise})
+
+
+@pytest.fixture(scope="module")
+def platform(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("emulator")
+    with open_local_emulator(directory, EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        yield platform
+
+
+@pytest.fixture
+def train_night(tmp_path, platform):
+    """Train on the given columns. Each test has its own registry."""
+    csv.write_csv(create_rows(0, 20_000), tmp_path / "train.csv")
+    holdout = create_rows(1, 4000)
+    csv.write_csv(holdout, tmp_path / "holdout.csv")
+    (tmp_path / "holdout.csv.gz").write_bytes(
+        gzip.compress((tmp_path / "holdout.csv").read_bytes())
+    )
+    parquet.write_table(holdout, tmp_path / "holdout.parquet")
+    csv.write_csv(holdout.drop_columns("noise"), tmp_path / "narrow.csv")
+
+    def train(columns, holdout="holdout.csv", model=None, **registry):
+        job = {
+            "name": tmp_path.name,
+            "data": {
+                "train": tmp_path / "train.csv",
+                "holdout": tmp_path / holdout,
+                "categorical": columns,
+            },
+            "model": model or {"parameter_count": 40_000},
+            "training": {"shard_count": 1, "round_count": 2},
+            "registry": {"warm_start": False, **registry},
+        }
+        return scatterfit.train(job, platform=platform)
+
+    return train
+
+
+@pytest.mark.parametrize("holdout", ["holdout.csv", "holdout.csv.gz", "holdout.parquet"])
+def test_incumbent_is_scored_with_its_own_features_and_model(train_night, holdout):
+    incumbent = train_night(["weak", "strong"], holdout)
+    assert incumbent.promotion.is_promoted
+    model = {"type": "linear", "parameter_count": 5000}
+    candidate = train_night(["weak"], holdout, model, require_comparison=False)
+    ratio = candidate.metrics.log_loss / incumbent.metrics.log_loss
+    assert candidate.promotion.failures == (
+        f"the holdout log loss relative to the incumbent is {ratio:.4f}, "
+        "and registry.max_log_loss_ratio = 1.002",
+    )
+
+
+def test_better_features_need_the_override_only_if_the_incumbent_lacks_a_column(train_night):
+    assert train_night(["weak"]).promotion.model_number == 1
+    promotion = train_night(["noise", "strong"]).promotion
+    assert (promotion.model_number, promotion.is_compared) == (2, True)
+    (failure,) = train_night(["weak", "strong"], "narrow.csv").promotion.failures
+    assert "no column is named 'noise'" in failure
+    promotion = train_night(["weak", "strong"], "narrow.csv", require_comparison=False).promotion
+    assert (promotion.model_number, promotion.is_compared) == (3, False)
+
+
+def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_night, platform):
+    async def damage_and_judge_again(run_id):
+        run = await Connection(platform).open_run(run_id)
+        await damage_object(run.client, run.keys.get_output(Task(2, Step.SLICE, 0), 0), "corrupt")
+        await run.client.delete([run.keys.promotion, run.keys.get_verdict(0)])
+        return await promote_run(run, report_equal_metrics, 0.0)
+
+    async def report_equal_metrics(*runs):
+        return Comparison(incumbent.metrics, incumbent.metrics)
+
+    incumbent = train_night(["weak"], require_comparison=False)
+    assert incumbent.promotion.model_number == 1
+    (failure,) = asyncio.run(damage_and_judge_again(incumbent.run_id)).failures
+    assert "the model cannot be read" in failure
+    (failure,) = train_night(["weak"]).promotion.failures
+    assert "registry.require_comparison = false" in failure
+    assert train_night(["weak"], require_comparison=False).promotion.model_number == 2
+
+
+async def compare_with_released_model(platform, run_id):
+    open_run = Connection(platform).open_run
+    return await compare_runs(
+        await open_run(run_id), await open_run(EXPECTED["runs"]["fm"]["run_id"])
+    )
+
+
+def test_new_kernel_version_keeps_the_chain_and_new_layout_version_is_refused(
+    tmp_path, monkeypatch
+):
+    job = scatterfit.load_job(EXPECTED["nightly_job"], NEXT_DATE)
+    with open_released_store(tmp_path) as platform:
+        night = scatterfit.train(job, platform=platform)
+        for name, module in list(sys.modules.items()):
+            if name.startswith("scatterfit.") and hasattr(module, "KERNEL_VERSION"):
+                monkeypatch.setattr(module, "KERNEL_VERSION", 1000)
+        assert scatterfit.train_reference(job, platform=platform).model_digest == night.model_digest
+        # The staged holdout of a promoted run is deleted, so the comparison must parse the logs.
+        monkeypatch.setattr("scatterfit.nightly.comparison._has_same_features", lambda *_: False)
+        comparison = asyncio.run(compare_with_released_model(platform, night.run_id))
+        assert comparison.candidate.log_loss == pytest.approx(night.metrics.log_loss)
+        assert comparison.candidate.log_loss != comparison.incumbent.log_loss
+        monkeypatch.setattr(spec, "LAYOUT_VERSION", 2)
+        with pytest.raises(InvalidJobError, match="layout version 1"):
+            scatterfit.train_reference(job, platform=platform)
+        with pytest.raises(ModelError, match="layout version 1"):
+            asyncio.run(compare_with_released_model(platform, night.run_id))

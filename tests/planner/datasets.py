@@ -1,0 +1,52 @@
+"""Descriptions of inputs of any size, without their files."""
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import load_job
+from scatterfit.core.rows import InputFile, InputSummary, RowOptions
+from scatterfit.data.dataset import Dataset
+from scatterfit.data.schema import Schema
+from scatterfit.planner.choice import choose_workers
+from scatterfit.planner.environment import Environment
+from scatterfit.planner.inputs import profile_inputs
+from scatterfit.planner.plans import create_plan
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.service.defaults import resolve_computation
+
+ROW_SIZE = 243
+CALDER_ROW_COUNT = 1_650_000_000
+CALDER_MODEL = {"parameter_count": 50_000_000}
+NOMINAL = Environment()
+
+
+def describe_logs(row_count, file_count=100, is_compressed=False):
+    size = max(1, row_count * ROW_SIZE // file_count // (3 if is_compressed else 1))
+    return Dataset(
+        files=tuple(InputFile(f"day_{index}", size) for index in range(file_count)),
+        config=DataConfig(train=()),
+        options=RowOptions(),
+        schemas=(Schema("criteo", is_compressed),),
+        schema_indices=(0,) * file_count,
+        summary=InputSummary(39, 13, row_count, 0.034),
+        staged_file_indices=tuple(range(file_count)) if is_compressed else (),
+        row_size=ROW_SIZE,
+        is_exact=False,
+    )
+
+
+def describe_parquet(row_count, row_group_size, is_staged=False):
+    """Return files of a million rows and 80 MB."""
+    file_count = row_count // 10**6
+    sizes = (row_group_size,) * (10**6 // row_group_size)
+    return replace(
+        describe_logs(row_count, file_count, is_compressed=True),
+        schemas=(Schema("parquet", False, row_group_sizes=sizes),),
+        staged_file_indices=tuple(range(file_count)) if is_staged else (),
+    )
+
+
+def plan_logs(dataset, environment=NOMINAL, **tables):
+    job = resolve_computation(load_job({"data": {"train": "logs"}, **tables}), dataset)
+    inputs = profile_inputs(Inputs(dataset, None))
+    return create_plan(choose_workers(job, inputs, environment), inputs, environment)

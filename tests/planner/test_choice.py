@@ -1,0 +1,95 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.planner.environment import Environment
+from tests.planner.datasets import CALDER_MODEL, CALDER_ROW_COUNT, describe_logs, plan_logs
+
+CALDER = describe_logs(CALDER_ROW_COUNT)
+
+
+def test_calder_plan_meets_its_targets_on_a_cpu_of_half_the_speed():
+    plan = plan_logs(CALDER, Environment(cpu_time_factor=2), model=CALDER_MODEL)
+    assert plan.wall_seconds <= 600
+    assert plan.cost_usd.total <= 0.5
+    assert plan.peak_memory_mb < plan.memory_mb
+    assert not plan.refusals
+
+
+def test_earlier_deadline_is_met_at_a_higher_cost():
+    default = plan_logs(CALDER, model=CALDER_MODEL)
+    urgent = plan_logs(CALDER, model=CALDER_MODEL, limits={"deadline_seconds": 100})
+    assert urgent.wall_seconds <= 100 < default.wall_seconds <= 300
+    assert urgent.cost_usd.total > default.cost_usd.total
+
+
+def test_impossible_deadline_is_noted_and_not_refused():
+    plan = plan_logs(CALDER, model=CALDER_MODEL, limits={"deadline_seconds": 1})
+    assert any("deadline_seconds" in note for note in plan.notes)
+    assert not plan.refusals
+
+
+def test_computation_ignores_the_workers_the_platform_and_the_cost_limit():
+    dataset = describe_logs(300_000_000)
+    config = EmulatorConfig(latency="none", worker_bytes_per_second=1e6, concurrency_quota=2)
+    plans = [
+        plan_logs(dataset),
+        plan_logs(dataset, Environment(config, 3.0, 2, (10240,))),
+        plan_logs(dataset, workers={"count": 1, "memory_mb": 512, "lifetime_seconds": 5}),
+        plan_logs(dataset, limits={"max_cost_usd": 0.001}),
+    ]
+    assert len({(plan.shard_count, plan.round_count, plan.parameter_count) for plan in plans}) == 1
+    assert plans[1].worker_count <= 2
+
+
+def test_small_input_gets_one_shard():
+    assert plan_logs(describe_logs(100_000)).shard_count == 1
+
+
+def test_shards_share_workers_only_if_that_saves_money():
+    small = {"model": {"parameter_count": 40_000}, "training": {"shard_count": 8, "round_count": 3}}
+    assert plan_logs(describe_logs(3000), **small).worker_count == 8
+    tables = {"model": CALDER_MODEL, "training": {"shard_count": 300}}
+    chosen = plan_logs(CALDER, **tables)
+    full = plan_logs(CALDER, workers={"count": 300}, **tables)
+    assert chosen.worker_count < 300
+    assert chosen.cost_usd.total < 0.9 * full.cost_usd.total
+
+
+def test_memory_is_a_deployed_size_that_fits():
+    environment = Environment(memory_sizes_mb=(512, 2000, 9000))
+    assert plan_logs(CALDER, environment, model=CALDER_MODEL).memory_mb == 2000
+    assert plan_logs(CALDER, environment, model={"parameter_count": 3 * 10**8}).memory_mb == 9000
+
+
+@pytest.mark.parametrize("key", ["count", "memory_mb"])
+def test_explicit_setting_is_kept(key):
+    plan = plan_logs(CALDER, training={"shard_count": 2000}, workers={key: 1900})
+    assert plan.shard_count == 2000
+    assert {"count": plan.worker_count, "memory_mb": plan.memory_mb}[key] == 1900
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(
+    row_count=st.integers(0, 10).map(lambda exponent: 10**exponent),
+    model_type=st.sampled_from(["fm", "linear", "dcn"]),
+    shard_count=st.none() | st.integers(1, 400),
+    is_compressed=st.booleans(),
+    config=st.sampled_from(
+        [EmulatorConfig(), EmulatorConfig(latency="none", worker_bytes_per_second=0)]
+    ),
+)
+def test_every_plan_is_consistent(row_count, model_type, shard_count, is_compressed, config):
+    plan = plan_logs(
+        describe_logs(row_count, 10, is_compressed),
+        Environment(config),
+        model={"type": model_type},
+        training={"shard_count": shard_count},
+    )
+    assert 1 <= plan.worker_count <= plan.shard_count
+    assert plan.peak_memory_mb <= plan.memory_mb
+    assert min(plan.step_seconds.values()) >= 0
+    assert sum(plan.step_seconds.values()) == pytest.approx(plan.wall_seconds, abs=0.02)
+    assert 0 < plan.cost_usd.total < 10**4
+    assert plan.requests.put >= 2 * plan.shard_count * plan.round_count

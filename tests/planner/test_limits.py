@@ -1,0 +1,87 @@
+import re
+
+import pytest
+
+from scatterfit.planner.environment import Environment
+from tests.planner.datasets import CALDER_MODEL, CALDER_ROW_COUNT, describe_logs, plan_logs
+
+CALDER = describe_logs(CALDER_ROW_COUNT)
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"workers": {"memory_mb": 400}},
+        {"workers": {"lifetime_seconds": 5}},
+        {"limits": {"max_cost_usd": 0.05}},
+        {"training": {"shard_count": 1, "round_count": 2}},
+    ],
+)
+def test_refusal_names_a_value_that_works(tables):
+    (refusal,) = plan_logs(CALDER, model=CALDER_MODEL, **tables).refusals
+    table, key, value = re.search(r"set (\w+)\.(\w+) = ([\d.]+)", refusal).groups()
+    assert key in tables[table]
+    repaired = {table: tables[table] | {key: float(value) if "." in value else int(value)}}
+    assert not plan_logs(CALDER, model=CALDER_MODEL, **repaired).refusals
+
+
+@pytest.mark.parametrize(
+    ("lifetime_seconds", "parameter_count"), [(1, 400_000), (2, 400_000), (3, 50_000_000)]
+)
+def test_lifetime_without_room_for_a_cold_start_is_refused(lifetime_seconds, parameter_count):
+    def list_refusals(lifetime_seconds):
+        return plan_logs(
+            describe_logs(200_000),
+            model={"parameter_count": parameter_count},
+            training={"shard_count": 16},
+            workers={"lifetime_seconds": lifetime_seconds},
+        ).refusals
+
+    (refusal,) = list_refusals(lifetime_seconds)
+    assert not list_refusals(int(re.search(r"set workers.lifetime_seconds = (\d+)", refusal)[1]))
+
+
+def test_model_larger_than_any_function_is_refused():
+    (refusal,) = plan_logs(
+        CALDER, model={"parameter_count": 4 * 10**9}, limits={"max_cost_usd": 1e4}
+    ).refusals
+    assert "model.parameter_count" in refusal
+
+
+@pytest.mark.parametrize("core_count", [1, 64])
+def test_small_job_with_tight_limits_is_accepted_on_any_machine(core_count):
+    plan = plan_logs(
+        describe_logs(1_000_000),
+        Environment(core_count=core_count),
+        model={"parameter_count": 1_000_000},
+        training={"shard_count": 16, "round_count": 4},
+        workers={"count": 16, "memory_mb": 384, "lifetime_seconds": 5},
+        limits={"max_cost_usd": 0.05},
+    )
+    assert not plan.refusals
+
+
+def test_unknown_module_is_refused_only_for_its_input():
+    model = {"type": "torch", "builder": "absent:build"}
+    plan = plan_logs(CALDER, model=model)
+    assert plan.memory_mb >= 3008
+    assert any("model.builder is not run" in note for note in plan.notes)
+    assert not plan_logs(CALDER, model=model, workers={"memory_mb": 512}).refusals
+    assert plan_logs(CALDER, model=model, limits={"max_cost_usd": 0.001}).refusals
+
+
+def test_local_fleet_must_fit_the_memory_of_the_machine():
+    environment = Environment(machine_memory_mb=16_000)
+    tables = {"model": CALDER_MODEL, "training": {"shard_count": 300}}
+    (refusal,) = plan_logs(CALDER, environment, workers={"count": 300}, **tables).refusals
+    count = int(re.search(r"set workers.count = (\d+)", refusal)[1])
+    assert not plan_logs(CALDER, environment, workers={"count": count}, **tables).refusals
+    chosen = plan_logs(CALDER, environment, **tables)
+    assert chosen.worker_count * chosen.peak_memory_mb < 16_000
+
+
+def test_local_fleet_slightly_larger_than_the_machine_is_refused():
+    tables = {"training": {"shard_count": 300}, "workers": {"count": 300, "memory_mb": 3008}}
+    environment = Environment(machine_memory_mb=128_000)
+    plan = plan_logs(describe_logs(100_000), environment, model=CALDER_MODEL, **tables)
+    assert "set workers.count" in plan.refusals[0]

@@ -1,0 +1,129 @@
+"""The CloudFormation calls, against botocore's Stubber, which validates them."""
+
+import datetime
+
+import botocore.session
+import pytest
+from botocore.stub import ANY, Stubber
+
+import scatterfit
+from scatterfit.errors import DeploymentError, InvalidJobError
+from scatterfit.platforms.aws import operations, stack
+from scatterfit.platforms.aws.template import DESCRIPTION
+from scatterfit.service.connection import load_platform
+
+DEPLOYMENT = scatterfit.Deployment(
+    image="123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1",
+    log_locations=("s3://ads/logs",),
+)
+JOB = {"data": {"train": "s3://ads/logs/{date-1}/"}, "schedule": {"time": "02:00"}}
+TIME = datetime.datetime(2026, 1, 1)
+
+
+@pytest.fixture
+def stubber(monkeypatch, tmp_path):
+    session = botocore.session.get_session()
+    client = session.create_client("cloudformation", endpoint_url="http://127.0.0.1:1")
+    monkeypatch.setattr(operations, "_create_client", lambda region: client)
+    monkeypatch.setattr(stack, "POLL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(stack.Stack, "_create_token", lambda self: "token")
+    monkeypatch.chdir(tmp_path)
+    with Stubber(client) as stubber:
+        yield stubber
+        stubber.assert_no_pending_responses()
+
+
+def expect_states(stubber, *states, description=DESCRIPTION):
+    for state in states:
+        if state is None:
+            message = "Stack with id scatterfit does not exist"
+            stubber.add_client_error("describe_stacks", "ValidationError", message)
+        else:
+            fields = {"StackName": "scatterfit", "CreationTime": TIME, "Description": description}
+            stubber.add_response("describe_stacks", {"Stacks": [{"StackStatus": state, **fields}]})
+
+
+def expect_change_set(stubber, change_set_type, failure=None):
+    parameters = dict.fromkeys(("StackName", "ChangeSetName", "TemplateBody", "Capabilities"), ANY)
+    parameters |= {"ChangeSetType": change_set_type, "ImportExistingResources": True}
+    stubber.add_response("create_change_set", {"Id": "change-set"}, parameters)
+    stubber.add_response("describe_change_set", {"Status": "CREATE_PENDING"})
+    if failure:
+        stubber.add_response("describe_change_set", {"Status": "FAILED", "StatusReason": failure})
+    else:
+        stubber.add_response("describe_change_set", {"Status": "CREATE_COMPLETE"})
+        stubber.add_response("execute_change_set", {})
+
+
+@pytest.mark.parametrize(
+    ("state", "change_set_type", "final_state"),
+    [
+        (None, "CREATE", "CREATE_COMPLETE"),
+        (None, "CREATE", "IMPORT_COMPLETE"),
+        ("REVIEW_IN_PROGRESS", "CREATE", "CREATE_COMPLETE"),
+        ("UPDATE_ROLLBACK_COMPLETE", "UPDATE", "UPDATE_COMPLETE"),
+    ],
+)
+def test_deploy_writes_the_platform_file_and_schedules_jobs(
+    stubber, tmp_path, monkeypatch, state, change_set_type, final_state
+):
+    scheduled = []
+    monkeypatch.setattr(operations, "schedule", lambda job, platform: scheduled.append(job))
+    expect_states(stubber, state)
+    expect_change_set(stubber, change_set_type)
+    expect_states(stubber, f"{change_set_type}_IN_PROGRESS", final_state)
+    assert scatterfit.deploy(DEPLOYMENT, jobs=[JOB]) == load_platform(tmp_path / "platform.toml")
+    assert "testing" not in (tmp_path / "platform.toml").read_text()
+    assert [job.data.train for job in scheduled] == [(JOB["data"]["train"],)]
+
+
+def test_unchanged_stack_is_not_an_error(stubber):
+    expect_states(stubber, "CREATE_COMPLETE")
+    expect_change_set(stubber, "UPDATE", "The submitted information didn't contain changes.")
+    stubber.add_response("delete_change_set", {})
+    assert scatterfit.deploy(DEPLOYMENT).store.region == "eu-west-1"
+
+
+def test_failed_creation_names_its_cause_and_is_replaced(stubber, tmp_path):
+    expect_states(stubber, None)
+    expect_change_set(stubber, "CREATE")
+    expect_states(stubber, "ROLLBACK_COMPLETE")
+    event = dict.fromkeys(("StackId", "EventId", "StackName", "ClientRequestToken"), "token")
+    event |= {"Timestamp": TIME, "LogicalResourceId": "Watchdog", "ResourceStatus": "CREATE_FAILED"}
+    events = [event | {"ResourceStatusReason": "no such image"}]
+    stubber.add_response("describe_stack_events", {"StackEvents": events})
+    with pytest.raises(DeploymentError, match="Watchdog: no such image"):
+        scatterfit.deploy(DEPLOYMENT)
+    assert not list(tmp_path.iterdir())
+    expect_states(stubber, "ROLLBACK_COMPLETE", "ROLLBACK_COMPLETE")
+    stubber.add_response("delete_stack", {})
+    expect_states(stubber, None)
+    expect_change_set(stubber, "CREATE")
+    expect_states(stubber, "IMPORT_COMPLETE")
+    scatterfit.deploy(DEPLOYMENT)
+
+
+def test_remove_deletes_only_a_stack_of_scatterfit(stubber):
+    expect_states(stubber, "CREATE_COMPLETE")
+    stubber.add_response("delete_stack", {})
+    expect_states(stubber, "DELETE_IN_PROGRESS", None, None)
+    expect_states(stubber, "CREATE_COMPLETE", description="billing")
+    scatterfit.remove_deployment()
+    with pytest.raises(DeploymentError, match="has no stack"):
+        scatterfit.remove_deployment()
+    with pytest.raises(DeploymentError, match="not scatterfit's"):
+        scatterfit.remove_deployment()
+
+
+@pytest.mark.parametrize(
+    ("tables", "message"),
+    [
+        ({"data": {"train": "s3://ads/logs2/a"}}, "outside all --logs"),
+        ({"workers": {"memory_mb": 2048}}, "--memory-mb 2048"),
+        ({"workers": {"lifetime_seconds": 60}}, "--lifetime-seconds 60"),
+        ({"schedule": None}, "needs a .schedule. table"),
+    ],
+)
+def test_job_that_cannot_run_is_refused_before_any_request(stubber, tables, message):
+    with pytest.raises(InvalidJobError, match=message):
+        scatterfit.deploy(DEPLOYMENT, jobs=[JOB | tables])

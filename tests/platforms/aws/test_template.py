@@ -1,0 +1,108 @@
+"""The template: valid, complete and least-privilege."""
+
+import fnmatch
+import json
+
+import cfnlint.api
+import msgspec
+import pytest
+
+from scatterfit.nightly.events import ServiceEvent
+from scatterfit.platforms.aws.settings import Deployment
+from scatterfit.platforms.aws.template import create_template
+from tests.jobs import run_command
+
+IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"
+KMS_KEY = "arn:aws:kms:eu-west-1:123456789012:key/1234abcd"
+DEPLOYMENT = Deployment(image=IMAGE, log_locations=("s3://ads/logs/",), kms_key_arns=(KMS_KEY,))
+
+
+def list_resources(resource_type, deployment=DEPLOYMENT):
+    resources = create_template(deployment)["Resources"].values()
+    return [resource for resource in resources if resource["Type"] == f"AWS::{resource_type}"]
+
+
+def test_printed_template_passes_cfn_lint(tmp_path):
+    options = "--image", IMAGE, "--logs", "s3://ads/logs/", "--kms-key", KMS_KEY
+    text = run_command(tmp_path, "deploy", *options, "--print-template").stdout
+    assert json.loads(text) == create_template(DEPLOYMENT)
+    assert cfnlint.api.lint(text, regions=["eu-west-1"]) == []
+    assert not list(tmp_path.iterdir())
+
+
+def test_functions_allow_recursion_and_are_not_retried():
+    functions = [resource["Properties"] for resource in list_resources("Lambda::Function")]
+    assert {f["FunctionName"]: (f["MemorySize"], f["Timeout"]) for f in functions} == {
+        "scatterfit-worker-1769mb-900s": (1769, 900),
+        "scatterfit-worker-3008mb-900s": (3008, 900),
+        "scatterfit-watchdog": (512, 300),
+    }
+    assert all(f["RecursiveLoop"] == "Allow" and "VpcConfig" not in f for f in functions)
+    configs = list_resources("Lambda::EventInvokeConfig")
+    assert [config["Properties"]["MaximumRetryAttempts"] for config in configs] == [0, 0, 0]
+
+
+def test_buckets_outlive_the_stack():
+    buckets = list_resources("S3::Bucket")
+    assert len(buckets) == 8
+    assert {(b["DeletionPolicy"], b["UpdateReplacePolicy"]) for b in buckets} == {("Retain",) * 2}
+
+
+def test_schedule_sends_the_event_of_the_watchdog():
+    (schedule,) = list_resources("Scheduler::Schedule")
+    event = msgspec.json.decode(schedule["Properties"]["Target"]["Input"], type=ServiceEvent)
+    platform = DEPLOYMENT.get_platform()
+    assert event == ServiceEvent(store=platform.store, function=platform.function)
+
+
+@pytest.mark.parametrize(
+    ("path", "expected_actions"),
+    [
+        ("ads", {"ListBucket"}),
+        ("ads/logs/day_1.gz", {"GetObject"}),
+        ("ads/logs-private/day_1.gz", set()),
+        ("other/logs/day_1.gz", set()),
+        ("{}-7", {"ListBucket"}),
+        ("{}-7/runs/a/rounds/1", {"GetObject", "PutObject", "DeleteObject"}),
+        ("{}-0/active/a/0", {"GetObject", "PutObject", "DeleteObject"}),
+        ("{}-0/registry/a/1.json", {"GetObject", "PutObject"}),
+    ],
+)
+def test_role_allows_only_the_expected_actions(path, expected_actions):
+    arn = "arn:aws:s3:::" + path.format("scatterfit-123456789012-eu-west-1")
+    role = create_template(DEPLOYMENT)["Resources"]["FunctionRole"]["Properties"]
+    assert expected_actions == {
+        action.removeprefix("s3:")
+        for statement in role["Policies"][0]["PolicyDocument"]["Statement"]
+        if any(fnmatch.fnmatchcase(arn, str(pattern)) for pattern in statement["Resource"])
+        for action in statement["Action"]
+    }
+
+
+def test_largest_deployment_fits_the_size_limits():
+    deployment = Deployment(
+        image=IMAGE.replace("eu-west-1", "ap-southeast-2").replace(":1", "@sha256:" + "0" * 64),
+        name="n" * 24,
+        bucket_count=24,
+        memory_sizes_mb=tuple(range(10000, 10012)),
+    )
+    assert len(msgspec.json.encode(create_template(deployment))) <= 51_200
+    for role in list_resources("IAM::Role", deployment):
+        assert len(msgspec.json.encode(role["Properties"]["Policies"])) <= 10_240
+    buckets = deployment.get_platform().store.buckets
+    assert max(map(len, buckets)) <= 63
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--image", "python:3.11"], "dkr.ecr"),
+        (["--image", IMAGE, "--logs", "s3://ads/day_*"], "without wildcards"),
+        (["--image", IMAGE, "--name", "Ads"], "name"),
+        (["--image", IMAGE, "--region", "us-east-1"], "the image is in eu-west-1"),
+        ([], "--image is required"),
+    ],
+)
+def test_invalid_settings_are_refused(tmp_path, options, message):
+    process = run_command(tmp_path, "deploy", "--print-template", *options, exit_status=2)
+    assert message in process.stderr
