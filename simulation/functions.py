@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING
 
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet import watchdog
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.worker import worker
-from scatterfit.worker.runtime import Invocation
 from simulation.runtime import SimulatedRuntime
 
 if TYPE_CHECKING:

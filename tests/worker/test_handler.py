@@ -15,9 +15,9 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 import uvloop
 
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol import base_version as warm_start
 from scatterfit.worker import allocator, handler
-from scatterfit.worker.runtime import Invocation
 
 
 class SlowVersion:

@@ -3,13 +3,13 @@
 import asyncio
 
 from scatterfit.core.concurrency import gather
+from scatterfit.fleet.children import Children
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.failures import Failure, list_latest_messages, read_failures, write_failure
 from scatterfit.protocol.garbage import list_directory
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Task
-from scatterfit.worker.liveness.children import Children
 
 LAST_ERROR_LABEL = "last error: "
 MAX_LISTED_SHARD_COUNT = 20

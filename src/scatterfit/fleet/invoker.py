@@ -18,8 +18,8 @@ from scatterfit.config.platform import (
     get_function_name,
 )
 from scatterfit.errors import FunctionError
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure, create_invocation_failure
-from scatterfit.worker.runtime import Invocation
 
 CONCURRENCY = 32
 MAX_RESPONSE_SECONDS = 920
@@ -51,7 +51,7 @@ class _Response(NamedTuple):
 
 
 class LambdaLauncher:
-    """An `WorkerLauncher` on real clocks and sockets."""
+    """A `WorkerLauncher` on real clocks and sockets."""
 
     def __init__(
         self,

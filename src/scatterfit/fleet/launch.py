@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import split_evenly
+from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.protocol.control import Control, append_control, get_launched_count
 from scatterfit.protocol.run import Run
-from scatterfit.worker.runtime import Invocation, WorkerLauncher
 
 MAX_DIRECT_INVOCATION_COUNT = 32
 

@@ -12,6 +12,7 @@ from scatterfit.core.billing import USD_PER_GB_SECOND
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
@@ -25,7 +26,6 @@ from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
-from scatterfit.worker.runtime import Invocation, WorkerLauncher
 
 MAX_RESTART_COUNT = 3
 NEW_FLEET_SECONDS = 15.0

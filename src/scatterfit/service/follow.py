@@ -10,6 +10,7 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
 from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.meter import UsageMeter
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout, wait_for_stall
 from scatterfit.fleet.watchdog import check_run
@@ -18,7 +19,6 @@ from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult, correct_wall_seconds, derive_stall, describe_run
-from scatterfit.worker.runtime import WorkerLauncher
 
 POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0

@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.section import ConfigSection
 from scatterfit.errors import FunctionError, RepairError
+from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
 from scatterfit.fleet.watchdog import read_activity
@@ -15,7 +16,6 @@ from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.repair import prepare_repair
-from scatterfit.worker.runtime import WorkerLauncher
 
 ACTIVITY_POLL_COUNT = 12
 

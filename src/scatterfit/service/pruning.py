@@ -6,6 +6,7 @@ import msgspec
 
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import InvalidJobError
+from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import (
     list_directory,
@@ -17,7 +18,6 @@ from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
-from scatterfit.worker.runtime import WorkerLauncher
 
 STALE_WORKER_SECONDS = 3600
 """Four maximum lifetimes. So long after a run has failed, no worker can commit a version."""

@@ -6,13 +6,13 @@ from dataclasses import dataclass
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import InvalidJobError, RunEndedError
+from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.status import read_status
-from scatterfit.worker.runtime import WorkerLauncher
 
 POLL_INTERVAL_SECONDS = 0.25
 POLLS_PER_STATUS = 20

@@ -11,6 +11,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.core.model import KERNEL_VERSION, LAYOUT_VERSION
 from scatterfit.errors import FunctionError, StoreError
+from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
 from scatterfit.protocol.control import append_control, create_control, create_first_control
 from scatterfit.protocol.inputs import Inputs
@@ -20,7 +21,6 @@ from scatterfit.protocol.run import Run, create_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
-from scatterfit.worker.runtime import WorkerLauncher
 
 LONG_STAGING_BYTES = 200 << 20
 """Staging a file of this size takes longer than starting the other workers afterwards."""

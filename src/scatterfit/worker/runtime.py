@@ -4,60 +4,13 @@ from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from random import Random
 from typing import Protocol, TypeVar
 
-import msgspec
-
-from scatterfit.config.job import LimitsConfig
 from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
-from scatterfit.protocol.control import Fleet
-from scatterfit.protocol.failures import Failure
-from scatterfit.protocol.replay import Replay
+from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 
 Result = TypeVar("Result")
-
-
-class Invocation(msgspec.Struct, frozen=True, kw_only=True):
-    """What an invocation is started for."""
-
-    run_id: str
-    fleet: Fleet
-    launch_epoch: int
-    replay: Replay | None = None
-    """`Control.replay` of the launch."""
-    worker_index: int
-    budget_usd: float = LimitsConfig().max_cost_usd
-    """`Control.get_budget_usd`, which also binds a worker that cannot read the store."""
-    descendant_count: int = 0
-    """This invocation starts that many of the following worker indices."""
-    elapsed_seconds: float = 0.0
-    """The time since the launch, measured on monotonic clocks."""
-    predecessor_id: str | None = None
-    """The invocation that hands over to this one."""
-    has_predecessor_progressed: bool = False
-    durations: dict[str, float] = msgspec.field(default_factory=dict)
-    """The invoker's typical durations, from which this invocation derives its first deadlines."""
-
-    @property
-    def is_first_launch(self) -> bool:
-        """Whether the submission started it, so that it probably finds no trained version."""
-        return self.launch_epoch == 0 and self.elapsed_seconds == 0
-
-
-class WorkerLauncher(Protocol):
-    """Anything that may start workers: a client, the watchdog or a worker."""
-
-    launcher_id: str
-
-    def get_wall_time(self) -> float:
-        """Return seconds since the Unix epoch. The clock may be wrong."""
-
-    async def invoke(self, invocation: Invocation) -> None:
-        """Start a worker asynchronously, or raise `FunctionError`."""
-
-    async def invoke_and_watch(self, invocation: Invocation) -> Failure | None:
-        """Like `invoke`, but wait, and return why the invocation died or was queued, if known."""
 
 
 class Chunk(Protocol):

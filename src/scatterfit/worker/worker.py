@@ -22,7 +22,9 @@ from scatterfit.errors import (
     VersionPrunedError,
     WorkerImageError,
 )
+from scatterfit.fleet.children import Children
 from scatterfit.fleet.diagnosis import store_failures
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import invoke_workers
 from scatterfit.fleet.meter import (
     COLD_START_SECONDS,
@@ -45,7 +47,6 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import BudgetSpent, RoundCorrupted, RoundInterrupted, WorkerExit
-from scatterfit.worker.liveness.children import Children
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
 from scatterfit.worker.liveness.supervisor import Supervisor
@@ -53,7 +54,7 @@ from scatterfit.worker.liveness.takeover import STARTUP
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.round import ROUND, Round
-from scatterfit.worker.runtime import Invocation, RowSource, Runtime
+from scatterfit.worker.runtime import RowSource, Runtime
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
 EXIT_MARGIN_SECONDS = 0.4

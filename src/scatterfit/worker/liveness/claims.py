@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.errors import FunctionError
+from scatterfit.fleet.children import Children
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
 from scatterfit.protocol.run import Run
 from scatterfit.worker.exceptions import WorkerExit
-from scatterfit.worker.liveness.children import Children
-from scatterfit.worker.runtime import Invocation, Runtime
+from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Timeline
 
 REINVOCATION_DELAYS_SECONDS = (15, 45, 180, 600)

@@ -6,13 +6,14 @@ from typing import NoReturn
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.errors import DamagedVersionError
 from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.worker.exceptions import WorkerExit
-from scatterfit.worker.runtime import Invocation, Runtime
+from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
 CORE_WORKER_COUNT = 8

@@ -4,20 +4,20 @@ import asyncio
 
 from scatterfit.core.concurrency import TaskScope
 from scatterfit.errors import FunctionError
+from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.protocol.failures import Failure
-from scatterfit.worker.runtime import Invocation, Runtime
 
 
 class Children:
     """A report is only a shortcut: deadlines detect every death that is not reported."""
 
-    def __init__(self, runtime: Runtime, scope: TaskScope) -> None:
+    def __init__(self, launcher: WorkerLauncher, scope: TaskScope) -> None:
         self.failed_indices: asyncio.Queue[int] = asyncio.Queue()
         self.failures: list[Failure] = []
         """The failures that are not stored yet."""
         self.queued_count = 0
         """The invocations that had to wait for the concurrency quota."""
-        self._runtime = runtime
+        self._launcher = launcher
         self._scope = scope
 
     async def invoke(self, invocation: Invocation) -> None:
@@ -26,7 +26,7 @@ class Children:
 
     async def _watch_invocation(self, invocation: Invocation) -> None:
         try:
-            failure = await self._runtime.invoke_and_watch(invocation)
+            failure = await self._launcher.invoke_and_watch(invocation)
         except FunctionError as error:
             self.failures.append(Failure("invocation", str(error)))
             return
