@@ -62,9 +62,11 @@ def read_with_library(source, name):
 
 def iterate_rows(dataset, lifetime_seconds):
     storage = MemoryParts()
-    layout = build_input_index(dataset, [stage_shard(dataset, 0, 1, storage, lifetime_seconds)])
-    for chunk in list_chunks(layout, Fraction(0), Fraction(1)):
-        yield read_chunk(layout, chunk, storage)
+    input_index = build_input_index(
+        dataset, [stage_shard(dataset, 0, 1, storage, lifetime_seconds)]
+    )
+    for chunk in list_chunks(input_index, Fraction(0), Fraction(1)):
+        yield read_chunk(input_index, chunk, storage)
 
 
 def iterate_contents(text):

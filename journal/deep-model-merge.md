@@ -17,7 +17,7 @@ The likely cause: from random weights, a network first has to break symmetry, wh
 
 ## The embedding rule
 
-The saturation rule needs each shard's sum of step size × curvature, and a module has no known curvature. With the squared gradient in its place, that sum is proportional to the growth of the square root of the AdaGrad accumulator, so it costs nothing. The constant is `COVERAGE_RATE`. Each line changes one setting against a neighboring run; the baselines differ between lines.
+The saturation rule needs each shard's sum of step size × curvature, and a module has no known curvature. With the squared gradient in its place, that sum is proportional to the growth of the square root of the AdaGrad accumulator, so it costs nothing. The constant is `CONVERGENCE_RATE`. Each line changes one setting against a neighboring run; the baselines differ between lines.
 
 | Change | Gain with 32 shards |
 | --- | --- |

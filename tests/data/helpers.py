@@ -112,16 +112,19 @@ def list_rows(batches):
     ]
 
 
-def create_layout(storage, shard_count=3, config=CONFIG, **arguments):
+def create_input_index(storage, shard_count=3, config=CONFIG, **arguments):
     dataset = inspect_files(storage.files, config, storage, **arguments)
     shard_indices = range(shard_count if dataset.needs_staging else 0)
     staged = [stage_shard(dataset, index, shard_count, storage) for index in shard_indices]
     return build_input_index(dataset, staged)
 
 
-def read_intervals(layout, storage, positions=()):
+def read_intervals(input_index, storage, positions=()):
     """Return the rows of each interval between 0, the sorted `positions` and 1."""
     return [
-        list_rows(read_chunk(layout, chunk, storage) for chunk in list_chunks(layout, start, end))
+        list_rows(
+            read_chunk(input_index, chunk, storage)
+            for chunk in list_chunks(input_index, start, end)
+        )
         for start, end in pairwise([Fraction(0), *sorted(positions), Fraction(1)])
     ]

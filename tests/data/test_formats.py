@@ -18,7 +18,7 @@ from scatterfit.data.staging.parts import concatenate_batches
 from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
-from tests.data.helpers import MemoryStorage, create_layout, list_rows, read_intervals
+from tests.data.helpers import MemoryStorage, create_input_index, list_rows, read_intervals
 
 ROWS = generate_rows(60)
 HEADER = b"clicked,price,ad_id,site\n"
@@ -30,11 +30,11 @@ def _any_size(request, monkeypatch):
 
 
 def read_all(storage, config=CONFIG, **arguments):
-    layout = create_layout(storage, config=config, **arguments)
+    input_index = create_input_index(storage, config=config, **arguments)
     intervals = pairwise(Fraction(index, 17) for index in range(18))
-    chunks = [chunk for interval in intervals for chunk in list_chunks(layout, *interval)]
-    batches = [read_chunk(layout, chunk, storage) for chunk in chunks]
-    return concatenate_batches(batches, layout.dataset.columns)
+    chunks = [chunk for interval in intervals for chunk in list_chunks(input_index, *interval)]
+    batches = [read_chunk(input_index, chunk, storage) for chunk in chunks]
+    return concatenate_batches(batches, input_index.dataset.columns)
 
 
 @settings(deadline=None, derandomize=True)
@@ -61,11 +61,14 @@ def test_mixed_formats_give_each_row_once_in_order(
         patch("scatterfit.data.compression.BLOCK_SIZE", 200),
         patch("scatterfit.data.staging.shards.PART_SIZE", 100),
     ):
-        layout = create_layout(storage, shard_count, CONFIG)
-        assert list(chain(*read_intervals(layout, storage, positions))) == compute_expected_rows(
-            ROWS
-        )
-    assert msgspec.json.decode(msgspec.json.encode(layout.dataset), type=Dataset) == layout.dataset
+        input_index = create_input_index(storage, shard_count, CONFIG)
+        assert list(
+            chain(*read_intervals(input_index, storage, positions))
+        ) == compute_expected_rows(ROWS)
+    assert (
+        msgspec.json.decode(msgspec.json.encode(input_index.dataset), type=Dataset)
+        == input_index.dataset
+    )
 
 
 @pytest.mark.usefixtures("_any_size")

@@ -13,7 +13,7 @@ from scatterfit.data.input_index import build_input_index, list_chunks, read_chu
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 from tests.data import helpers
-from tests.data.helpers import CONFIG, MemoryStorage, create_layout, join_lines, read_intervals
+from tests.data.helpers import CONFIG, MemoryStorage, create_input_index, join_lines, read_intervals
 
 LINES = helpers.generate_lines(60)
 EXPECTED_ROWS = helpers.compute_expected_rows(LINES)
@@ -53,16 +53,16 @@ def reduce_sizes():
 def test_large_input_gives_each_row_once_in_order(contents, positions, shard_count):
     storage = MemoryStorage(*contents)
     with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0):
-        layout = create_layout(storage, shard_count)
-    assert list(chain(*read_intervals(layout, storage, positions))) == EXPECTED_ROWS
+        input_index = create_input_index(storage, shard_count)
+    assert list(chain(*read_intervals(input_index, storage, positions))) == EXPECTED_ROWS
 
 
 @settings(deadline=None, derandomize=True)
 @given(draw_contents(), positions, st.integers(1, 8))
 def test_small_input_is_split_by_row_index(contents, positions, shard_count):
     storage = MemoryStorage(*contents)
-    layout = create_layout(storage, shard_count)
-    assert read_intervals(layout, storage, positions) == [
+    input_index = create_input_index(storage, shard_count)
+    assert read_intervals(input_index, storage, positions) == [
         [row for index, row in enumerate(EXPECTED_ROWS) if start <= Fraction(index, 60) < end]
         for start, end in pairwise([0, *sorted(positions), 1])
     ]
@@ -74,23 +74,23 @@ def test_configured_field_counts(small_input_size):
     lines = [b"\t".join(line.split(b"\t")[:4]) for line in LINES]
     storage = MemoryStorage(join_lines(lines[:30]), gzip.compress(join_lines(lines[30:])))
     with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", small_input_size):
-        layout = create_layout(storage, config=config)
-    assert read_intervals(layout, storage) == [helpers.compute_expected_rows(lines, 2)]
+        input_index = create_input_index(storage, config=config)
+    assert read_intervals(input_index, storage) == [helpers.compute_expected_rows(lines, 2)]
 
 
 def test_three_rows_over_96_intervals():
     storage = MemoryStorage(join_lines(LINES[:3]))
     positions = [Fraction(index, 96) for index in range(1, 96)]
-    intervals = read_intervals(create_layout(storage, 8), storage, positions)
+    intervals = read_intervals(create_input_index(storage, 8), storage, positions)
     assert [rows for rows in intervals if rows] == [[row] for row in EXPECTED_ROWS[:3]]
 
 
 def test_each_chunk_is_bounded_and_takes_one_read():
     storage = MemoryStorage(join_lines(LINES))
-    layout = create_layout(storage)
-    chunks = list_chunks(layout, Fraction(0), Fraction(1))
+    input_index = create_input_index(storage)
+    chunks = list_chunks(input_index, Fraction(0), Fraction(1))
     storage.read_sizes.clear()
-    read_intervals(layout, storage)
+    read_intervals(input_index, storage)
     assert len(storage.read_sizes) == len(chunks)
     assert max(chunk.size for chunk in chunks) <= 1500
 
@@ -117,11 +117,11 @@ def test_staging_is_balanced_and_repeatable():
 )
 def test_corrupt_part_is_detected(corrupt):
     storage = MemoryStorage(join_lines(LINES))
-    layout = create_layout(storage)
-    name = layout.segments[0].part.name
+    input_index = create_input_index(storage)
+    name = input_index.segments[0].part.name
     storage.parts[name] = corrupt(storage.parts[name])
     with pytest.raises(CorruptObjectError, match=name):
-        read_intervals(layout, storage)
+        read_intervals(input_index, storage)
 
 
 def test_incomplete_staging_is_rejected():
@@ -147,11 +147,13 @@ def test_text_is_downloaded_once_and_before_the_kernels_are_needed(position):
     storage = MemoryStorage(join_lines(LINES))
     events = []
     with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0):
-        layout = create_layout(storage)
-    chunks = list_chunks(layout, Fraction(0), position) + list_chunks(layout, position, Fraction(1))
+        input_index = create_input_index(storage)
+    chunks = list_chunks(input_index, Fraction(0), position) + list_chunks(
+        input_index, position, Fraction(1)
+    )
     storage.read_sizes = events
     batches = [
-        read_chunk(layout, chunk, storage, lambda: events.append("wait")) for chunk in chunks
+        read_chunk(input_index, chunk, storage, lambda: events.append("wait")) for chunk in chunks
     ]
     assert helpers.list_rows(batches) == EXPECTED_ROWS
     assert [event == "wait" for event in events] == [False, True] * len(chunks)

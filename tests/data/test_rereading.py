@@ -7,7 +7,7 @@ from scatterfit.data import dataset as dataset_module
 from scatterfit.data.dataset import inspect_files
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
 from tests.data import formats
-from tests.data.helpers import MemoryStorage, create_layout, read_intervals
+from tests.data.helpers import MemoryStorage, create_input_index, read_intervals
 
 ROWS = [row | {"site": "a.com", "ignored": ""} for row in formats.generate_rows(600)]
 CSV = formats.encode_csv(ROWS)
@@ -42,8 +42,12 @@ class DamagingStorage(MemoryStorage):
 
 def read_input(storage, max_skipped_row_count):
     config = replace(formats.CONFIG, max_skipped_row_count=max_skipped_row_count)
-    layout = create_layout(storage, config=config)
-    return layout.dataset.summary, layout.skipped_row_count, read_intervals(layout, storage)
+    input_index = create_input_index(storage, config=config)
+    return (
+        input_index.dataset.summary,
+        input_index.skipped_row_count,
+        read_intervals(input_index, storage),
+    )
 
 
 @pytest.fixture(params=["small", "large"], autouse=True)

@@ -8,7 +8,11 @@ from scatterfit.exchange.columns import ColumnGroup, EncodingSettings, Kind
 from scatterfit.exchange.sparse_rows import PayloadReader, RowCodec
 from tests.models.helpers import misalign
 
-LAYOUT = (ColumnGroup(Kind.SIGNED), ColumnGroup(Kind.VECTOR, 7), ColumnGroup(Kind.NON_NEGATIVE, 2))
+ENCODINGS = (
+    ColumnGroup(Kind.SIGNED),
+    ColumnGroup(Kind.VECTOR, 7),
+    ColumnGroup(Kind.NON_NEGATIVE, 2),
+)
 QUANTIZED = EncodingSettings()
 FLOAT32 = EncodingSettings(is_quantized=False)
 GROUPS = st.builds(ColumnGroup, st.sampled_from(Kind), st.integers(1, 19))
@@ -28,19 +32,19 @@ def encode_matrix(codec, matrix, seed=1):
 
 @settings(deadline=None, derandomize=True)
 @given(
-    layout=st.lists(GROUPS, min_size=1, max_size=4).map(tuple),
+    encodings=st.lists(GROUPS, min_size=1, max_size=4).map(tuple),
     gaps=st.lists(st.sampled_from([0, 1, 254, 255, 256, 510]), max_size=5),
     repeat_count=st.sampled_from([1, 70]),
     bit_count=st.sampled_from([2, 4, 8]),
     magnitude=st.sampled_from([0, 1e-12, 1, 1e30]),
     seed=st.integers(0, 3),
 )
-def test_error_is_within_one_level(layout, gaps, repeat_count, bit_count, magnitude, seed):
+def test_error_is_within_one_level(encodings, gaps, repeat_count, bit_count, magnitude, seed):
     indices = (np.cumsum(np.array(gaps * repeat_count) + 1) - 1).astype(np.uint32)
     random = np.random.default_rng(seed)
     parts = []
     tolerances = []
-    for kind, width, _ in layout:
+    for kind, width, _ in encodings:
         part = magnitude * random.normal(size=(len(indices), width))
         part *= 10 ** random.uniform(-3, 0, (len(indices), 1))
         parts.append(abs(part) if kind is Kind.NON_NEGATIVE else part)
@@ -49,7 +53,7 @@ def test_error_is_within_one_level(layout, gaps, repeat_count, bit_count, magnit
         tolerances.append(tolerance + abs(part).max(initial=0) / 2**18)
     rows = np.hstack(parts).astype(np.float32)
     for encoding in (EncodingSettings(vector_bit_count=bit_count), FLOAT32):
-        codec = RowCodec(layout, encoding)
+        codec = RowCodec(encodings, encoding)
         block = misalign(codec.encode_block(indices, rows, seed, "the rows"))
         table = decode_block(codec, block, int(indices.max(initial=0)) + 1)
         assert (abs(table[indices] - rows) <= np.hstack(tolerances) * encoding.is_quantized).all()
@@ -57,7 +61,7 @@ def test_error_is_within_one_level(layout, gaps, repeat_count, bit_count, magnit
 
 
 def test_stochastic_rounding_is_unbiased():
-    codec = RowCodec(LAYOUT, QUANTIZED)
+    codec = RowCodec(ENCODINGS, QUANTIZED)
     row = np.array([-0.3, 0.11, -0.7, 0.02, 0, 0.5, -0.33, 0.61, 0.013, 3e-9], np.float32)
     matrix = np.tile(row, (40_001, 1))
     matrix[0] = 1
@@ -73,12 +77,12 @@ def test_non_finite_value_is_rejected(encoding, value, column):
     matrix = np.ones((300, 10), np.float32)
     matrix[200, column] = value
     with pytest.raises(ModelError, match="the matrix has non-finite"):
-        encode_matrix(RowCodec(LAYOUT, encoding), matrix)
+        encode_matrix(RowCodec(ENCODINGS, encoding), matrix)
 
 
 @pytest.mark.parametrize("encoding", [QUANTIZED, FLOAT32])
 def test_block_of_another_shape_is_rejected(encoding):
-    codec = RowCodec(LAYOUT, encoding)
+    codec = RowCodec(ENCODINGS, encoding)
     block = codec.encode_block(np.array([4], np.uint32), np.ones((1, 10), np.float32), 0, "")
     with pytest.raises(ModelError, match="row index 4"):
         decode_block(codec, block, 4)

@@ -10,14 +10,14 @@ from scatterfit.exchange.columns import ColumnGroup, EncodingSettings, Kind
 from scatterfit.exchange.partition import partition_table
 from tests.models.helpers import misalign, sum_group
 
-LAYOUT = (ColumnGroup(Kind.VECTOR, 11, weight_column=11), ColumnGroup(Kind.NON_NEGATIVE))
+ENCODINGS = (ColumnGroup(Kind.VECTOR, 11, weight_column=11), ColumnGroup(Kind.NON_NEGATIVE))
 GRID = create_grid(4, max_one_level_shard_count=1)
 ROW_COUNT = 4001
 INDICES = np.arange(ROW_COUNT, dtype=np.uint32)
 
 
 class SumRule:
-    update_encodings = LAYOUT
+    update_encodings = ENCODINGS
     squared_error_column = 11
     state_column_count = 1
 
@@ -27,23 +27,25 @@ class SumRule:
 
 
 class Table:
-    """Runs rounds in which every shard reports the same rows."""
+    """Runs rounds in which every shard has the same local update."""
 
     def __init__(self, **settings):
         self.exchange = table_exchange.TableExchange(
             partition_table(ROW_COUNT, GRID),
             GRID,
             SumRule(),
-            LAYOUT,
+            ENCODINGS,
             lambda rows, first_row: None,
             EncodingSettings(**settings),
         )
         self.rows = np.zeros((ROW_COUNT, 16), np.float32)
         self.states = [None] * 4
 
-    def run_round(self, report):
+    def run_round(self, local_update):
         """Return the size of a contribution and of all deltas."""
-        sections = self.exchange.build_sections(INDICES[: len(report)], report.__getitem__, 0)
+        sections = self.exchange.build_sections(
+            INDICES[: len(local_update)], local_update.__getitem__, 0
+        )
         inputs = [sum_group(self.exchange, GRID, [sections] * 4, k) for k in GRID.shard_groups]
         delta_size = 0
         for index, partial_sums in enumerate(zip(*inputs, strict=True)):
@@ -64,34 +66,36 @@ def use_small_blocks(monkeypatch):
     monkeypatch.setattr(table_exchange, "MAX_BLOCK_VALUE_COUNT", 12 * 300)
 
 
-def generate_report():
-    report = np.random.default_rng(0).normal(size=(ROW_COUNT, 12)).astype(np.float32)
-    report[:, -1] = 0.04
-    return report
+def generate_local_update():
+    local_update = np.random.default_rng(0).normal(size=(ROW_COUNT, 12)).astype(np.float32)
+    local_update[:, -1] = 0.04
+    return local_update
 
 
 def test_float32_is_exact():
     table = Table(is_quantized=False, sampling_threshold=1.0)
-    report = generate_report()
-    table.run_round(report)
-    np.testing.assert_array_equal(table.rows[:, :12], 4 * report)
+    local_update = generate_local_update()
+    table.run_round(local_update)
+    np.testing.assert_array_equal(table.rows[:, :12], 4 * local_update)
 
 
 def test_omitted_changes_arrive_in_later_rounds():
     full = Table()
     sparse = Table(delta_row_fraction=0.25)
-    report = generate_report()
-    _, full_size = full.run_round(report)
-    _, sparse_size = sparse.run_round(report)
+    local_update = generate_local_update()
+    _, full_size = full.run_round(local_update)
+    _, sparse_size = sparse.run_round(local_update)
     assert 0.25 < sparse_size / full_size < 0.28
     is_sent = sparse.rows.any(axis=1)
-    norms = np.linalg.norm(report, axis=1)
+    norms = np.linalg.norm(local_update, axis=1)
     assert norms[is_sent].mean() > 1.25 * norms[~is_sent].mean()
     for _ in range(12):
-        full.run_round(report[:0])
-        sparse.run_round(report[:0])
+        full.run_round(local_update[:0])
+        sparse.run_round(local_update[:0])
     np.testing.assert_allclose(sparse.rows[:, :11], full.rows[:, :11], atol=0.1)
-    assert np.linalg.norm(full.rows[:, :12] - 4 * report) < 0.2 * np.linalg.norm(4 * report)
+    assert np.linalg.norm(full.rows[:, :12] - 4 * local_update) < 0.2 * np.linalg.norm(
+        4 * local_update
+    )
 
 
 def test_bfloat16_values_accumulate_changes_below_their_precision():
@@ -109,32 +113,34 @@ def test_equal_changes_are_not_omitted_forever():
     table = Table(delta_row_fraction=0.1)
     table.run_round(np.ones((ROW_COUNT, 12), np.float32))
     for _ in range(9):
-        table.run_round(generate_report()[:0])
+        table.run_round(generate_local_update()[:0])
     assert table.rows[:, 0].all()
 
 
 def test_sampling_is_unbiased_and_keeps_rows_with_large_errors():
     table = Table(sampling_threshold=0.8)
-    report = abs(generate_report())
-    report[::10, -1] = 1
-    size, _ = table.run_round(report)
-    assert 0.3 < size / Table().run_round(report)[0] < 0.4
+    local_update = abs(generate_local_update())
+    local_update[::10, -1] = 1
+    size, _ = table.run_round(local_update)
+    assert 0.3 < size / Table().run_round(local_update)[0] < 0.4
     assert table.rows[::10].any(axis=1).all()
-    np.testing.assert_allclose(table.rows[:, :12].sum(axis=0), 4 * report.sum(axis=0), rtol=0.1)
+    np.testing.assert_allclose(
+        table.rows[:, :12].sum(axis=0), 4 * local_update.sum(axis=0), rtol=0.1
+    )
 
 
 def test_sampling_does_not_hide_a_non_finite_row():
-    report = generate_report()
-    report[7, 0] = np.inf
-    report[7, -1] = 0
+    local_update = generate_local_update()
+    local_update[7, 0] = np.inf
+    local_update[7, -1] = 0
     with pytest.raises(ModelError, match="contribution of shard 0 has non-finite"):
-        Table(sampling_threshold=1.0).run_round(report)
+        Table(sampling_threshold=1.0).run_round(local_update)
 
 
 @pytest.mark.parametrize("settings", [{"is_quantized": False}, {"has_bfloat16_values": True}])
 def test_a_merge_overwrites_a_writable_parent_and_copies_a_read_only_one(settings):
     exchange = Table(**settings).exchange
-    section = exchange.build_sections(INDICES, generate_report().__getitem__, 0)[0]
+    section = exchange.build_sections(INDICES, generate_local_update().__getitem__, 0)[0]
     sections = exchange.sum_sections(0, [section])[:1]
     parent, _ = exchange.merge_slice(0, None, sections, [])
     read_only_parent = SliceState(bytes(parent.parameters), bytes(parent.optimizer_state))
@@ -146,13 +152,13 @@ def test_a_merge_overwrites_a_writable_parent_and_copies_a_read_only_one(setting
 
 @pytest.mark.parametrize("is_quantized", [False, True])
 def test_payloads_in_mapped_pages_have_the_same_bytes(monkeypatch, is_quantized):
-    """A report on every row has the largest possible size."""
+    """An update of every row has the largest possible size."""
     expected = Table(is_quantized=is_quantized)
     table = Table(is_quantized=is_quantized)
-    report = generate_report()
-    expected_sizes = expected.run_round(report)
+    local_update = generate_local_update()
+    expected_sizes = expected.run_round(local_update)
     monkeypatch.setattr(sparse_rows, "MAX_COPIED_SIZE", 0)
-    assert table.run_round(report) == expected_sizes
+    assert table.run_round(local_update) == expected_sizes
     assert table.states == expected.states
 
 

@@ -112,9 +112,9 @@ def test_shuffle_depends_on_the_staged_parts(expect_violation):
     )
     read_window = input_index._read_window
 
-    def seed_by_segment(input_layout, window, storage):
+    def seed_by_segment(input_index, window, storage):
         seed = window.chunks[-1].segment_index
-        return read_window(input_layout, replace(window, seed=seed), storage)
+        return read_window(input_index, replace(window, seed=seed), storage)
 
     expect_violation(scenario, [(input_index, "_read_window", seed_by_segment)], 5, "the model is")
 

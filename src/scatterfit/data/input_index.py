@@ -62,7 +62,7 @@ Segment = TextFile | RowGroups | PartRows
 
 
 class Stream(NamedTuple):
-    """The offsets `start` to `end` of a layout: a whole period, or its rows of one label."""
+    """The offsets `start` to `end` of an input: a whole period, or its rows of one label."""
 
     start: int
     end: int
@@ -165,32 +165,32 @@ def build_input_index(dataset: Dataset, staged: Sequence[bytes]) -> InputIndex:
     return InputIndex(dataset, tuple(segments), offsets, skipped_row_count, tuple(periods))
 
 
-def list_chunks(layout: InputIndex, start: Fraction, end: Fraction) -> Sequence[AnyChunk]:
+def list_chunks(input_index: InputIndex, start: Fraction, end: Fraction) -> Sequence[AnyChunk]:
     """Return the chunks of the rows from position `start` up to `end`, in order.
 
     Adjacent intervals contain each row exactly once. If the whole input is staged and in file
     order, row i of n is at position i / n.
     """
-    if not layout.dataset.order.is_mixed:
-        return _list_stream_chunks(layout, layout.periods[0][0], start, end)
-    if layout.dataset.is_resident:
-        row_count = layout.dataset.summary.row_count
+    if not input_index.dataset.order.is_mixed:
+        return _list_stream_chunks(input_index, input_index.periods[0][0], start, end)
+    if input_index.dataset.is_resident:
+        row_count = input_index.dataset.summary.row_count
         rows = (math.ceil(start * row_count), math.ceil(end * row_count))
-        chunks = _split_units(0, *rows, layout.dataset.columns.record_size)
+        chunks = _split_units(0, *rows, input_index.dataset.columns.record_size)
         return [ResidentRows(chunk.start, chunk.end, chunk.size) for chunk in chunks]
-    start_offset = start * layout.offsets[-1]
-    end_offset = end * layout.offsets[-1]
+    start_offset = start * input_index.offsets[-1]
+    end_offset = end * input_index.offsets[-1]
     windows: list[Window] = []
-    for streams in layout.periods:
+    for streams in input_index.periods:
         first = max(start_offset, Fraction(streams[0].start))
         last = min(end_offset, Fraction(streams[-1].end))
         if first < last:
-            windows += _iterate_windows(layout, streams, first, last)
+            windows += _iterate_windows(input_index, streams, first, last)
     return windows
 
 
 def read_chunk(
-    layout: InputIndex,
+    input_index: InputIndex,
     chunk: AnyChunk,
     storage: InputStorage,
     wait_for_kernels: Callable[[], object] | None = None,
@@ -203,10 +203,10 @@ def read_chunk(
         if wait_for_kernels is not None:
             wait_for_kernels()
         if isinstance(chunk, ResidentRows):
-            return _load_rows(layout, storage).read_rows(chunk.start, chunk.end)
-        return _read_window(layout, chunk, storage)
-    dataset = layout.dataset
-    segment = layout.segments[chunk.segment_index]
+            return _load_rows(input_index, storage).read_rows(chunk.start, chunk.end)
+        return _read_window(input_index, chunk, storage)
+    dataset = input_index.dataset
+    segment = input_index.segments[chunk.segment_index]
 
     def parse_chunk(recording_source: RecordingSource) -> RowBatch:
         source: FileSource = recording_source
@@ -220,44 +220,50 @@ def read_chunk(
 
     batch = retry_damaged_reads(parse_chunk, storage, dataset.config.max_skipped_row_count > 0)
     if chunk.segment_index == chunk.start == 0:
-        batch = replace(batch, skipped_row_count=batch.skipped_row_count + layout.skipped_row_count)
-    if layout.dataset.shuffle_seed is None:
+        batch = replace(
+            batch, skipped_row_count=batch.skipped_row_count + input_index.skipped_row_count
+        )
+    if input_index.dataset.shuffle_seed is None:
         return batch
     from scatterfit.data.order.shuffling import shuffle_rows
 
-    return shuffle_rows(batch, (layout.dataset.shuffle_seed, chunk.segment_index, chunk.start))
+    return shuffle_rows(batch, (input_index.dataset.shuffle_seed, chunk.segment_index, chunk.start))
 
 
-def _read_window(layout: InputIndex, window: Window, storage: InputStorage) -> RowBatch:
+def _read_window(input_index: InputIndex, window: Window, storage: InputStorage) -> RowBatch:
     from scatterfit.data.order.shuffling import shuffle_rows
 
-    batch = _read_chunks(layout, window.chunks, storage)
-    return shuffle_rows(batch, (layout.dataset.order.seed, window.seed))
+    batch = _read_chunks(input_index, window.chunks, storage)
+    return shuffle_rows(batch, (input_index.dataset.order.seed, window.seed))
 
 
-def _load_rows(layout: InputIndex, storage: InputStorage) -> "ShuffledRows":
+def _load_rows(input_index: InputIndex, storage: InputStorage) -> "ShuffledRows":
     from scatterfit.data.order.shuffling import ShuffledRows
 
-    with layout.cache.lock:
-        if layout.cache.rows is None:
-            chunks = _list_consecutive_chunks(layout, Fraction(0), Fraction(layout.offsets[-1]))
-            sizes = [streams[-1].end - streams[0].start for streams in layout.periods]
-            layout.cache.rows = ShuffledRows(
-                _read_chunks(layout, chunks, storage),
-                [size // layout.dataset.row_size for size in sizes],
-                layout.dataset.order.seed,
+    with input_index.cache.lock:
+        if input_index.cache.rows is None:
+            chunks = _list_consecutive_chunks(
+                input_index, Fraction(0), Fraction(input_index.offsets[-1])
             )
-        return layout.cache.rows
+            sizes = [streams[-1].end - streams[0].start for streams in input_index.periods]
+            input_index.cache.rows = ShuffledRows(
+                _read_chunks(input_index, chunks, storage),
+                [size // input_index.dataset.row_size for size in sizes],
+                input_index.dataset.order.seed,
+            )
+        return input_index.cache.rows
 
 
-def _read_chunks(layout: InputIndex, chunks: Sequence[Chunk], storage: InputStorage) -> RowBatch:
+def _read_chunks(
+    input_index: InputIndex, chunks: Sequence[Chunk], storage: InputStorage
+) -> RowBatch:
     from scatterfit.data.staging.parts import concatenate_batches
 
-    read = partial(read_chunk, layout, storage=storage)
+    read = partial(read_chunk, input_index, storage=storage)
     # Threads hide the latency of a store. On local files, they only contend for the GIL.
-    is_remote = any(file.bucket for file in layout.dataset.files)
+    is_remote = any(file.bucket for file in input_index.dataset.files)
     batches = map_ahead(read, chunks, WINDOW_READ_CONCURRENCY) if is_remote else map(read, chunks)
-    return concatenate_batches(list(batches), layout.dataset.columns)
+    return concatenate_batches(list(batches), input_index.dataset.columns)
 
 
 def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> Sequence[int]:
@@ -272,10 +278,10 @@ def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> S
 
 
 def _iterate_windows(
-    layout: InputIndex, streams: Sequence[Stream], start_offset: Fraction, end_offset: Fraction
+    input_index: InputIndex, streams: Sequence[Stream], start_offset: Fraction, end_offset: Fraction
 ) -> Iterator[Window]:
     """Split offsets within one period into equal windows. Each has its share of every stream."""
-    dataset = layout.dataset
+    dataset = input_index.dataset
     row_count = (end_offset - start_offset) / dataset.row_size
     window_count = math.ceil(row_count * dataset.columns.record_size / WINDOW_SIZE)
     period_size = streams[-1].end - streams[0].start
@@ -284,12 +290,14 @@ def _iterate_windows(
         offset = start_offset + index * step
         start = (offset - streams[0].start) / period_size
         end = start + step / period_size
-        chunks = [c for stream in streams for c in _list_stream_chunks(layout, stream, start, end)]
+        chunks = [
+            c for stream in streams for c in _list_stream_chunks(input_index, stream, start, end)
+        ]
         yield Window(tuple(chunks), seed=offset // dataset.row_size)
 
 
 def _list_stream_chunks(
-    layout: InputIndex, stream: Stream, start: Fraction, end: Fraction
+    input_index: InputIndex, stream: Stream, start: Fraction, end: Fraction
 ) -> list[Chunk]:
     """Return the chunks from `start` to `end`, which are positions from 0 to 1 in `stream`."""
     block_count = len(stream.block_order)
@@ -300,7 +308,7 @@ def _list_stream_chunks(
         first = max(start, Fraction(index, block_count)) + shift
         last = min(end, Fraction(index + 1, block_count)) + shift
         chunks += _list_consecutive_chunks(
-            layout, stream.start + first * size, stream.start + last * size
+            input_index, stream.start + first * size, stream.start + last * size
         )
     return chunks
 
@@ -373,18 +381,20 @@ def _iterate_direct_segments(dataset: Dataset) -> Iterator[Segment]:
 
 
 def _list_consecutive_chunks(
-    layout: InputIndex, start_offset: Fraction, end_offset: Fraction
+    input_index: InputIndex, start_offset: Fraction, end_offset: Fraction
 ) -> list[Chunk]:
     chunks: list[Chunk] = []
-    for index in range(bisect_right(layout.offsets, start_offset) - 1, len(layout.segments)):
-        segment = layout.segments[index]
-        segment_start, segment_end = layout.offsets[index : index + 2]
+    for index in range(
+        bisect_right(input_index.offsets, start_offset) - 1, len(input_index.segments)
+    ):
+        segment = input_index.segments[index]
+        segment_start, segment_end = input_index.offsets[index : index + 2]
         if segment_start >= end_offset:
             break
         text_size = read_size = 1
         if not isinstance(segment, TextFile):
-            text_size = layout.dataset.row_size
-            read_size = layout.dataset.columns.record_size
+            text_size = input_index.dataset.row_size
+            read_size = input_index.dataset.columns.record_size
         first = math.ceil(max(start_offset - segment_start, Fraction(0)) / text_size)
         last = math.ceil((min(end_offset, Fraction(segment_end)) - segment_start) / text_size)
         if not isinstance(segment, RowGroups):

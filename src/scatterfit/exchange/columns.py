@@ -27,8 +27,8 @@ class ColumnGroup(NamedTuple):
 ColumnEncodings = tuple[ColumnGroup, ...]
 
 
-def count_columns(layout: ColumnEncodings) -> int:
-    return sum(group.width for group in layout)
+def count_columns(encodings: ColumnEncodings) -> int:
+    return sum(group.width for group in encodings)
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,7 @@ class EncodingSettings:
     parameters. The owner's residual keeps the lower bits. A table that enables this must create
     its version 0 as `TableExchange.initialize_rows` does."""
     sampling_threshold: float = 0.0
-    """A shard reports a row whose root of the summed squared errors is below this threshold with
-    a proportional probability, and scales it by the inverse. 0 reports every row."""
+    """A shard sends a row whose root of the summed squared errors is below this threshold with
+    a proportional probability, and scales it by the inverse. 0 sends every row."""
     delta_row_fraction: float = 1.0
     """The fraction of rows that a delta may change. Other changes wait in the owner's residual."""

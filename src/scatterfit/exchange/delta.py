@@ -19,13 +19,13 @@ from scatterfit.kernels.decorators import kernel
 
 
 class DeltaCodec:
-    def __init__(self, layout: ColumnEncodings, settings: EncodingSettings) -> None:
-        self.row_codec = RowCodec(layout, settings)
+    def __init__(self, encodings: ColumnEncodings, settings: EncodingSettings) -> None:
+        self.row_codec = RowCodec(encodings, settings)
         self._settings = settings
-        starts = accumulate((group.width for group in layout), initial=0)
+        starts = accumulate((group.width for group in encodings), initial=0)
         groups = [
             (start, start + width, -1 if weight_column is None else weight_column)
-            for (kind, width, weight_column), start in zip(layout, starts, strict=False)
+            for (kind, width, weight_column), start in zip(encodings, starts, strict=False)
             if kind is not Kind.NON_NEGATIVE
         ]
         self._scored_groups = np.array(groups, np.int64).reshape(-1, 3)

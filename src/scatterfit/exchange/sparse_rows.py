@@ -58,21 +58,21 @@ class PayloadReader:
 
 
 class RowCodec:
-    """Encodes and decodes blocks with the columns of `layout`. Thread-safe."""
+    """Encodes and decodes blocks with the columns of `encodings`. Thread-safe."""
 
-    def __init__(self, layout: ColumnEncodings, settings: EncodingSettings) -> None:
-        self.column_count = count_columns(layout)
+    def __init__(self, encodings: ColumnEncodings, settings: EncodingSettings) -> None:
+        self.column_count = count_columns(encodings)
         self._is_quantized = settings.is_quantized
         self._bit_count = settings.vector_bit_count
         fields: list[tuple[int, int, int]] = []
-        starts = accumulate((group.width for group in layout), initial=0)
-        for (kind, width, _), start in zip(layout, starts, strict=False):
+        starts = accumulate((group.width for group in encodings), initial=0)
+        for (kind, width, _), start in zip(encodings, starts, strict=False):
             if kind is Kind.VECTOR:
                 fields.append((kind, start, width))
             else:
                 fields += [(kind, column, 1) for column in range(start, start + width)]
         self._fields = np.array(fields, np.int64)
-        widths = (group.width for group in layout if group.kind is Kind.VECTOR)
+        widths = (group.width for group in encodings if group.kind is Kind.VECTOR)
         self._plane_count = len(fields) + sum(-(-width * self._bit_count // 8) for width in widths)
 
     def encode_block(self, indices: Indices, rows: Floats, seed: int, description: str) -> bytes:

@@ -28,7 +28,7 @@ class TableRule(Protocol):
 
     update_encodings: ColumnEncodings
     squared_error_column: int | None
-    """The report column with the sum of the squared errors, or None to disable row sampling.
+    """The update column with the sum of the squared errors, or None to disable row sampling.
     It may follow the columns of `update_encodings`, and is then not encoded."""
     state_column_count: int
 
@@ -37,7 +37,7 @@ class TableRule(Protocol):
     ) -> None:
         """Advance `values` and the owner's `state`, which starts as 0, in place.
 
-        `totals` is the sum of all reports, and 0 for a row that no shard reported. A quantized
+        `totals` is the sum of all local updates, and 0 for a row that is in none. A quantized
         exchange rounds `state` to bfloat16 after every round.
         """
 
@@ -67,9 +67,9 @@ class TableExchange:
         self._initialize_values = initialize_values
         self._value_count = count_columns(value_encodings)
         self.is_bfloat16 = settings.is_quantized and settings.has_bfloat16_values
-        self._report_codec = RowCodec(rule.update_encodings, settings)
+        self._update_codec = RowCodec(rule.update_encodings, settings)
         self._delta_codec = DeltaCodec(value_encodings, settings)
-        max_row_count = max(1, MAX_BLOCK_VALUE_COUNT // self._report_codec.column_count)
+        max_row_count = max(1, MAX_BLOCK_VALUE_COUNT // self._update_codec.column_count)
         self._blocks = [split_into_blocks(rows, max_row_count) for rows in partition.slices]
 
     def initialize_rows(self, rows: Floats, first_row: int) -> None:
@@ -81,7 +81,7 @@ class TableExchange:
     def build_sections(
         self, indices: Indices, compute_local_update: Callable[[slice], Floats], shard_index: int
     ) -> list[Buffer]:
-        """Return one section per slice group for a report on the ascending `indices`.
+        """Return one section per slice group for a local update of the ascending `indices`.
 
         `compute_local_update` returns the rows of a part of `indices`. It is called once for
         each block with entries.
@@ -97,7 +97,7 @@ class TableExchange:
     def stream_sections(
         self, build_block: Callable[[range], tuple[Indices, Floats] | None], shard_index: int
     ) -> list[Buffer]:
-        """Like `build_sections`. `build_block` returns a block's indices and report, if any."""
+        """Like `build_sections`. `build_block` returns a block's indices and update, if any."""
         column = self._rule.squared_error_column
         settings = self._settings
         threshold = settings.sampling_threshold * (settings.is_quantized and column is not None)
@@ -106,13 +106,13 @@ class TableExchange:
         def encode_block(block: range) -> bytes:
             if (entries := build_block(block)) is None:
                 return EMPTY_BLOCK
-            indices, report = entries
+            indices, local_update = entries
             offsets = indices - np.uint32(block.start)
-            return self._encode_report(offsets, report, threshold, description)
+            return self._encode_update(offsets, local_update, threshold, description)
 
         def encode_section(group: range) -> Buffer:
             blocks = [block for index in group for block in self._blocks[index]]
-            return self._report_codec.join_blocks(blocks, encode_block)
+            return self._update_codec.join_blocks(blocks, encode_block)
 
         return list(map(encode_section, self._grid.slice_groups))
 
@@ -125,9 +125,9 @@ class TableExchange:
             def encode_block(block: range) -> bytes:
                 indices = np.arange(len(block), dtype=np.uint32)
                 totals = self._sum_block(block, readers)
-                return self._encode_report(indices, totals, 0.0, f"a partial sum of slice {index}")
+                return self._encode_update(indices, totals, 0.0, f"a partial sum of slice {index}")
 
-            return self._report_codec.join_blocks(self._blocks[index], encode_block)
+            return self._update_codec.join_blocks(self._blocks[index], encode_block)
 
         partial_sums = list(map(encode_slice, group))
         _check_consumed(readers)
@@ -213,21 +213,21 @@ class TableExchange:
         return delta
 
     def _sum_block(self, block: range, readers: Iterable[PayloadReader]) -> Floats:
-        totals = np.zeros((len(block), self._report_codec.column_count), np.float32)
+        totals = np.zeros((len(block), self._update_codec.column_count), np.float32)
         for reader in readers:
-            self._report_codec.add_block(totals, reader)
+            self._update_codec.add_block(totals, reader)
         return totals
 
-    def _encode_report(
-        self, indices: Indices, report: Floats, threshold: float, description: str
+    def _encode_update(
+        self, indices: Indices, local_update: Floats, threshold: float, description: str
     ) -> bytes:
         if threshold:  # Sampling must not hide a non-finite row.
-            check_finite(report, description)
-        seed = derive_seed(report)
+            check_finite(local_update, description)
+        seed = derive_seed(local_update)
         column = self._rule.squared_error_column or 0
-        indices, columns = sample_rows(indices, report, column, float(threshold), seed)
-        rows = columns[: self._report_codec.column_count].T
-        return self._report_codec.encode_block(indices, rows, seed, description)
+        indices, columns = sample_rows(indices, local_update, column, float(threshold), seed)
+        rows = columns[: self._update_codec.column_count].T
+        return self._update_codec.encode_block(indices, rows, seed, description)
 
 
 def _ensure_writable(data: Buffer) -> Buffer:

@@ -14,7 +14,7 @@ from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.helpers import (
     MemoryStorage,
-    create_layout,
+    create_input_index,
     hash_category,
     hash_number,
     list_rows,
@@ -37,7 +37,7 @@ ENCODINGS = {
 
 def read_training_rows(content, config=formats.CONFIG):
     storage = MemoryStorage(content)
-    return read_intervals(create_layout(storage, config=config), storage)[0]
+    return read_intervals(create_input_index(storage, config=config), storage)[0]
 
 
 def replace_last(content, old, new):
@@ -158,8 +158,10 @@ def test_dictionary_and_stepped_columns_stay_aligned(monkeypatch, kind, row_grou
     labels, few, many = zip(*values, strict=True)
     table = pa.table({"many": pa.array(many, kind), "label": labels, "few": pa.array(few, kind)})
     storage = MemoryStorage(formats.encode_table(table, row_group_size=row_group_size))
-    layout = create_layout(storage, config=DataConfig(train=(), categorical=("few", "many")))
-    first, second = read_intervals(layout, storage, [0.3])
+    input_index = create_input_index(
+        storage, config=DataConfig(train=(), categorical=("few", "many"))
+    )
+    first, second = read_intervals(input_index, storage, [0.3])
     assert first + second == [
         [label, hash_category(0, few), hash_category(1, many)] for label, few, many in values
     ]

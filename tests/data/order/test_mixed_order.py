@@ -14,7 +14,7 @@ from scatterfit.data.input_index import build_input_index
 from scatterfit.data.order.row_order import RowOrder
 from scatterfit.data.staging.shards import stage_shard
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
-from tests.data.helpers import MemoryStorage, create_layout, read_intervals
+from tests.data.helpers import MemoryStorage, create_input_index, read_intervals
 
 ROWS = generate_rows(300)
 FILE_ROWS = [ROWS[start:end] for start, end in pairwise([0, 90, 100, 220, 300])]
@@ -60,15 +60,15 @@ def test_order_is_independent_of_parts_chunks_and_crashes(
         patch("scatterfit.data.order.shuffling.MIN_BLOCK_COUNT", 64),
     ):
         storage = MemoryStorage(*contents)
-        layout = create_layout(storage, 1, CONFIG, order=order)
-        expected = read_intervals(layout, storage, positions)
+        input_index = create_input_index(storage, 1, CONFIG, order=order)
+        expected = read_intervals(input_index, storage, positions)
         storage = MemoryStorage(*contents)
         storage.write_part = storage.parts.setdefault
         with (
             patch("scatterfit.data.input_index.CHUNK_SIZE", chunk_size),
             patch("scatterfit.data.compression.BLOCK_SIZE", chunk_size),
         ):
-            dataset = layout.dataset
+            dataset = input_index.dataset
             staged = [
                 stage_with_crashes(dataset, index, shard_count, storage, lifetimes)
                 for index in range(shard_count)
@@ -92,8 +92,8 @@ def test_every_interval_has_its_share_of_rare_positive_rows(monkeypatch, shuffle
     order = RowOrder(interleaves_labels=True, shuffles_blocks=shuffles_blocks)
     monkeypatch.setattr("scatterfit.data.dataset.MAX_RESIDENT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.order.shuffling.MIN_BLOCK_COUNT", 32)
-    layout = create_layout(storage, 2, CONFIG, order=order)
-    intervals = read_intervals(layout, storage, [Fraction(index, 4) for index in range(1, 4)])
+    input_index = create_input_index(storage, 2, CONFIG, order=order)
+    intervals = read_intervals(input_index, storage, [Fraction(index, 4) for index in range(1, 4)])
     assert all(6 <= sum(row[0] for row in interval) <= 8 for interval in intervals)
 
 
@@ -107,14 +107,14 @@ def test_logs_sorted_by_label_and_key_give_an_interval_both_labels_of_most_keys(
     ]
     storage = MemoryStorage(("clicked,price,ad_id,site\n" + "".join(lines)).encode())
     order = RowOrder(interleaves_labels=True, shuffles_blocks=True)
-    layout = create_layout(storage, 1, CONFIG, order=order)
-    rows = read_intervals(layout, storage, [Fraction(7, 8)])[1]
+    input_index = create_input_index(storage, 1, CONFIG, order=order)
+    rows = read_intervals(input_index, storage, [Fraction(7, 8)])[1]
     assert len({(row[0], row[2]) for row in rows}) == 2 * 20
 
 
 def test_stored_run_with_shuffle_seed_keeps_its_released_order():
     storage = MemoryStorage(ENCODERS["csv"](generate_rows(3000)))
     dataset = replace(inspect_files(storage.files, CONFIG, storage), shuffle_seed=5)
-    layout = build_input_index(dataset, [stage_shard(dataset, 0, 1, storage)])
-    rows = read_intervals(layout, storage)
+    input_index = build_input_index(dataset, [stage_shard(dataset, 0, 1, storage)])
+    rows = read_intervals(input_index, storage)
     assert xxhash.xxh3_64_hexdigest(repr(rows).encode()) == "585eebd05eccafa5"

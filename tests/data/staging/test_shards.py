@@ -49,10 +49,10 @@ def test_attempts_that_end_after_one_part_stage_every_row_once(name, lifetime_se
         with suppress(LifetimeEndedError):
             description = stage_shard(dataset, 0, 1, storage, lifetime_seconds, end_lifetime)
     assert 4 < attempt_count < 50
-    layout = build_input_index(dataset, [description])
+    input_index = build_input_index(dataset, [description])
     expected = compute_expected_rows([row for row in ROWS if row["clicked"] != 9])
-    assert read_intervals(layout, storage) == [expected * 2]
-    assert layout.skipped_row_count == 300
+    assert read_intervals(input_index, storage) == [expected * 2]
+    assert input_index.skipped_row_count == 300
 
 
 def test_corrupt_checkpoints_are_ignored():

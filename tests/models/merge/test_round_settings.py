@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from scatterfit.core.model import LOSS_SCALE, Statistics
-from scatterfit.models.merge.click_scale import ClickCountWeights
+from scatterfit.models.merge.click_count_weights import ClickCountWeights
 from scatterfit.models.merge.round_settings import MAX_DAMPING, MAX_SHIFT, derive_round_settings
 
 FEW_CLICKS = ClickCountWeights(1, 0, 0)

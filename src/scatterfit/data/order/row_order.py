@@ -1,6 +1,6 @@
 """The order in which training reads the rows of an input. Imports no kernel.
 
-The spec stores this decision. `order_choice.py` makes it, and `layout.py` carries it out.
+The spec stores this decision. `choice.py` makes it, and `input_index.py` carries it out.
 """
 
 from bisect import bisect_right

@@ -128,7 +128,7 @@ class HashedLearner:
         }
 
     def _extract_block(self, block: range) -> tuple[Indices, Floats] | None:
-        """Restore the hash buckets among `block`. Return those that were touched, and a report."""
+        """Restore the hash buckets among `block`. Return the touched ones and their update."""
         shape = self._spec.shape
         log = self._log
         if self._table.is_packed:

@@ -116,23 +116,23 @@ def prepare_steps(
     for group in range(group_count):
         field = group * LANE_COUNT
         if has_factors:
-            linear_sums, factor_sums, linear_progress, factor_progress = gather_four_columns(
-                table, (hash_buckets, field), FM_WIDTH
+            linear_sums, factor_sums, linear_round_curvature, factor_round_curvature = (
+                gather_four_columns(table, (hash_buckets, field), FM_WIDTH)
             )
         else:
-            linear_sums, linear_progress = gather_two_columns(
+            linear_sums, linear_round_curvature = gather_two_columns(
                 table, (hash_buckets, field), LINEAR_WIDTH
             )
             linear_sums = clear_saved_bits(log, linear_sums)
             if settings.is_sequential:  # The undo log may use this column.
-                linear_progress = fill_vector(ZERO, ZERO)
-        linear_sums = linear_sums + settings.amplification * (linear_progress + curvature)
+                linear_round_curvature = fill_vector(ZERO, ZERO)
+        linear_sums = linear_sums + settings.amplification * (linear_round_curvature + curvature)
         responses = ONE / compute_inverse_step(settings.linear, linear_sums)
         store_vector(fields.linear_steps, 0, field, responses)
         if has_factors:
             norms = load_vector(fields.norms, 0, field)
             factor_sums = factor_sums + settings.amplification * (
-                factor_progress + curvature * norms
+                factor_round_curvature + curvature * norms
             )
             steps = ONE / compute_inverse_step(settings.factor, factor_sums)
             store_vector(fields.factor_steps, 0, field, steps)

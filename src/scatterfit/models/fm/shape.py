@@ -9,10 +9,10 @@ FACTOR_COUNT = 7
 
 @dataclass(frozen=True)
 class RowShape:
-    """The float32 columns of one hash bucket: parameters, accumulators, progress, padding.
+    """The float32 columns of one hash bucket: parameters, accumulators, round curvatures, padding.
 
     The parameters are the linear weight, then the factors. These two parameter groups each have
-    one AdaGrad accumulator and one progress column. The *values* of a hash bucket, which belong to
+    one AdaGrad accumulator and one round curvature. The *values* of a hash bucket, which belong to
     a version, are its parameters and accumulators. All other columns are 0 outside of training.
     """
 
@@ -24,7 +24,7 @@ class RowShape:
     """Without a column of the undo log's own."""
 
     def get_column_count(self, is_bfloat16: bool, is_sequential: bool) -> int:
-        """The undo log is inline for bfloat16, and the sequential learner records no progress."""
+        """The undo log is inline for bfloat16, and a sequential learner has no round curvatures."""
         return self.min_column_count if is_bfloat16 or is_sequential else self.column_count
 
     @property
@@ -47,7 +47,7 @@ FM_SHAPE = RowShape(
 LINEAR_SHAPE = RowShape(parameter_count=1, group_count=1, column_count=4, min_column_count=3)
 ROW_SHAPES = {"fm": FM_SHAPE, "linear": LINEAR_SHAPE}
 
-# Kernels cannot read the attributes of a `RowShape`. The progress columns follow the values.
+# Kernels cannot read the attributes of a `RowShape`. The round curvatures follow the values.
 FM_WIDTH = FM_SHAPE.parameter_count
 FM_VALUE_COUNT = FM_SHAPE.value_count
 LINEAR_WIDTH = LINEAR_SHAPE.parameter_count

@@ -74,7 +74,7 @@ def train_batch(
     """Take one step per row, in order, and record each hash bucket in `log` before changing it.
 
     The sequential learner adds each row's curvature to the accumulators, and other shards add it
-    to the progress columns. `first_row_index` decides the sampling and the decay.
+    to the round curvatures. `first_row_index` decides the sampling and the decay.
     """
     labels = view_read_only(batch.labels)
     hashes = view_read_only(batch.hashes)

@@ -61,8 +61,8 @@ class LocalChanges(NamedTuple):
 
     old_values: Floats
     new_values: Floats
-    progress: Floats
-    """One column per parameter group."""
+    round_curvatures: Floats
+    """The curvature that this round's rows added, with one column per parameter group."""
 
 
 def create_undo_log(table: Floats, shape: RowShape, is_inline: bool = False) -> UndoLog:
@@ -227,7 +227,7 @@ def _restore_row(
     changes: LocalChanges,
     row: np.uint32,
 ) -> None:
-    old_values, new_values, progress = changes
+    old_values, new_values, round_curvatures = changes
     width = FM_WIDTH if has_factors else LINEAR_WIDTH
     value_count = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT
     parameters = load_saved_parameters(has_factors, log, hash_bucket)
@@ -247,7 +247,7 @@ def _restore_row(
         if not log.is_inline:
             table[hash_bucket, column] = accumulator = log.values[entry, column]
         old_values[row, column] = accumulator
-        progress[row, group] = table[hash_bucket, value_count + group]
+        round_curvatures[row, group] = table[hash_bucket, value_count + group]
         table[hash_bucket, value_count + group] = 0
 
 

@@ -1,9 +1,10 @@
 """The merge rule of several shards. `journal/merge-rule.md` has the effect of each constant.
 
 A learner whose step sizes times curvatures sum to `t` has covered `1 - exp(-collinearity * t)` of
-the distance to its optimum. A shard divides its change by that coverage, and reports this
-distance times its curvature. The owner moves toward the curvature-weighted mean of these optima
-by the coverage of one learner that sees the rows of all shards. Momentum follows.
+the distance to its optimum: its *convergence fraction*. A shard divides its change by that
+fraction, and its local update is this distance times its curvature. The owner moves toward the
+curvature-weighted mean of these optima by the convergence fraction of one learner that sees the
+rows of all shards. Momentum follows.
 """
 
 import math
@@ -30,7 +31,10 @@ from scatterfit.models.fm.step_sizes import (
     compute_inverse_step,
 )
 from scatterfit.models.fm.undo_log import LocalChanges
-from scatterfit.models.merge.click_scale import ClickCountWeights, derive_click_count_weights
+from scatterfit.models.merge.click_count_weights import (
+    ClickCountWeights,
+    derive_click_count_weights,
+)
 from scatterfit.models.merge.round_settings import RoundSettings, derive_round_settings
 
 
@@ -45,13 +49,13 @@ class GroupSettings(NamedTuple):
     """Added to the inverse step size, like the precision of a Gaussian prior on the parameters."""
     momentum: float
     saturated_momentum: float
-    """Added in proportion to the coverage, since frequent features lag the most."""
+    """Added in proportion to the convergence fraction, since frequent features lag the most."""
     max_step: float
     """The radius of the trust region, outside of which the linearization is not valid."""
 
 
 class GaussNewtonRule:
-    """Reports each group's distance times its curvature, the curvatures, and a sampling weight."""
+    """A local update has each distance times its curvature, the curvatures, a sampling weight."""
 
     def __init__(
         self, shape: RowShape, training: TrainingConfig, summary: InputSummary, steps: StepSettings
@@ -63,36 +67,38 @@ class GaussNewtonRule:
         self._steps = steps
         self._field_count = summary.field_count
         self._positions = list_round_positions(training)
-        self._scale = derive_click_count_weights(summary, training.round_count)
-        self._groups = _derive_group_settings(training, summary, self._scale)
+        self._click_weights = derive_click_count_weights(summary, training.round_count)
+        self._groups = _derive_group_settings(training, summary, self._click_weights)
         # Their ratio to the owner's is the gain of the stiffest direction, and must stay below 1.
         self._local_collinearities = (
-            self._scale.interpolate(0.186, 0.2, 0.31) * summary.field_count,
-            self._scale.interpolate(0.57, 0.52, 0.52) * summary.field_count,
+            self._click_weights.interpolate(0.186, 0.2, 0.31) * summary.field_count,
+            self._click_weights.interpolate(0.57, 0.52, 0.52) * summary.field_count,
         )
 
     def compute_local_update(self, changes: LocalChanges) -> Floats:
         row_count, value_count = changes.old_values.shape
-        report = np.empty((row_count, value_count + 1), np.float32)
-        fill_report = _fill_fm_report if self.state_column_count > 1 else _fill_linear_report
-        fill_report(changes, self._steps, self._local_collinearities, report)
-        return report
+        local_update = np.empty((row_count, value_count + 1), np.float32)
+        fill_update = _fill_fm_update if self.state_column_count > 1 else _fill_linear_update
+        fill_update(changes, self._steps, self._local_collinearities, local_update)
+        return local_update
 
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
     ) -> None:
         if len(history) == 1:  # A warm start must not inherit a velocity.
             state[:] = 0
-        settings = derive_round_settings(history, self._positions, self._scale, self._field_count)
+        settings = derive_round_settings(
+            history, self._positions, self._click_weights, self._field_count
+        )
         _merge_rows(values, state, totals, self._groups, settings)
 
 
 def _derive_group_settings(
-    training: TrainingConfig, summary: InputSummary, scale: ClickCountWeights
+    training: TrainingConfig, summary: InputSummary, click_weights: ClickCountWeights
 ) -> tuple[GroupSettings, GroupSettings]:
     """Return the settings of the linear weights and of the factors."""
     assert training.linear_learning_rate and training.factor_learning_rate
-    interpolate = scale.interpolate
+    interpolate = click_weights.interpolate
     field_count = summary.field_count
     root = math.sqrt(field_count)
     # Under label noise, the best learning rates fall faster with the field count than the defaults.
@@ -120,13 +126,13 @@ def _derive_group_settings(
 
 
 @inline_kernel
-def _compute_coverage_ratio(exponent: float) -> float:
+def _compute_convergence_ratio(exponent: float) -> float:
     """Return `(1 - exp(-exponent)) / exponent`, which is 1 at 0."""
     return 1 - 0.5 * exponent if exponent < 1e-3 else (1 - compute_exp(-exponent)) / exponent
 
 
 @kernel
-def _fill_report_scales(
+def _fill_update_scales(
     size: StepSize,
     amplification: np.float32,
     collinearity: float,
@@ -134,37 +140,39 @@ def _fill_report_scales(
     curvatures: Floats,
     scales: Floats,
 ) -> None:
-    """Compute curvature times collinearity over coverage. The loop is vectorized."""
+    """Compute curvature times collinearity over convergence fraction. The loop is vectorized."""
     for row in range(len(curvatures)):
         start = accumulators[row]
         curvature = curvatures[row]
         end = start + amplification * curvature
         inverse_step = 0.5 * (compute_inverse_step(size, start) + compute_inverse_step(size, end))
-        scales[row] = inverse_step / _compute_coverage_ratio(
+        scales[row] = inverse_step / _compute_convergence_ratio(
             collinearity * curvature / inverse_step
         )
 
 
 @inline_kernel
-def _fill_report(
+def _fill_update(
     changes: LocalChanges,
     steps: StepSettings,
     collinearities: tuple[float, float],
-    report: Floats,
+    local_update: Floats,
     has_factors: bool,
 ) -> None:
-    old_values, new_values, progress = changes
-    width, group_count = (FM_WIDTH, 2) if has_factors else (LINEAR_WIDTH, 1)
-    columns = np.empty((3, group_count, len(report)), np.float32)
+    old_values, new_values, round_curvatures = changes
+    width = FM_WIDTH if has_factors else LINEAR_WIDTH
+    group_count = 2 if has_factors else 1
+    # Contiguous copies of the columns let `_fill_update_scales` use vector instructions.
+    columns = np.empty((3, group_count, len(local_update)), np.float32)
     accumulators = columns[0]
     curvatures = columns[1]
     scales = columns[2]
-    for row in range(len(report)):
+    for row in range(len(local_update)):
         for group in range(group_count):
             accumulators[group, row] = old_values[row, width + group]
-            curvatures[group, row] = progress[row, group]
+            curvatures[group, row] = round_curvatures[row, group]
     for group in range(group_count):
-        _fill_report_scales(
+        _fill_update_scales(
             (steps.linear, steps.factor)[group],
             steps.amplification,
             collinearities[group],
@@ -172,31 +180,37 @@ def _fill_report(
             curvatures[group],
             scales[group],
         )
-    for row in range(len(report)):
+    for row in range(len(local_update)):
         old = load_parameters(old_values, has_factors, row)
         new = load_parameters(new_values, has_factors, row)
         distances = fill_vector(scales[0, row], scales[group_count - 1, row]) * (new - old)
-        store_parameters(report, has_factors, row, distances)
+        store_parameters(local_update, has_factors, row, distances)
         for group in range(group_count):
-            report[row, width + group] = curvatures[group, row]
+            local_update[row, width + group] = curvatures[group, row]
         # The first column is about the sum of the errors. A frequent row must always be reported.
         error = get_lane(distances, 0)
         curvature = curvatures[0, row]
-        report[row, width + group_count] = error * error + curvature * curvature
+        local_update[row, width + group_count] = error * error + curvature * curvature
 
 
 @kernel
-def _fill_fm_report(
-    changes: LocalChanges, steps: StepSettings, collinearities: tuple[float, float], report: Floats
+def _fill_fm_update(
+    changes: LocalChanges,
+    steps: StepSettings,
+    collinearities: tuple[float, float],
+    local_update: Floats,
 ) -> None:
-    _fill_report(changes, steps, collinearities, report, True)
+    _fill_update(changes, steps, collinearities, local_update, True)
 
 
 @kernel
-def _fill_linear_report(
-    changes: LocalChanges, steps: StepSettings, collinearities: tuple[float, float], report: Floats
+def _fill_linear_update(
+    changes: LocalChanges,
+    steps: StepSettings,
+    collinearities: tuple[float, float],
+    local_update: Floats,
 ) -> None:
-    _fill_report(changes, steps, collinearities, report, False)
+    _fill_update(changes, steps, collinearities, local_update, False)
 
 
 @inline_kernel
@@ -232,7 +246,7 @@ def _merge_rows(
             run_curvature = min(midpoint, row_ratio * curvature)
             scale /= 1 + damping * settings.collinearity * scale * run_curvature
             exponent = settings.collinearity * scale * curvature
-            ratio = _compute_coverage_ratio(exponent)
+            ratio = _compute_convergence_ratio(exponent)
             momentum = settings.momentum + settings.saturated_momentum * ratio * exponent
             momentum *= momentum_scale
             columns = range(group, parameter_count if group else 1)
@@ -240,6 +254,7 @@ def _merge_rows(
             for column in columns:
                 square_sum += np.float64(totals[row, column]) * totals[row, column]
             scale *= ratio
+            # A smooth limit: the norm of the group's step approaches `max_step` from below.
             relative_scale = scale / settings.max_step
             scale /= math.sqrt(1 + square_sum * relative_scale * relative_scale)
             for column in columns:

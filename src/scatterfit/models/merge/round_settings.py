@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from scatterfit.core.model import LOSS_SCALE, Statistics, sum_statistics
+from scatterfit.models.merge.click_count_weights import ClickCountWeights
 from scatterfit.models.merge.click_rate import estimate_click_rate
-from scatterfit.models.merge.click_scale import ClickCountWeights
 
 MAX_DAMPING = 0.47
 DAMPED_ROUND_FRACTION = 0.2
@@ -29,13 +29,13 @@ class RoundSettings(NamedTuple):
     row_ratio: float = 1.0
     """The rows of all rounds so far over the rows of this one."""
     linear_shift: float = 0.0
-    """Added to each reported linear weight."""
+    """Added to each linear weight that has an update."""
 
 
 def derive_round_settings(
     history: Sequence[Statistics],
     positions: Sequence[float],
-    scale: ClickCountWeights,
+    click_weights: ClickCountWeights,
     field_count: int,
 ) -> RoundSettings:
     """Return the settings of the round with which `history` ends.
@@ -45,12 +45,14 @@ def derive_round_settings(
     remaining_count = len(positions) - len(history)
     last = sum_statistics(history[-1:])
     remaining_fraction = remaining_count / len(positions)
-    factor_scale = 1 + scale.interpolate(0.53, 0.27, 0.0) * (2 * remaining_fraction - 1)
+    factor_scale = 1 + click_weights.interpolate(0.53, 0.27, 0.0) * (2 * remaining_fraction - 1)
     # No later round could correct an overshoot. But with few clicks, a full step gains more.
     settings = RoundSettings()
-    last_momentum = scale.interpolate(0.45, 0.13, 0.0)
+    last_momentum = click_weights.interpolate(0.45, 0.13, 0.0)
     if remaining_count == 0:
-        settings = RoundSettings(scale.interpolate(1.0, 0.55, 0.5), last_momentum, lookahead=0.0)
+        settings = RoundSettings(
+            click_weights.interpolate(1.0, 0.55, 0.5), last_momentum, lookahead=0.0
+        )
     elif remaining_count == 1:
         settings = RoundSettings(momentum_scale=0.5 + last_momentum)
     settings = settings._replace(factor_scale=factor_scale)
@@ -62,12 +64,17 @@ def derive_round_settings(
     ):
         return settings
     settings = settings._replace(
-        damping=scale.interpolate(MAX_DAMPING, 0.1, 0.0) * estimate.stationarity * ramp * ramp,
+        damping=click_weights.interpolate(MAX_DAMPING, 0.1, 0.0)
+        * estimate.stationarity
+        * ramp
+        * ramp,
         row_ratio=sum_statistics(history).row_count / last.row_count,
     )
     if remaining_count:
         return settings
-    shift = scale.interpolate(1.0, 0.7, 0.0) * _compute_logit_shift(last, estimate.rate, settings)
+    shift = click_weights.interpolate(1.0, 0.7, 0.0) * _compute_logit_shift(
+        last, estimate.rate, settings
+    )
     return settings._replace(linear_shift=shift / field_count)
 
 

@@ -14,7 +14,7 @@ from scatterfit.models.fm.undo_log import LocalChanges
 
 
 class MergeRule(TableRule, Protocol):
-    """Defines what shards report and what a slice's owner does with the sum of their reports.
+    """Defines a shard's local update, and what a slice's owner does with the sum of them all.
 
     Every matrix has one row per hash bucket. `TableRule` has the owner's part.
     """
@@ -37,6 +37,6 @@ class SequentialRule:
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
     ) -> None:
-        # The last value is an accumulator, which is positive in every report.
+        # The last value is an accumulator, which is positive in every local update.
         indices = np.flatnonzero(totals[:, -1] != 0).astype(np.uint32)
         scatter_rows(values, indices, view_read_only(totals.take(indices, axis=0)), False)

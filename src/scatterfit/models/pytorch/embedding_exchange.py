@@ -38,9 +38,9 @@ class EmbeddingExchange(TableExchange):
         self._is_reproducible = is_reproducible
         self._initial_accumulator = settings.initial_accumulator
         self._embedding_rule = rule = EmbeddingRule(width, settings)
-        layout = (ColumnGroup(Kind.VECTOR, width, width), ColumnGroup(Kind.NON_NEGATIVE))
+        encodings = (ColumnGroup(Kind.VECTOR, width, width), ColumnGroup(Kind.NON_NEGATIVE))
         partition = partition_table(row_count, grid)
-        super().__init__(partition, grid, rule, layout, self._copy_initial_rows, encoding)
+        super().__init__(partition, grid, rule, encodings, self._copy_initial_rows, encoding)
 
     def _copy_initial_rows(self, rows: Floats, first_row: int) -> None:
         rows[:, :-1] = self._initial_weights[first_row : first_row + len(rows)]

@@ -1,7 +1,7 @@
 """The saturation rule for any table that row-wise AdaGrad trains. Does not import PyTorch.
 
-A module's curvature is unknown. The squared gradient estimates it, so a shard's progress, the sum
-of step size times curvature, follows from the growth of the accumulator.
+A module's curvature is unknown. The squared gradient estimates it, so a shard's convergence
+exponent, the sum of step size times curvature, follows from the growth of the accumulator.
 """
 
 from collections.abc import Sequence
@@ -17,15 +17,15 @@ from scatterfit.kernels.decorators import kernel
 
 
 class EmbeddingSettings(NamedTuple):
-    coverage_rate: float
-    """A shard's progress is this times the growth of the accumulator's square root."""
+    convergence_rate: float
+    """A shard's convergence exponent is this times the growth of the accumulator's square root."""
     momentum: float
     max_scale: float
     initial_accumulator: float
 
 
 class EmbeddingRule:
-    """Reports the change of the weights and of the accumulator, the progress and the coverage."""
+    """A local update has the changes of a row, and its convergence exponent and fraction."""
 
     def __init__(self, width: int, settings: EmbeddingSettings) -> None:
         self.update_encodings: ColumnEncodings = (
@@ -38,9 +38,9 @@ class EmbeddingRule:
         self._settings = settings
 
     def compute_local_update(self, old_values: Floats, new_values: Floats) -> Floats:
-        report = np.empty((len(old_values), count_columns(self.update_encodings)), np.float32)
-        _fill_report(old_values, new_values, self._settings.coverage_rate, report)
-        return report
+        local_update = np.empty((len(old_values), count_columns(self.update_encodings)), np.float32)
+        _fill_update(old_values, new_values, self._settings.convergence_rate, local_update)
+        return local_update
 
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
@@ -49,15 +49,15 @@ class EmbeddingRule:
 
 
 @kernel
-def _fill_report(old_values: Floats, new_values: Floats, rate: float, report: Floats) -> None:
+def _fill_update(old_values: Floats, new_values: Floats, rate: float, local_update: Floats) -> None:
     width = old_values.shape[1] - 1
-    for row in range(len(report)):
+    for row in range(len(local_update)):
         for column in range(width + 1):
-            report[row, column] = new_values[row, column] - old_values[row, column]
+            local_update[row, column] = new_values[row, column] - old_values[row, column]
         root_sum = np.sqrt(new_values[row, width]) + np.sqrt(old_values[row, width])
-        progress = max(rate * report[row, width] / root_sum, 1e-6)
-        report[row, width + 1] = progress
-        report[row, width + 2] = 1 - compute_exp(-progress)
+        exponent = max(rate * local_update[row, width] / root_sum, 1e-6)
+        local_update[row, width + 1] = exponent
+        local_update[row, width + 2] = 1 - compute_exp(-exponent)
 
 
 @kernel
@@ -68,8 +68,8 @@ def _merge_rows(
     for row in range(len(values)):
         if totals[row, width + 2] == 0:
             continue
-        coverage = 1 - compute_exp(-np.float64(totals[row, width + 1]))
-        scale = min(coverage / totals[row, width + 2], settings.max_scale)
+        convergence_fraction = 1 - compute_exp(-np.float64(totals[row, width + 1]))
+        scale = min(convergence_fraction / totals[row, width + 2], settings.max_scale)
         for column in range(width):
             values[row, column] += scale * totals[row, column]
         for column in range(velocity.shape[1]):

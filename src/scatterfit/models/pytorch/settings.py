@@ -8,7 +8,7 @@ EMBEDDING_MOMENTUM = 0.75
 DENSE_MOMENTUM = 0.6
 SETTLING_ROUND_COUNT = 4
 """A run of this many rounds ends before an overshoot decays, so it gets no momentum."""
-COVERAGE_RATE = 300
+CONVERGENCE_RATE = 300
 """Per unit of learning rate. On 39 correlated fields, 100 oscillates and 30 diverges."""
 MAX_SCALE_RATIO = 3.2
 """A row moves at most this many times as far as the mean over all shards."""
@@ -18,7 +18,7 @@ INITIAL_ACCUMULATOR = 0.1
 def derive_embedding_settings(training: TrainingConfig) -> EmbeddingSettings:
     assert training.shard_count and training.embedding_learning_rate
     return EmbeddingSettings(
-        coverage_rate=COVERAGE_RATE * training.embedding_learning_rate,
+        convergence_rate=CONVERGENCE_RATE * training.embedding_learning_rate,
         momentum=_limit_momentum(EMBEDDING_MOMENTUM, training),
         max_scale=min(1.0, MAX_SCALE_RATIO / training.shard_count),
         initial_accumulator=INITIAL_ACCUMULATOR,

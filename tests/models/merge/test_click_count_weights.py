@@ -1,7 +1,7 @@
 import pytest
 
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.merge.click_scale import derive_click_count_weights
+from scatterfit.models.merge.click_count_weights import derive_click_count_weights
 
 
 @pytest.mark.parametrize(

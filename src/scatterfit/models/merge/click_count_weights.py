@@ -14,23 +14,23 @@ MIN_SCALED_ROUND_COUNT = 6
 class ClickCountWeights(NamedTuple):
     """The weights of `CLICK_COUNTS`, which sum to 1."""
 
-    few: float
-    some: float
-    many: float
+    low_weight: float
+    medium_weight: float
+    high_weight: float
 
-    def interpolate(self, few: float, some: float, many: float) -> float:
+    def interpolate(self, low: float, medium: float, high: float) -> float:
         """Return the value of a constant that has these values at `CLICK_COUNTS`."""
-        return self.few * few + self.some * some + self.many * many
+        return self.low_weight * low + self.medium_weight * medium + self.high_weight * high
 
 
 def derive_click_count_weights(summary: InputSummary, round_count: int) -> ClickCountWeights:
     """Return weights that are linear in the logarithm of the click count, and constant outside."""
-    few, some, many = CLICK_COUNTS
-    click_count = max(summary.row_count * summary.positive_rate, few)
-    if click_count >= many or round_count < MIN_SCALED_ROUND_COUNT:
+    low_count, medium_count, high_count = CLICK_COUNTS
+    click_count = max(summary.row_count * summary.positive_rate, low_count)
+    if click_count >= high_count or round_count < MIN_SCALED_ROUND_COUNT:
         return ClickCountWeights(0.0, 0.0, 1.0)
-    if click_count < some:
-        fraction = compute_log(click_count / few) / compute_log(some / few)
+    if click_count < medium_count:
+        fraction = compute_log(click_count / low_count) / compute_log(medium_count / low_count)
         return ClickCountWeights(1 - fraction, fraction, 0.0)
-    fraction = compute_log(click_count / some) / compute_log(many / some)
+    fraction = compute_log(click_count / medium_count) / compute_log(high_count / medium_count)
     return ClickCountWeights(0.0, 1 - fraction, fraction)
