@@ -1,6 +1,6 @@
 # The baseline
 
-The first whole version is tagged `baseline`: commit `a390f21427e26d983234958b917aa080e63f4434`.
+The baseline is the first whole version: commit `a390f21427e26d983234958b917aa080e63f4434`.
 Later versions are measured against it with `benchmarks/main_job.py`.
 
 It already has write-once objects, manifests, shards that are independent of workers, both

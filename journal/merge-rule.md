@@ -103,7 +103,7 @@ The sample had 140 workloads with 5 to 40 fields, 8 to 128 shards and 100,000 ro
 | Searched again | 101.8, 97.7 | 101.0, 98.0 | 100.2, 90.5 | 100.0, 98.6 | 97.6, 73.6 | 100.7, 97.4 | 101.3, 95.1 |
 | **20 constants, some depending on the field count** | 102.3, 95.3 | 101.1, 99.1 | 101.3, 96.5 | 100.3, 98.8 | 98.4, 91.7 | 101.6, 98.8 | 101.9, 90.4 |
 
-The search was simultaneous perturbation, about 1,500 pairs of runs each time, with one random workload per pair. Each constant had one value for few clicks and one for many. The objective fell exponentially below 100, and subtracted the standard error that a holdout of 2M rows would have. These are training figures; `docs/design/quality.md` has workloads that were generated afterwards.
+The search was simultaneous perturbation, about 1,500 pairs of runs each time, with one random workload per pair. Each constant had one value for few clicks and one for many. The objective fell exponentially below 100, and subtracted the standard error that a holdout of 2M rows would have. These are training figures; `docs/results.md` has workloads that were generated afterwards.
 
 What each part gains by itself, from resetting it in the fourth row. The unit is the objective, about a point near 100, and the standard errors are 0.01 to 0.23:
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A cost claim needs baselines that someone tried to make win. Figures are measured on a heavily loaded
-32-core machine, as CPU time, once each unless stated. docs/comparison.md has the result.
+32-core machine, as CPU time, once each unless stated. docs/results.md has the result.
 
 ## One set of features
 

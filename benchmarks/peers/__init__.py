@@ -1,1 +1,1 @@
-"""Other learners on the logs of the main job. docs/comparison.md has the commands."""
+"""Other learners on the logs of the main job. docs/results.md has the commands."""

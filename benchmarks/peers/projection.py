@@ -44,7 +44,7 @@ LARGEST_C7A = Machine("c7a.32xlarge", 128, 0.051, 50)
 R7A = [Machine("r7a.32xlarge", 128, 0.076, 50)]
 """Spark caches 39 indices and values per row, at 12 bytes each: 770 GB."""
 
-# docs/comparison.md has the measurements.
+# docs/results.md has the measurements.
 LEARNERS = [
     Learner("scatterfit, sequential", 0.76, 0.6, C7A),
     Learner("scatterfit, reference with 8 shards", 0.94, 0.77 / 8, C7A),

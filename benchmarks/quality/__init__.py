@@ -1,1 +1,1 @@
-"""Benchmarks of model quality. `docs/design/quality.md` has the commands and the results."""
+"""Benchmarks of model quality. `docs/results.md` has the commands and the results."""
