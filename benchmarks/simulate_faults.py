@@ -40,7 +40,7 @@ def replay_seed(seed):
         if request.method in ("create", "put", "delete"):
             print(
                 f"{request.time:9.3f}",
-                request.launcher,
+                request.agent,
                 request.method,
                 request.key,
                 request.status,

@@ -41,6 +41,12 @@ def list_states(platform):
     return {run.run_id: run.state for run in scatterfit.list_runs(platform=platform)}
 
 
+async def delete_backups(connection):
+    prefix = Location(connection.buckets[0], f"runs/{RUN_ID}/backups/")
+    infos = await connection.client.list_objects(prefix)
+    await connection.client.delete([Location(prefix.bucket, info.key) for info in infos])
+
+
 async def read_date_states(connection):
     stored = await read_schedule(connection.client, connection.buckets[0], "clicks")
     now = datetime.datetime(2024, 3, 2, 23, 59, tzinfo=datetime.UTC).timestamp()
@@ -59,6 +65,7 @@ def test_damaged_run_leaves_the_others_listed_and_pruned(
     tmp_path, platform, name, action, date_state
 ):
     states = list_states(platform)
+    asyncio.run(delete_backups(Connection(platform)))  # The listing has created one.
     damage_key(platform, f"runs/{RUN_ID}/{name}", action)
     assert list_states(platform) == states | {RUN_ID: "damaged"}
     assert "damaged" in run_command(tmp_path, "list").stdout
@@ -68,6 +75,12 @@ def test_damaged_run_leaves_the_others_listed_and_pruned(
         run_id: run_id == RUN_ID for run_id in states
     }
     assert f"{RUN_ID}: skipped" in run_command(tmp_path, "prune", "--all").stdout
+
+
+def test_result_that_was_listed_once_survives_later_damage(platform):
+    states = list_states(platform)
+    damage_key(platform, f"runs/{RUN_ID}/result.json")
+    assert list_states(platform) == states
 
 
 def test_run_without_a_control_record_is_damaged_and_not_an_outage(platform):

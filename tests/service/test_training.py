@@ -32,8 +32,10 @@ def test_two_level_exchange_matches_the_reference(tmp_path):
 
 def test_three_rows_finish_on_eight_shards(tmp_path):
     job = write_job(tmp_path, row_count=3, training={"shard_count": 8}, workers={"count": 2})
+    log = tmp_path / "train.tsv"
+    log.write_bytes(b"1" + log.read_bytes()[1:])  # All generated rows have the label 0.
     result = run_json_command(tmp_path, "train", job)
-    assert result["row_count"] == 3
+    assert (result["row_count"], result["positive_count"]) == (3, 1)
     assert result["model_digest"] == scatterfit.train_reference(job).model_digest
 
 
