@@ -18,8 +18,7 @@ from statistics import median
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.model import Model, sum_statistics
-from scatterfit.core.rows import InputSummary, RowBatch
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns, InputSummary, RowBatch
 from scatterfit.data.synthetic.rows import generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.criteo import parse_lines

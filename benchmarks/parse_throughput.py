@@ -23,10 +23,10 @@ import pyarrow.parquet as pq
 import zstandard
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.dataset import inspect_files
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
-from scatterfit.data.listing import list_local_files
-from scatterfit.data.local import LocalStorage
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload

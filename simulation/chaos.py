@@ -29,10 +29,10 @@ RECORD_KEYS = (
 OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
-SMALL_INPUT_SIZE = "scatterfit.data.dataset.SMALL_INPUT_SIZE"
+SMALL_INPUT_SIZE = "scatterfit.data.inspection.files.SMALL_INPUT_SIZE"
 SMALL_INPUT_CONSTANTS = {
-    "scatterfit.data.order.shuffling.MIN_BLOCK_COUNT": 32,
-    "scatterfit.data.compression.BLOCK_SIZE": 16 << 10,
+    "scatterfit.data.shuffling.MIN_BLOCK_COUNT": 32,
+    "scatterfit.data.files.compression.BLOCK_SIZE": 16 << 10,
     "scatterfit.data.staging.shards.BYTES_PER_LIFETIME_SECOND": 1 << 10,
 }
 """With these, a small file has several blocks and staged parts, and a shuffle few requests."""

@@ -9,7 +9,7 @@ from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 from scatterfit.errors import ModelError
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.run import Run

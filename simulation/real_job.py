@@ -16,9 +16,9 @@ from scatterfit.config.job import Job, load_job
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, gather
 from scatterfit.core.grid import create_grid
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.model import Model
-from scatterfit.core.rows import InputFile
-from scatterfit.data import reading
+from scatterfit.data.files import reading
 from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage

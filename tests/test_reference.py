@@ -5,9 +5,9 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import sum_statistics
-from scatterfit.data.dataset import inspect_files
-from scatterfit.data.listing import list_local_files
-from scatterfit.data.local import LocalStorage
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.export import export_model, load_model

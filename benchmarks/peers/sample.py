@@ -6,8 +6,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.synthetic.logs import Workload, compute_true_probabilities, generate_text
 from scatterfit.data.text.criteo import parse_lines
 

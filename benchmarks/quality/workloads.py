@@ -9,8 +9,7 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
-from scatterfit.core.rows import InputSummary
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns, InputSummary
 from scatterfit.data.synthetic.rows import compute_true_probabilities, generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.criteo import parse_lines

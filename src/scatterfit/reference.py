@@ -13,6 +13,7 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.grid import Grid, create_grid
+from scatterfit.core.input_files import InputStorage
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import (
     Contribution,
@@ -23,7 +24,7 @@ from scatterfit.core.model import (
     Statistics,
     sum_statistics,
 )
-from scatterfit.core.rows import InputStorage, InputSummary, RowBatch
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import (
     Interval,
     get_holdout_interval,
@@ -34,7 +35,7 @@ from scatterfit.core.schedule import (
 from scatterfit.core.skipped_rows import SkippedRowCounter
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
-from scatterfit.data.schema import check_skipped_row_count
+from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.models.factory import create_model
 from scatterfit.models.warm_start import BaseVersion, apply_warm_start

@@ -10,10 +10,10 @@ from itertools import pairwise
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import InputFile
-from scatterfit.data.dataset import inspect_files
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.staging.shards import stage_shard
 
 CONFIG = DataConfig(train="unused")

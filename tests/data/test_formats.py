@@ -11,10 +11,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from scatterfit.core.rows import RowOptions
+from scatterfit.data.batches import collect_batches
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.input_index import list_chunks, read_chunk
-from scatterfit.data.order.row_order import RowOrder
-from scatterfit.data.staging.parts import concatenate_batches
+from scatterfit.data.row_order import RowOrder
 from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
@@ -26,7 +26,7 @@ HEADER = b"clicked,price,ad_id,site\n"
 
 @pytest.fixture(params=[0, 10**8], ids=["large", "small"])
 def _any_size(request, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", request.param)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", request.param)
 
 
 def read_all(storage, config=CONFIG, **arguments):
@@ -34,7 +34,7 @@ def read_all(storage, config=CONFIG, **arguments):
     intervals = pairwise(Fraction(index, 17) for index in range(18))
     chunks = [chunk for interval in intervals for chunk in list_chunks(input_index, *interval)]
     batches = [read_chunk(input_index, chunk, storage) for chunk in chunks]
-    return concatenate_batches(batches, input_index.dataset.columns)
+    return collect_batches(batches, input_index.dataset.columns)
 
 
 @settings(deadline=None, derandomize=True)
@@ -55,10 +55,10 @@ def test_mixed_formats_give_each_row_once_in_order(
     ]
     storage = MemoryStorage(*contents, b"")
     with (
-        patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", small_input_size),
-        patch("scatterfit.data.dataset.MAX_DIRECT_ROW_GROUP_SIZE", max_row_group_size),
+        patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size),
+        patch("scatterfit.data.inspection.files.MAX_DIRECT_ROW_GROUP_SIZE", max_row_group_size),
         patch("scatterfit.data.input_index.CHUNK_SIZE", 300),
-        patch("scatterfit.data.compression.BLOCK_SIZE", 200),
+        patch("scatterfit.data.files.compression.BLOCK_SIZE", 200),
         patch("scatterfit.data.staging.shards.PART_SIZE", 100),
     ):
         input_index = create_input_index(storage, shard_count, CONFIG)

@@ -8,8 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.dataset import inspect_files
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 from tests.data import helpers
@@ -42,8 +42,8 @@ def reduce_sizes():
         patch("scatterfit.data.input_index.CHUNK_SIZE", 1500),
         patch("scatterfit.data.staging.shards.PART_SIZE", 3000),
         patch("scatterfit.data.staging.parts.BLOCK_ROW_COUNT", 4),
-        patch("scatterfit.data.compression.BLOCK_SIZE", 700),
-        patch("scatterfit.data.reading.READ_SIZE", 900),
+        patch("scatterfit.data.files.compression.BLOCK_SIZE", 700),
+        patch("scatterfit.data.files.reading.READ_SIZE", 900),
     ):
         yield
 
@@ -52,7 +52,7 @@ def reduce_sizes():
 @given(draw_contents(), positions, st.integers(1, 8))
 def test_large_input_gives_each_row_once_in_order(contents, positions, shard_count):
     storage = MemoryStorage(*contents)
-    with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0):
+    with patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0):
         input_index = create_input_index(storage, shard_count)
     assert list(chain(*read_intervals(input_index, storage, positions))) == EXPECTED_ROWS
 
@@ -73,7 +73,7 @@ def test_configured_field_counts(small_input_size):
     config = DataConfig(train="unused", numeric_field_count=2, categorical_field_count=1)
     lines = [b"\t".join(line.split(b"\t")[:4]) for line in LINES]
     storage = MemoryStorage(join_lines(lines[:30]), gzip.compress(join_lines(lines[30:])))
-    with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", small_input_size):
+    with patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size):
         input_index = create_input_index(storage, config=config)
     assert read_intervals(input_index, storage) == [helpers.compute_expected_rows(lines, 2)]
 
@@ -146,7 +146,7 @@ def test_input_that_changed_after_inspection_is_rejected():
 def test_text_is_downloaded_once_and_before_the_kernels_are_needed(position):
     storage = MemoryStorage(join_lines(LINES))
     events = []
-    with patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0):
+    with patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0):
         input_index = create_input_index(storage)
     chunks = list_chunks(input_index, Fraction(0), position) + list_chunks(
         input_index, position, Fraction(1)

@@ -125,7 +125,7 @@ def test_documented_scorer_reproduces_predict(directory, model_type, tmp_path):
 
 
 def test_documented_vectors_match_the_specification_and_the_parser():
-    from scatterfit.data.features.columns import Columns
+    from scatterfit.core.rows import Columns
     from scatterfit.data.text.criteo import parse_lines
 
     specification = {}

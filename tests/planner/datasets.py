@@ -4,7 +4,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import load_job
-from scatterfit.core.rows import InputFile, InputSummary, RowOptions
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.schema import Schema
 from scatterfit.planner.choice import choose_workers

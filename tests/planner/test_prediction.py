@@ -6,9 +6,9 @@ from scatterfit.config.job import load_job
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.dataset import inspect_files
-from scatterfit.data.listing import list_local_files
-from scatterfit.data.local import LocalStorage
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload

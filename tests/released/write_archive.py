@@ -22,7 +22,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.faults import FaultRule
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.nightly.submission import submit_scheduled_job
@@ -119,7 +119,7 @@ def write_cancelled_runs(platform):
 
     runs = {"cancelled_staged": write_cancelled_run(platform, "staged")}
     with (
-        mock.patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0),
+        mock.patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0),
         mock.patch("scatterfit.service.inputs.InputFile", create_file_without_etag),
     ):
         return runs | {"cancelled_direct": write_cancelled_run(platform, "direct")}

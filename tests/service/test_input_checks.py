@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 import scatterfit
-from scatterfit.data.listing import list_local_files
+from scatterfit.data.files.listing import list_local_files
 from scatterfit.errors import InvalidInputError, InvalidJobError, StoreError
 from scatterfit.service.inputs import inspect_inputs
 from scatterfit.storage.client import StoreClient
@@ -42,7 +42,7 @@ def _enter_directory(tmp_path, monkeypatch):
 
 @pytest.fixture(params=[0, 10**8], ids=["large", "small"])
 def _any_size(request, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", request.param)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", request.param)
 
 
 def generate_rows(row_count, seed=0, ad_count=10**6, click_rate=0.3):
@@ -135,7 +135,7 @@ def test_training_rows_of_one_class_are_refused(label):
 
 
 def test_workers_decide_on_one_class_from_all_rows(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 64)
     rows = generate_rows(2000, click_rate=0)
     click = {"label": 1, "ad_id": 7}
@@ -175,7 +175,7 @@ def test_random_subset_of_the_training_rows_is_noted(caplog):
 @pytest.mark.parametrize("root", ["", "s3://logs/"], ids=["disk", "bucket"])
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_file_outside_the_samples_is_compared_by_its_bytes(root, is_copy, caplog, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_COUNT", 1)
     first, second = (ENCODERS["csv"](generate_rows(1000, seed)) for seed in range(2))
     holdout = second if is_copy else second[:-3] + b"x\r\n"

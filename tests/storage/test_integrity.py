@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.faults import FaultRule
 from scatterfit.config.platform import StoreConfig
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import StoreUnavailableError

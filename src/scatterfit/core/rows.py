@@ -1,27 +1,17 @@
-"""The types that the data layer shares with its callers. Imports no kernel."""
+"""Parsed rows, as the data layer gives them to a model.
+
+This module declares a batch's columns and their size without importing NumPy. `data/batches.py`
+has every operation that must handle all columns.
+"""
 
 from dataclasses import dataclass, replace
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
-
-from scatterfit.core.buffers import Buffer
 
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
-
-
-class InputFile(msgspec.Struct, frozen=True, array_like=True):
-    """One input file, frozen at submission."""
-
-    name: str
-    """The path or s3:// URL that the user knows. Error messages use it."""
-    size: int
-    bucket: str = ""
-    """Empty for a local file, whose path is `name`."""
-    key: str = ""
-    etag: str = ""
 
 
 class InputSummary(msgspec.Struct, frozen=True):
@@ -48,6 +38,24 @@ class RowOptions(msgspec.Struct, frozen=True):
 DEFAULT_OPTIONS = RowOptions()
 
 
+class Columns(NamedTuple):
+    """The first `numeric_count` of `field_count` fields are numeric. The label is not a field."""
+
+    field_count: int
+    numeric_count: int
+    options: RowOptions = DEFAULT_OPTIONS
+
+    @property
+    def value_count(self) -> int:
+        """The number of raw numeric values that a row keeps."""
+        return self.numeric_count if self.options.has_numeric_values else 0
+
+    @property
+    def record_size(self) -> int:
+        """The bytes of a parsed row, in memory and in a staged part."""
+        return 4 * (1 + self.field_count + self.value_count)
+
+
 @dataclass(frozen=True)
 class RowBatch:
     """Consecutive parsed rows."""
@@ -65,46 +73,11 @@ class RowBatch:
     is_divergence_check: bool = False
     """Marks training rows among the holdout's batches. They are not part of the metrics."""
 
+    @property
+    def row_count(self) -> int:
+        """The number of rows, without the skipped ones."""
+        return len(self.labels)
+
     def mark_divergence_check(self) -> "RowBatch":
         """Return these rows for the check. Training has already counted their skipped rows."""
         return replace(self, is_divergence_check=True, skipped_row_count=0)
-
-
-class StagedPart(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive rows of one or more consecutive files."""
-
-    name: str
-    row_count: int
-    file_index: int
-    """The first file of the sequence that this part belongs to. It orders the parts."""
-    separated_row_count: int = 0
-    """If the order interleaves labels, this many positive rows follow all the negative ones."""
-
-
-class StagedShard(msgspec.Struct, frozen=True):
-    """The result of `stage_shard`."""
-
-    shard_index: int
-    shard_count: int
-    parts: list[StagedPart]
-    skipped_row_count: int
-
-
-class FileSource(Protocol):
-    """Blocking, thread-safe access to input files."""
-
-    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        """Return exactly the bytes `start` to `end`, where `start < end <= file.size`."""
-
-
-class InputStorage(FileSource, Protocol):
-    """The same access to the input files and to the parts that staging writes."""
-
-    def read_part(self, name: str, start: int, end: int) -> Buffer:
-        """Return these bytes of a part. They are unverified and may be corrupt."""
-
-    def find_part(self, name: str) -> Buffer | None:
-        """Return a whole part, unverified, or None if it does not exist."""
-
-    def write_part(self, name: str, data: Buffer) -> None:
-        """Store a part unless it exists."""

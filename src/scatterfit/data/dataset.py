@@ -1,35 +1,17 @@
 """The frozen description of an input. Importing this module loads neither NumPy nor Numba."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 from itertools import accumulate, pairwise
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import (
-    DEFAULT_OPTIONS,
-    InputFile,
-    InputStorage,
-    InputSummary,
-    RowOptions,
-)
-from scatterfit.data.features.columns import Columns, get_columns
-from scatterfit.data.order.row_order import FILE_ORDER, OrderRequest, RowOrder
-from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
-from scatterfit.data.schema import Schema, check_skipped_row_count
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import Columns, InputSummary, RowOptions
+from scatterfit.data.row_order import FILE_ORDER, RowOrder
+from scatterfit.data.schema import Schema
 from scatterfit.errors import InvalidInputError
-
-if TYPE_CHECKING:
-    from scatterfit.data.inspection.copies import RowSample
-
-SMALL_INPUT_SIZE = 64 << 20
-"""Up to this uncompressed size, an input is counted exactly and split by row index."""
-HEADER_READ_SIZE = 4 << 10
-"""Of a larger input, inspection first reads this much of every file."""
-MAX_DIRECT_ROW_GROUP_SIZE = 20 << 20
-"""A Parquet file with a row group of more parsed bytes is staged, because every shard that needs
-some rows of a row group would download and decode all of it."""
 
 MAX_RESIDENT_SIZE = 64 << 20
 """The parsed bytes up to which a small shuffled input is kept in each worker's memory."""
@@ -107,75 +89,6 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
                 if start < end
             )
         return units
-
-
-def inspect_files(
-    files: Sequence[InputFile],
-    config: DataConfig,
-    storage: InputStorage,
-    options: RowOptions = DEFAULT_OPTIONS,
-    order: RowOrder | OrderRequest = FILE_ORDER,
-    observe_samples: "Callable[[Iterable[RowSample]], object]" = lambda samples: None,
-) -> Dataset:
-    """Describe `files`, reading all of a small input, and the headers and a sample of a large one.
-
-    Raises `InvalidInputError` if there is no row, if a file lacks a column, or if more of the
-    rows that it reads are malformed than the job tolerates. `observe_samples` receives the
-    fingerprints of those rows.
-    """
-    from scatterfit.data.inspection.counts import Inspection
-    from scatterfit.data.order.choice import OrderChoice, choose_order
-
-    columns = get_columns(config, options)
-
-    def inspect_rows(source: RecordingSource) -> tuple[Inspection, OrderChoice]:
-        inspection = Inspection(files, config, columns, source, SMALL_INPUT_SIZE)
-        counts = inspection.count_small_input() or inspection.estimate_large_input()
-        if isinstance(order, OrderRequest):
-            choice = choose_order(inspection, counts, order)
-        else:
-            choice = OrderChoice(order, range(len(files)), counts)
-        if counts.skipped_row_count or choice.counts.skipped_row_count:
-            source.confirm_reads()
-        return inspection, choice
-
-    may_skip_rows = config.max_skipped_row_count > 0
-    inspection, choice = retry_damaged_reads(inspect_rows, storage, may_skip_rows)
-    counts = choice.counts
-    files = [files[index] for index in choice.file_indices]
-    schemas = [inspection.schemas[index] for index in choice.file_indices]
-    if inspection.is_exact:
-        check_skipped_row_count(counts.skipped_row_count, config)
-    if not counts.row_count:
-        raise create_empty_input_error(files)
-    observe_samples(sample for _, sample in sorted(inspection.row_samples.items()))
-
-    def is_staged(schema: Schema) -> bool:
-        row_group_size = max(schema.row_group_sizes, default=0) * columns.record_size
-        max_size = 0 if choice.order.is_mixed else MAX_DIRECT_ROW_GROUP_SIZE
-        is_sequential = schema.is_compressed or row_group_size > max_size
-        return inspection.is_exact or is_sequential or choice.order.interleaves_labels
-
-    indices = {schema: index for index, schema in enumerate(dict.fromkeys(schemas))}
-    return Dataset(
-        files=tuple(files),
-        config=msgspec.structs.replace(config, train=(), holdout=()),
-        options=options,
-        schemas=tuple(indices),
-        schema_indices=tuple(indices[schema] for schema in schemas),
-        summary=InputSummary(
-            field_count=columns.field_count,
-            numeric_count=columns.numeric_count,
-            row_count=counts.row_count,
-            positive_rate=counts.label_sum / counts.row_count,
-        ),
-        staged_file_indices=tuple(
-            index for index, schema in enumerate(schemas) if files[index].size and is_staged(schema)
-        ),
-        row_size=max(1, counts.text_size // counts.row_count),
-        is_exact=inspection.is_exact,
-        order=choice.order,
-    )
 
 
 def skip_optional_staging(dataset: Dataset) -> Dataset:

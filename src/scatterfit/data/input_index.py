@@ -15,15 +15,17 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
-from scatterfit.core.rows import FileSource, InputStorage, RowBatch, StagedPart, StagedShard
+from scatterfit.core.input_files import FileSource, InputStorage, StagedPart, StagedShard
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset, create_empty_input_error, describe_files
-from scatterfit.data.reading import FileReader, create_reader, map_ahead
-from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
-from scatterfit.data.schema import OVERLAP_SIZE, check_skipped_row_count
+from scatterfit.data.files.reading import FileReader, create_reader, map_ahead
+from scatterfit.data.files.rereading import RecordingSource, retry_damaged_reads
+from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.schema import OVERLAP_SIZE
 from scatterfit.errors import CorruptObjectError, InvalidInputError
 
 if TYPE_CHECKING:
-    from scatterfit.data.order.shuffling import ShuffledRows
+    from scatterfit.data.shuffling import ShuffledRows
 
 CHUNK_SIZE = 8 << 20
 WINDOW_SIZE = 8 << 20
@@ -225,20 +227,20 @@ def read_chunk(
         )
     if input_index.dataset.shuffle_seed is None:
         return batch
-    from scatterfit.data.order.shuffling import shuffle_rows
+    from scatterfit.data.shuffling import shuffle_rows
 
     return shuffle_rows(batch, (input_index.dataset.shuffle_seed, chunk.segment_index, chunk.start))
 
 
 def _read_window(input_index: InputIndex, window: Window, storage: InputStorage) -> RowBatch:
-    from scatterfit.data.order.shuffling import shuffle_rows
+    from scatterfit.data.shuffling import shuffle_rows
 
     batch = _read_chunks(input_index, window.chunks, storage)
     return shuffle_rows(batch, (input_index.dataset.order.seed, window.seed))
 
 
 def _load_rows(input_index: InputIndex, storage: InputStorage) -> "ShuffledRows":
-    from scatterfit.data.order.shuffling import ShuffledRows
+    from scatterfit.data.shuffling import ShuffledRows
 
     with input_index.cache.lock:
         if input_index.cache.rows is None:
@@ -257,20 +259,20 @@ def _load_rows(input_index: InputIndex, storage: InputStorage) -> "ShuffledRows"
 def _read_chunks(
     input_index: InputIndex, chunks: Sequence[Chunk], storage: InputStorage
 ) -> RowBatch:
-    from scatterfit.data.staging.parts import concatenate_batches
+    from scatterfit.data.batches import collect_batches
 
     read = partial(read_chunk, input_index, storage=storage)
     # Threads hide the latency of a store. On local files, they only contend for the GIL.
     is_remote = any(file.bucket for file in input_index.dataset.files)
     batches = map_ahead(read, chunks, WINDOW_READ_CONCURRENCY) if is_remote else map(read, chunks)
-    return concatenate_batches(list(batches), input_index.dataset.columns)
+    return collect_batches(list(batches), input_index.dataset.columns)
 
 
 def _order_blocks(dataset: Dataset, size: int, input_size: int, index: int) -> Sequence[int]:
     """Return the block order of a period of `size` bytes. `index` varies the seed."""
     if not dataset.order.shuffles_blocks and dataset.shuffle_seed is None:
         return [0]
-    from scatterfit.data.order.shuffling import count_blocks, shuffle_blocks, shuffle_legacy_blocks
+    from scatterfit.data.shuffling import count_blocks, shuffle_blocks, shuffle_legacy_blocks
 
     if dataset.shuffle_seed is not None:
         return shuffle_legacy_blocks(input_size, dataset.shuffle_seed)
@@ -326,7 +328,8 @@ def _prefetch_text(
 def _read_units(
     dataset: Dataset, segment: Segment, chunk: Chunk, storage: InputStorage, source: FileSource
 ) -> RowBatch:
-    from scatterfit.data.staging.parts import concatenate_batches, read_part_rows
+    from scatterfit.data.batches import collect_batches
+    from scatterfit.data.staging.parts import read_part_rows
     from scatterfit.data.text.ranges import read_text_range
 
     config = dataset.config
@@ -348,7 +351,7 @@ def _read_units(
     reader = create_reader(file, source, MAX_GAP_SIZE)
     rows = slice(segment.first_row + start, segment.first_row + end)
     batches = iterate_parquet_batches(reader, rows, config, columns, config.max_skipped_row_count)
-    return concatenate_batches(list(batches), columns)
+    return collect_batches(list(batches), columns)
 
 
 def _iterate_part_segments(parts: Sequence[StagedPart]) -> Iterator[PartRows]:

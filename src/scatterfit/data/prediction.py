@@ -9,13 +9,14 @@ from typing import Any, Protocol
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import DEFAULT_OPTIONS, InputFile, RowBatch, RowOptions
-from scatterfit.data.compression import MAGIC_SIZE, detect_compression, iterate_blocks
-from scatterfit.data.features.columns import Columns, get_columns
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowBatch, RowOptions
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.files.compression import MAGIC_SIZE, detect_compression, iterate_blocks
+from scatterfit.data.files.listing import list_local_files, translate_os_errors
+from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.inspection.detection import detect_schema
-from scatterfit.data.listing import list_local_files, translate_os_errors
-from scatterfit.data.local import LocalStorage
-from scatterfit.data.reading import FileReader
 from scatterfit.data.stream import StreamParser
 from scatterfit.errors import InvalidInputError
 
@@ -48,7 +49,7 @@ def iterate_input_batches(
     is_empty = True
     for name in [name for path in paths for name in _expand_path(path)]:
         for batch in _iterate_file_batches(name, config, columns):
-            if len(batch.labels):
+            if batch.row_count:
                 is_empty = False
                 yield batch
     if is_empty:

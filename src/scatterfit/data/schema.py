@@ -8,6 +8,8 @@ import msgspec
 from scatterfit.config.data import DataConfig, Format, Quoting
 from scatterfit.errors import InvalidInputError
 
+HEADER_READ_SIZE = 4 << 10
+"""Of a large input, inspection first reads this much of every file."""
 OVERLAP_SIZE = 4096
 """The bytes that are read past a range of text, which usually complete its last row."""
 MAX_ROW_SIZE = 65536
@@ -99,22 +101,6 @@ def match_columns(
 def fold_name(name: str) -> str:
     """Return the form in which column names are compared when none matches exactly."""
     return name.strip().casefold()
-
-
-def create_row_error(position: str, cause: object, config: DataConfig) -> InvalidInputError:
-    """Return the error for the malformed row that ends the job."""
-    limit = config.max_skipped_row_count
-    suffix = f" (not covered by data.max_skipped_row_count = {limit})" if limit else ""
-    return InvalidInputError(f"{position}: {cause}{suffix}")
-
-
-def check_skipped_row_count(count: int, config: DataConfig) -> None:
-    """Raise `InvalidInputError` if one input has more malformed rows than the job tolerates."""
-    if count > config.max_skipped_row_count:
-        raise InvalidInputError(
-            f"the input has at least {count} malformed rows, more than data.max_skipped_row_count "
-            f"= {config.max_skipped_row_count}; set it to 0 to see the position of one"
-        )
 
 
 def _list_names(names: Sequence[str]) -> str:

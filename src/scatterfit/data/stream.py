@@ -6,12 +6,12 @@ from itertools import chain
 import msgspec
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import RowBatch
-from scatterfit.data.compression import iterate_blocks
-from scatterfit.data.features.columns import Columns
-from scatterfit.data.reading import FileReader
-from scatterfit.data.schema import Schema, create_row_error
-from scatterfit.data.text.parser import MalformedRowError, TextParser, count_line_feeds
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.files.compression import iterate_blocks
+from scatterfit.data.files.reading import FileReader
+from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import Schema
+from scatterfit.data.text.parser import TextParser, count_line_feeds
 
 
 class TextPosition(msgspec.Struct, frozen=True):

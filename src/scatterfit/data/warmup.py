@@ -1,6 +1,6 @@
 """Compilation of the data kernels ahead of the first read. Each has exactly one signature."""
 
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns
 from scatterfit.data.schema import create_criteo_schema
 from scatterfit.data.text.parser import TERMINATOR, TextParser, view_bytes
 

@@ -10,7 +10,7 @@ from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.sampling import sample_same_rows
+from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.row_options import get_row_options
 from scatterfit.nightly.gate import Comparison

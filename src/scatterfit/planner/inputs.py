@@ -4,12 +4,13 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from scatterfit.core.rows import InputFile, InputSummary
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.input_index import CHUNK_SIZE
-from scatterfit.data.order.row_order import FILE_ORDER, RowOrder
-from scatterfit.data.order.shuffling import count_blocks
+from scatterfit.data.row_order import FILE_ORDER, RowOrder
 from scatterfit.data.schema import Schema
+from scatterfit.data.shuffling import count_blocks
 from scatterfit.planner.skew import Skew, assume_skew
 from scatterfit.protocol.inputs import Inputs
 

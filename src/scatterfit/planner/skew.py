@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.core.rows import FileSource
+from scatterfit.core.input_files import FileSource
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.reading import create_reader
+from scatterfit.data.files.reading import create_reader
 from scatterfit.data.stream import iterate_stored_batches
 
 SAMPLE_ROW_COUNT = 50_000

@@ -4,7 +4,7 @@ import msgspec
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
 from scatterfit.errors import (
     InputUnavailableError,

@@ -6,9 +6,9 @@ from functools import partial
 
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.rereading import retry_damaged_reads
+from scatterfit.data.files.rereading import retry_damaged_reads
 from scatterfit.planner.choice import (
     apply_shard_count,
     choose_shard_count,

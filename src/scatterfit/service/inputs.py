@@ -10,17 +10,13 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.label_counts import check_label_counts
-from scatterfit.core.rows import InputFile
-from scatterfit.data.dataset import (
-    HEADER_READ_SIZE,
-    SMALL_INPUT_SIZE,
-    Dataset,
-    inspect_files,
-    skip_optional_staging,
-)
-from scatterfit.data.local import LocalStorage
-from scatterfit.data.order.row_order import FILE_ORDER, OrderRequest, RowOrder
+from scatterfit.data.dataset import Dataset, skip_optional_staging
+from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.inspection.files import SMALL_INPUT_SIZE, inspect_files
+from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
+from scatterfit.data.schema import HEADER_READ_SIZE
 from scatterfit.errors import (
     InvalidJobError,
 )

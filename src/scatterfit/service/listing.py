@@ -4,9 +4,9 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.core.rows import InputFile
-from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
-from scatterfit.data.table_formats import check_outside_tables, list_marker_directories
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.files.listing import get_listing_prefix, list_local_files, select_keys
+from scatterfit.data.files.table_formats import check_outside_tables, list_marker_directories
 from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
 from scatterfit.service.connection import PLATFORM_VARIABLE
 from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient

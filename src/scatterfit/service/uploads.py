@@ -14,9 +14,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.local import LocalStorage
+from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout

@@ -152,7 +152,7 @@ def test_dictionary_entries_are_not_repeated_in_memory(entry_count, is_numeric):
 @pytest.mark.parametrize("kind", [pa.string(), pa.large_string(), pa.binary(), pa.binary(5)])
 @pytest.mark.parametrize("row_group_size", [700, 9000])
 def test_dictionary_and_stepped_columns_stay_aligned(monkeypatch, kind, row_group_size):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.arrow.parquet_decoding.MAX_STRING_BATCH_SIZE", 20_000)
     values = [(row % 2, b"%05d" % (row % 7), b"%05d" % row) for row in range(18_000)]
     labels, few, many = zip(*values, strict=True)

@@ -8,8 +8,8 @@ import pytest
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.parquet import iterate_parquet_batches
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.reading import FileReader
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, hash_category, hash_number, list_rows

@@ -4,9 +4,9 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from scatterfit.data.dataset import inspect_files
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.input_index import build_input_index
-from scatterfit.data.reading import FileReader
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.staging.inflate import iterate_gzip_blocks
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.errors import InvalidInputError
@@ -32,7 +32,7 @@ def end_lifetime():
 
 @pytest.fixture(autouse=True)
 def _reduce_sizes(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.compression.BLOCK_SIZE", 40_000)
+    monkeypatch.setattr("scatterfit.data.files.compression.BLOCK_SIZE", 40_000)
     monkeypatch.setattr("scatterfit.data.arrow.tables.BATCH_VALUE_COUNT", 5000)
     monkeypatch.setattr("scatterfit.data.staging.shards.PART_SIZE", 20_000)
 

@@ -6,10 +6,11 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns
+from scatterfit.data.malformed_rows import MalformedRowError
 from scatterfit.data.schema import MAX_ROW_SIZE, create_criteo_schema
 from scatterfit.data.text import criteo, field_kernels, text_kernels
-from scatterfit.data.text.parser import MalformedRowError, TextParser
+from scatterfit.data.text.parser import TextParser
 from scatterfit.data.warmup import compile_kernels
 from tests.data.helpers import (
     COLUMNS,

@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from scatterfit.data.arrow import column_kernels
+from scatterfit.data.features import column_kernels
 
 _PADDING = np.zeros(8, np.uint8)
 STRING_TYPES = {

@@ -8,7 +8,8 @@ import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import InputFile, RowBatch
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.parquet_decoding import decode_row_groups
 from scatterfit.data.arrow.parquet_footer import (
     Footer,
@@ -18,8 +19,8 @@ from scatterfit.data.arrow.parquet_footer import (
     translate_parquet_errors,
 )
 from scatterfit.data.arrow.tables import TableConverter
-from scatterfit.data.features.columns import Columns, get_columns
-from scatterfit.data.reading import FileReader
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.files.reading import FileReader
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_SIZE = 64 << 20

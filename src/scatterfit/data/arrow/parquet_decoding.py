@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 
 from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.arrow.parquet_footer import Footer, RandomAccessFile
-from scatterfit.data.reading import FileReader
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
 

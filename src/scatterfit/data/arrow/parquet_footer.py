@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import InputFile
-from scatterfit.data.reading import FileReader
-from scatterfit.data.rereading import cache_invalidators
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.files.reading import FileReader
+from scatterfit.data.files.rereading import cache_invalidators
 from scatterfit.errors import InvalidInputError
 
 MAX_FOOTER_SIZE = 32 << 20

@@ -10,12 +10,16 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import RowBatch
-from scatterfit.data.arrow import column_kernels
+from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.columns import ColumnTypeError, convert_numbers, hash_categories
-from scatterfit.data.features.columns import Columns
-from scatterfit.data.schema import create_row_error, match_columns
-from scatterfit.data.text.parser import MalformedRowError, describe_invalid_label
+from scatterfit.data.batches import build_batch, select_rows
+from scatterfit.data.features import column_kernels
+from scatterfit.data.malformed_rows import (
+    MalformedRowError,
+    create_row_error,
+    describe_invalid_label,
+)
+from scatterfit.data.schema import match_columns
 from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
@@ -79,12 +83,8 @@ class TableConverter:
                 with np.errstate(over="ignore"):
                     values[:, index] = numbers
         rows = self._select_valid_rows(batch, checks, max_skipped_count)
-        return RowBatch(
-            labels[rows],
-            np.ascontiguousarray(hashes.T[rows]),
-            values[rows] if columns.options.has_numeric_values else None,
-            batch.num_rows - len(labels[rows]),
-        )
+        skipped_count = batch.num_rows - len(labels[rows])
+        return select_rows(build_batch(columns, labels, hashes.T, values), rows, skipped_count)
 
     def _select_valid_rows(
         self,

@@ -1,1 +1,1 @@
-"""What the client learns about an input before a run: schemas, counts and copies."""
+"""What the client learns about an input before a run: schemas, counts, copies and order."""

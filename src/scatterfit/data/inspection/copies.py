@@ -14,9 +14,11 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from scatterfit.core.rows import FileSource, InputFile, RowBatch
-from scatterfit.data.dataset import HEADER_READ_SIZE, Dataset
-from scatterfit.data.reading import map_ahead
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.dataset import Dataset
+from scatterfit.data.files.reading import map_ahead
+from scatterfit.data.schema import HEADER_READ_SIZE
 
 MIN_EVIDENCE_ROW_COUNT = 50
 MIN_UNIQUE_FRACTION = 0.1

@@ -13,12 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import FileSource, InputFile, RowBatch
-from scatterfit.data.compression import decompress_prefix, iterate_blocks
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.batches import collect_batches
+from scatterfit.data.files.compression import decompress_prefix, iterate_blocks
+from scatterfit.data.files.reading import create_reader, map_ahead
 from scatterfit.data.inspection.copies import RowSample, create_row_sample
 from scatterfit.data.inspection.detection import read_schema
-from scatterfit.data.order.samples import (
+from scatterfit.data.inspection.samples import (
     MAX_RUN_COUNT,
     Run,
     RunReservoir,
@@ -27,9 +29,7 @@ from scatterfit.data.order.samples import (
     sample_whole_input,
     select_evenly,
 )
-from scatterfit.data.reading import create_reader, map_ahead
 from scatterfit.data.schema import fold_name
-from scatterfit.data.staging.parts import concatenate_batches
 from scatterfit.data.stream import StreamParser, iterate_stored_batches
 from scatterfit.data.text.ranges import read_text_range
 
@@ -128,8 +128,8 @@ class Inspection:
         for index, batches in enumerate(contents):
             self.row_samples[_Location(index, 0)] = create_row_sample(self.files[index], batches)
         self.samples = sample_whole_input(
-            concatenate_batches([batch for batches in contents for batch in batches], self.columns),
-            [sum(len(batch.labels) for batch in batches) for batches in contents],
+            collect_batches([batch for batches in contents for batch in batches], self.columns),
+            [sum(batch.row_count for batch in batches) for batches in contents],
         )
         return _add_counts(list(map(_count_rows, contents)))._replace(text_size=self._text_size)
 
@@ -196,7 +196,7 @@ class Inspection:
         def read_sample(location: _Location) -> _Sample:
             batches, text_size, stored_size = self._read_sample_rows(location)
             self.row_samples[location] = create_row_sample(self.files[location.file_index], batches)
-            rows = concatenate_batches(batches, self.columns)
+            rows = collect_batches(batches, self.columns)
             position = self._get_position(location.file_index, location.start)
             runs = cut_runs(rows, run_count, location.file_index, position)
             counts = _count_rows(batches)._replace(text_size=text_size)
@@ -282,7 +282,7 @@ class Inspection:
 
         def iterate_counted_batches() -> Iterator[RowBatch]:
             for batch in self._iterate_rows(index, slice(None)):
-                self._add_text_size(len(batch.labels) * self.columns.record_size)
+                self._add_text_size(batch.row_count * self.columns.record_size)
                 yield batch
 
         if schema.format == "parquet":
@@ -369,7 +369,7 @@ def _set_positive_rate(sample: _Sample, rate: float) -> _Sample:
 def _count_rows(batches: Iterable[RowBatch]) -> Counts:
     return _add_counts(
         [
-            Counts(len(batch.labels), math.fsum(batch.labels.tolist()), 0, batch.skipped_row_count)
+            Counts(batch.row_count, math.fsum(batch.labels.tolist()), 0, batch.skipped_row_count)
             for batch in batches
         ]
     )

@@ -10,10 +10,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
-from scatterfit.data.compression import decompress_prefix, detect_compression, iterate_blocks
-from scatterfit.data.dataset import HEADER_READ_SIZE
-from scatterfit.data.reading import FileReader
+from scatterfit.data.files.compression import decompress_prefix, detect_compression, iterate_blocks
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.schema import (
+    HEADER_READ_SIZE,
     MAX_COLUMN_COUNT,
     MAX_ROW_SIZE,
     Schema,

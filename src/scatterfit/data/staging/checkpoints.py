@@ -9,7 +9,7 @@ from bisect import bisect_left
 import msgspec
 import xxhash
 
-from scatterfit.core.rows import InputStorage, StagedPart
+from scatterfit.core.input_files import InputStorage, StagedPart
 from scatterfit.data.staging.inflate import RestartPoint
 from scatterfit.data.stream import TextPosition
 

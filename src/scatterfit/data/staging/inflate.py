@@ -15,8 +15,8 @@ from ctypes import c_char_p, c_int, c_uint, c_ulong, c_void_p
 import msgspec
 from isal import isal_zlib
 
-from scatterfit.data import compression
-from scatterfit.data.reading import FileReader
+from scatterfit.data.files import compression
+from scatterfit.data.files.reading import FileReader
 from scatterfit.errors import InvalidInputError
 
 _WINDOW_SIZE = 32 << 10

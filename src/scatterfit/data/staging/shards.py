@@ -8,13 +8,19 @@ import msgspec
 import numpy as np
 import xxhash
 
-from scatterfit.core.rows import InputStorage, RowBatch, StagedPart, StagedShard
-from scatterfit.data.compression import MAGIC_SIZE, detect_compression, iterate_blocks
+from scatterfit.core.input_files import InputStorage, StagedPart, StagedShard
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import (
+    create_empty_batch,
+    encode_records,
+    get_record_labels,
+)
 from scatterfit.data.dataset import Dataset, StagingUnit
-from scatterfit.data.order.row_order import RowOrder
-from scatterfit.data.reading import FileReader, create_reader, map_ahead
-from scatterfit.data.rereading import RecordingSource, retry_damaged_reads
-from scatterfit.data.schema import check_skipped_row_count
+from scatterfit.data.files.compression import MAGIC_SIZE, detect_compression, iterate_blocks
+from scatterfit.data.files.reading import FileReader, create_reader, map_ahead
+from scatterfit.data.files.rereading import RecordingSource, retry_damaged_reads
+from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.row_order import RowOrder
 from scatterfit.data.staging.checkpoints import (
     Checkpoint,
     Cursor,
@@ -22,7 +28,7 @@ from scatterfit.data.staging.checkpoints import (
     write_checkpoint,
 )
 from scatterfit.data.staging.inflate import RestartPoint, iterate_gzip_blocks
-from scatterfit.data.staging.parts import concatenate_batches, encode_records, write_part
+from scatterfit.data.staging.parts import write_part
 from scatterfit.data.stream import StreamParser, iterate_stored_batches
 
 PART_SIZE = 32 << 20
@@ -99,7 +105,7 @@ def _iterate_checkpoints(
         records = np.concatenate([encode_records(batch) for batch in pending.batches])
         separated_count = 0
         if order.interleaves_labels:
-            is_positive = records[:, 0].view(np.float32) > 0
+            is_positive = get_record_labels(records) > 0
             records = np.concatenate([records[~is_positive], records[is_positive]])
             separated_count = int(is_positive.sum())
         name = write_part(records, storage) if len(records) else ""
@@ -156,7 +162,7 @@ def _collect_parts(
     row_count = 0
     for batch, cursor in batches:
         pending.append(batch)
-        row_count += len(batch.labels)
+        row_count += batch.row_count
         is_unit_end = cursor == Cursor(cursor.unit_index)
         file_index = first_file_indices[cursor.unit_index - is_unit_end]
         is_sequence_end = first_file_indices[cursor.unit_index : cursor.unit_index + 1] != [
@@ -209,9 +215,9 @@ class _UnitParser:
         for batch in iterate_stored_batches(
             reader, schema, dataset.config, columns, self._max_skipped_count, rows
         ):
-            offset += len(batch.labels) + batch.skipped_row_count
+            offset += batch.row_count + batch.skipped_row_count
             yield batch, Cursor(cursor.unit_index, offset)
-        yield concatenate_batches([], columns), Cursor(cursor.unit_index + 1)
+        yield create_empty_batch(columns), Cursor(cursor.unit_index + 1)
 
     def _parse_text(
         self, unit: StagingUnit, reader: FileReader, cursor: Cursor

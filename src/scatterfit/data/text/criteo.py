@@ -1,8 +1,7 @@
 """The Criteo text format in memory: a label, then numeric and categorical columns."""
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.schema import create_criteo_schema
 from scatterfit.data.text.parser import TextParser
 

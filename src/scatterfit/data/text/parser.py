@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.columns import Columns
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.batches import build_batch, select_rows
+from scatterfit.data.malformed_rows import MalformedRowError, describe_invalid_label
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
 from scatterfit.data.text import field_kernels, text_kernels
 from scatterfit.data.text.field_kernels import Workspace
@@ -26,15 +27,6 @@ MAX_QUOTED_SIZE = 40
 _SAMPLE_SIZE = 1 << 17
 _CAPACITY_FACTOR = 1.05
 _DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
-
-
-class MalformedRowError(Exception):
-    """A row is invalid. The caller knows the file and raises `InvalidInputError`."""
-
-    def __init__(self, offset: int, cause: str) -> None:
-        super().__init__(cause)
-        self.offset = offset
-        """The offset of the row in the parsed text, or its index in a table."""
 
 
 class TextParser:
@@ -126,10 +118,8 @@ class TextParser:
                 is_padded = True
             else:
                 break
-        numeric_values = values[:row_count] if columns.options.has_numeric_values else None
-        return RowBatch(
-            labels[:row_count], hashes[:row_count], numeric_values, skipped_count
-        ), offset
+        batch = build_batch(columns, labels, hashes, values)
+        return select_rows(batch, slice(row_count), skipped_count), offset
 
     def _describe_error(self, status: int, detail: int) -> str:
         if status == text_kernels.ROW_TOO_LONG:
@@ -174,12 +164,6 @@ def _allocate_block(size: int) -> NDArray[np.int64]:
     words = np.empty(size * BLOCK_ROW_COUNT + 8, np.int64)
     aligned = words[-words.ctypes.data % 64 // 8 :][: size * BLOCK_ROW_COUNT]
     return aligned.reshape(size, BLOCK_ROW_COUNT)
-
-
-def describe_invalid_label(value: object, columns: Columns) -> str:
-    """Return the cause of an error about a label, in any format."""
-    expected = "a finite number" if columns.options.has_real_labels else "0, 1, -1, true or false"
-    return f"invalid label {value!r}, expected {expected}"
 
 
 def count_line_feeds(text: Buffer) -> int:

@@ -4,10 +4,11 @@ import re
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import FileSource, InputFile, RowBatch
-from scatterfit.data.features.columns import Columns
-from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema, create_row_error
-from scatterfit.data.text.parser import TERMINATOR, MalformedRowError, TextParser, view_bytes
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema
+from scatterfit.data.text.parser import TERMINATOR, TextParser, view_bytes
 from scatterfit.data.text.text_kernels import PADDING_SIZE
 from scatterfit.errors import InvalidInputError
 

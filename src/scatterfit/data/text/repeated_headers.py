@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from scatterfit.data.arrow.column_kernels import hash_strings
+from scatterfit.data.features.column_kernels import hash_strings
 from scatterfit.data.schema import HeaderSignature
 
 

@@ -2,9 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 
-import numpy as np
-
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import concatenate_batches, select_rows
 
 
 def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowBatch]:
@@ -14,24 +13,10 @@ def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowB
     """
     pending: RowBatch | None = None
     for batch in batches:
-        pending = batch if pending is None else _concatenate_rows(pending, batch)
-        end = max(0, len(pending.labels) // size - 1) * size
+        pending = batch if pending is None else concatenate_batches([pending, batch])
+        end = max(0, pending.row_count // size - 1) * size
         for start in range(0, end, size):
-            yield _select_rows(pending, slice(start, start + size))
-        pending = _select_rows(pending, slice(end, None))
-    if pending is not None and len(pending.labels):
+            yield select_rows(pending, slice(start, start + size))
+        pending = select_rows(pending, slice(end, None))
+    if pending is not None and pending.row_count:
         yield pending
-
-
-def _select_rows(batch: RowBatch, rows: slice) -> RowBatch:
-    values = None if batch.numeric_values is None else batch.numeric_values[rows]
-    return RowBatch(batch.labels[rows], batch.hashes[rows], values)
-
-
-def _concatenate_rows(*batches: RowBatch) -> RowBatch:
-    values = [batch.numeric_values for batch in batches if batch.numeric_values is not None]
-    return RowBatch(
-        np.concatenate([batch.labels for batch in batches]),
-        np.concatenate([batch.hashes for batch in batches]),
-        np.concatenate(values) if values else None,
-    )

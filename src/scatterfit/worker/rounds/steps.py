@@ -15,7 +15,7 @@ from scatterfit.core.model import ProbabilisticModel, Replica, SliceState, Stati
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.skipped_rows import SkippedRowCounter
-from scatterfit.data.schema import check_skipped_row_count
+from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.coverage import (
     check_complete,

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.order.samples import RUN_ROW_COUNT, Run
+from scatterfit.data.inspection.samples import RUN_ROW_COUNT, Run
 
 Mask = NDArray[np.bool_]
 

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import RowOptions
-from scatterfit.data import sampling
-from scatterfit.data.dataset import inspect_files
-from scatterfit.data.listing import list_local_files
-from scatterfit.data.local import LocalStorage
+from scatterfit.data import comparison_rows
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
 
 CONFIG = DataConfig(train=(), numeric=("index",), max_skipped_row_count=1)
@@ -25,7 +25,7 @@ def sample_files(directory, other_values):
     storage = LocalStorage("")
     dataset = inspect_files(list_local_files(str(directory)), CONFIG, storage, OPTIONS)
     feature_sets = [(CONFIG, OPTIONS), (replace(CONFIG, numeric=("index", "other")), OPTIONS)]
-    return sampling.sample_same_rows(dataset, feature_sets, storage)
+    return comparison_rows.sample_same_rows(dataset, feature_sets, storage)
 
 
 @pytest.mark.parametrize(
@@ -38,8 +38,8 @@ def sample_files(directory, other_values):
 def test_large_input_gives_the_same_spaced_rows_for_each_set(
     tmp_path, monkeypatch, max_parsed_row_count, expected
 ):
-    monkeypatch.setattr(sampling, "MAX_PARSED_ROW_COUNT", max_parsed_row_count)
-    monkeypatch.setattr(sampling, "MAX_SAMPLE_SIZE", 9000)
+    monkeypatch.setattr(comparison_rows, "MAX_PARSED_ROW_COUNT", max_parsed_row_count)
+    monkeypatch.setattr(comparison_rows, "MAX_SAMPLE_SIZE", 9000)
     for batches in sample_files(tmp_path, {}):
         assert (
             np.concatenate([batch.numeric_values[:, 0] for batch in batches]).tolist() == expected

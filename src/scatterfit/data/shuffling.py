@@ -5,14 +5,12 @@
 
 from array import array
 from collections.abc import Sequence
-from dataclasses import replace
 from itertools import accumulate, pairwise
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import Dataset
 
 BLOCK_SIZE = 256 << 10
@@ -59,7 +57,8 @@ def shuffle_legacy_blocks(input_size: int, seed: int) -> list[int]:
 
 def shuffle_rows(batch: RowBatch, seeds: Sequence[int]) -> RowBatch:
     """Return the rows of `batch` in an order that depends only on `seeds` and the row count."""
-    return _select_rows(batch, _create_generator(seeds).permutation(len(batch.labels)))
+    order = _create_generator(seeds).permutation(batch.row_count)
+    return select_rows(batch, order, batch.skipped_row_count)
 
 
 class ShuffledRows:
@@ -67,20 +66,15 @@ class ShuffledRows:
 
     def __init__(self, batch: RowBatch, period_row_counts: Sequence[int], seed: int) -> None:
         self._batch = batch
-        self._order = np.arange(len(batch.labels), dtype=np.uint32)
+        self._order = np.arange(batch.row_count, dtype=np.uint32)
         generator = _create_generator([seed])
         for start, end in pairwise([0, *accumulate(period_row_counts)]):
             generator.shuffle(self._order[start:end])
 
     def read_rows(self, start: int, end: int) -> RowBatch:
         """Return the rows `start` to `end`. The first range reports the skipped rows."""
-        rows = _select_rows(self._batch, self._order[start:end])
-        return replace(rows, skipped_row_count=0) if start else rows
-
-
-def _select_rows(batch: RowBatch, order: NDArray[np.integer[Any]]) -> RowBatch:
-    values = None if batch.numeric_values is None else batch.numeric_values[order]
-    return RowBatch(batch.labels[order], batch.hashes[order], values, batch.skipped_row_count)
+        skipped_row_count = 0 if start else self._batch.skipped_row_count
+        return select_rows(self._batch, self._order[start:end], skipped_row_count)
 
 
 def _create_generator(seeds: Sequence[int]) -> np.random.RandomState:

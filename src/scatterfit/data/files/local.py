@@ -4,8 +4,8 @@ import tempfile
 from pathlib import Path
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import InputFile
-from scatterfit.data.listing import translate_os_errors
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.files.listing import translate_os_errors
 from scatterfit.errors import InvalidInputError
 
 

@@ -9,9 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from scatterfit.data.dataset import inspect_files
 from scatterfit.data.input_index import build_input_index
-from scatterfit.data.order.row_order import RowOrder
+from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.row_order import RowOrder
 from scatterfit.data.staging.shards import stage_shard
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
 from tests.data.helpers import MemoryStorage, create_input_index, read_intervals
@@ -55,9 +55,9 @@ def test_order_is_independent_of_parts_chunks_and_crashes(
         interleaves_labels=flags[0], shuffles_blocks=flags[1], period_starts=period_starts
     )
     with (
-        patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", small_input_size),
+        patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size),
         patch("scatterfit.data.input_index.WINDOW_SIZE", 800),
-        patch("scatterfit.data.order.shuffling.MIN_BLOCK_COUNT", 64),
+        patch("scatterfit.data.shuffling.MIN_BLOCK_COUNT", 64),
     ):
         storage = MemoryStorage(*contents)
         input_index = create_input_index(storage, 1, CONFIG, order=order)
@@ -66,7 +66,7 @@ def test_order_is_independent_of_parts_chunks_and_crashes(
         storage.write_part = storage.parts.setdefault
         with (
             patch("scatterfit.data.input_index.CHUNK_SIZE", chunk_size),
-            patch("scatterfit.data.compression.BLOCK_SIZE", chunk_size),
+            patch("scatterfit.data.files.compression.BLOCK_SIZE", chunk_size),
         ):
             dataset = input_index.dataset
             staged = [
@@ -91,7 +91,7 @@ def test_every_interval_has_its_share_of_rare_positive_rows(monkeypatch, shuffle
     storage = MemoryStorage(ENCODERS["gzip"](rows))
     order = RowOrder(interleaves_labels=True, shuffles_blocks=shuffles_blocks)
     monkeypatch.setattr("scatterfit.data.dataset.MAX_RESIDENT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.order.shuffling.MIN_BLOCK_COUNT", 32)
+    monkeypatch.setattr("scatterfit.data.shuffling.MIN_BLOCK_COUNT", 32)
     input_index = create_input_index(storage, 2, CONFIG, order=order)
     intervals = read_intervals(input_index, storage, [Fraction(index, 4) for index in range(1, 4)])
     assert all(6 <= sum(row[0] for row in interval) <= 8 for interval in intervals)
@@ -99,7 +99,7 @@ def test_every_interval_has_its_share_of_rare_positive_rows(monkeypatch, shuffle
 
 def test_logs_sorted_by_label_and_key_give_an_interval_both_labels_of_most_keys(monkeypatch):
     monkeypatch.setattr("scatterfit.data.dataset.MAX_RESIDENT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.order.shuffling.MIN_BLOCK_COUNT", 32)
+    monkeypatch.setattr("scatterfit.data.shuffling.MIN_BLOCK_COUNT", 32)
     lines = [
         f"{label},1,{key},a\n" * count
         for label, count in [(0, 3880), (1, 120)]

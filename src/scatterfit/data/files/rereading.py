@@ -8,8 +8,8 @@ from typing import TypeVar
 import xxhash
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import FileSource, InputFile
-from scatterfit.data.reading import READ_AHEAD_COUNT, map_ahead
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.files.reading import READ_AHEAD_COUNT, map_ahead
 from scatterfit.errors import InputUnavailableError, InvalidInputError, StoreUnavailableError
 
 MAX_ATTEMPT_COUNT = 5

@@ -10,8 +10,8 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NoReturn
 
-from scatterfit.core.rows import InputFile
-from scatterfit.data.table_formats import check_outside_tables, list_marker_directories
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.files.table_formats import check_outside_tables, list_marker_directories
 from scatterfit.errors import InvalidInputError
 
 _WILDCARD = re.compile(r"[*?\[]")

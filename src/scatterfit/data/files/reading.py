@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING, TypeVar
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import FileSource, InputFile
+from scatterfit.core.input_files import FileSource, InputFile
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer

@@ -43,7 +43,7 @@ class RunReservoir:
 
     def add_rows(self, batch: RowBatch) -> None:
         """Accept the next rows. A run that would span two batches starts earlier."""
-        row_count = len(batch.labels)
+        row_count = batch.row_count
         while row_count >= RUN_ROW_COUNT:
             start = len(self._runs) * self._stride - self._row_count
             if start >= row_count:
@@ -68,7 +68,7 @@ def cut_runs(batch: RowBatch, run_count: int, file_index: int, position: float) 
     """Return copies of up to `run_count` evenly spaced, disjoint runs of `batch`."""
     return [
         _copy_run(batch, rows, file_index, position)
-        for rows in _space_runs(len(batch.labels), run_count)
+        for rows in _space_runs(batch.row_count, run_count)
     ]
 
 
@@ -76,9 +76,9 @@ def sample_whole_input(batch: RowBatch, file_row_counts: Sequence[int]) -> Sampl
     """Sample `batch`, the rows of all files. The rows chosen do not depend on file boundaries."""
     file_ends = list(accumulate(file_row_counts))
     runs = []
-    for rows in _space_runs(len(batch.labels), MAX_RUN_COUNT):
+    for rows in _space_runs(batch.row_count, MAX_RUN_COUNT):
         file_index = int(np.searchsorted(file_ends, rows.start, side="right"))
-        position = rows.start / len(batch.labels)
+        position = rows.start / batch.row_count
         runs.append(_copy_run(batch, rows, file_index, position))
     return Samples(batch.labels, runs)
 

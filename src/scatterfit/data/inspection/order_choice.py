@@ -13,10 +13,15 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.data.inspection.counts import Counts, Inspection
-from scatterfit.data.order.path_dates import Date, parse_path_dates
-from scatterfit.data.order.row_order import FILE_ORDER, OrderRequest, RowOrder
-from scatterfit.data.order.samples import Run, Samples
-from scatterfit.data.order.sortedness import MIN_PAIR_COUNT, Agreements, Mask, are_labels_sorted
+from scatterfit.data.inspection.path_dates import Date, parse_path_dates
+from scatterfit.data.inspection.samples import Run, Samples
+from scatterfit.data.inspection.sortedness import (
+    MIN_PAIR_COUNT,
+    Agreements,
+    Mask,
+    are_labels_sorted,
+)
+from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
 
 MIN_RUN_COUNT = 8
 MIN_POSITION_COUNT = 8

@@ -1,6 +1,6 @@
 import pytest
 
-from scatterfit.data.listing import get_listing_prefix, list_local_files, select_keys
+from scatterfit.data.files.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.errors import InvalidInputError
 
 DAYS = ["logs/day_2.gz", "logs/day_10.gz"]

@@ -1,7 +1,7 @@
 import pytest
 
-from scatterfit.data.listing import list_local_files
-from scatterfit.data.local import LocalStorage
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 
 

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from scatterfit.data import dataset as dataset_module
-from scatterfit.data.dataset import inspect_files
+from scatterfit.data.inspection import files
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
 from tests.data import formats
 from tests.data.helpers import MemoryStorage, create_input_index, read_intervals
@@ -54,7 +54,7 @@ def read_input(storage, max_skipped_row_count):
 def set_input_size(request, monkeypatch):
     """A small input is counted and staged. A large one is sampled, and read directly if it can."""
     if request.param == "large":
-        monkeypatch.setattr(dataset_module, "SMALL_INPUT_SIZE", 0)
+        monkeypatch.setattr(files, "SMALL_INPUT_SIZE", 0)
 
 
 @pytest.mark.parametrize("max_skipped_row_count", [0, 1000])

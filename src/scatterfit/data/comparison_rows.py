@@ -6,13 +6,14 @@ from functools import partial
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.rows import FileSource, InputFile, RowBatch, RowOptions
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.rows import RowBatch, RowOptions
+from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.files.reading import READ_SIZE, FileReader, create_reader, map_ahead
+from scatterfit.data.files.rereading import retry_damaged_reads
 from scatterfit.data.inspection.detection import read_schema
-from scatterfit.data.reading import READ_SIZE, FileReader, create_reader, map_ahead
-from scatterfit.data.rereading import retry_damaged_reads
-from scatterfit.data.staging.parts import concatenate_batches
 from scatterfit.data.stream import iterate_stored_batches
 from scatterfit.errors import InvalidInputError
 
@@ -65,11 +66,10 @@ def _read_strided_rows(reader: FileReader, features: FeatureSet, stride: int) ->
     selected = []
     first_index = 0
     for batch in batches:
-        end = min(len(batch.labels), MAX_PARSED_ROW_COUNT - first_index)
+        end = min(batch.row_count, MAX_PARSED_ROW_COUNT - first_index)
         rows = np.arange(-first_index % stride, end, stride)
-        values = None if batch.numeric_values is None else batch.numeric_values[rows]
-        selected.append(RowBatch(batch.labels[rows], batch.hashes[rows], values))
-        first_index += len(batch.labels)
+        selected.append(select_rows(batch, rows))
+        first_index += batch.row_count
         if first_index >= MAX_PARSED_ROW_COUNT:
             break
-    return concatenate_batches(selected, columns)
+    return collect_batches(selected, columns)

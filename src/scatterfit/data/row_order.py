@@ -1,6 +1,7 @@
 """The order in which training reads the rows of an input. Imports no kernel.
 
-The spec stores this decision. `choice.py` makes it, and `input_index.py` carries it out.
+The spec stores this decision. `inspection/order_choice.py` makes it, and `input_index.py`
+carries it out.
 """
 
 from bisect import bisect_right
@@ -9,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.core.rows import InputFile
+from scatterfit.core.input_files import InputFile
 
 
 class RowOrder(msgspec.Struct, frozen=True, kw_only=True):

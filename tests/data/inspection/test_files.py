@@ -7,7 +7,8 @@ import pytest
 import zstandard
 
 from scatterfit.core.rows import InputSummary
-from scatterfit.data.dataset import Dataset, inspect_files
+from scatterfit.data.dataset import Dataset
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.synthetic.logs import Workload, generate_text
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import CONFIG, MemoryStorage, generate_lines, join_lines
@@ -40,14 +41,14 @@ def test_large_input_is_estimated_from_samples(is_compressed):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_an_incomplete_zstd_block_does_not_lower_the_estimate(monkeypatch, seed):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
     text = generate_text(Workload(seed=seed, skew=0.5 + 0.2 * seed), 0, 20_000, 20_000)
     dataset = inspect_storage(MemoryStorage(zstandard.compress(text)))
     assert dataset.summary.row_count == pytest.approx(20_000, rel=0.04)
 
 
 def test_size_limit_applies_to_uncompressed_bytes(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.dataset.SMALL_INPUT_SIZE", len(TEXT))
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", len(TEXT))
     assert inspect_storage(MemoryStorage(gzip.compress(TEXT))).is_exact
     assert not inspect_storage(MemoryStorage(gzip.compress(TEXT + b"\n"))).is_exact
 
@@ -59,7 +60,7 @@ def test_empty_input_is_rejected(contents):
 
 
 def test_malformed_row_names_its_file_and_line(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.compression.BLOCK_SIZE", 10_000)
+    monkeypatch.setattr("scatterfit.data.files.compression.BLOCK_SIZE", 10_000)
     with pytest.raises(InvalidInputError, match="day_1: line 2002: expected 40"):
         inspect_storage(MemoryStorage(TEXT, gzip.compress(TEXT + b"\n1\t2\n" + TEXT)))
 
@@ -79,8 +80,7 @@ def test_corrupt_gzip_is_rejected():
             inspect_storage(MemoryStorage(content))
 
 
-def test_dataset_and_listing_do_not_import_numpy():
-    code = (
-        "import sys, scatterfit.data.dataset, scatterfit.data.local; print('numpy' in sys.modules)"
-    )
+def test_inspection_and_listing_do_not_import_numpy():
+    modules = "scatterfit.data.inspection.files, scatterfit.data.files.local"
+    code = f"import sys, {modules}; print('numpy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "False"

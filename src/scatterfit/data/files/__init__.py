@@ -1,0 +1,1 @@
+"""The bytes of input files: listing, reading and decompression."""
