@@ -99,9 +99,7 @@ def test_unsorted_and_drifting_logs_are_inspected_as_in_file_order(
 
 @pytest.mark.parametrize("click_rate", [0.03, 0.2])
 @pytest.mark.parametrize("layout", ["ascending", "descending", "files", "daily", "directories"])
-def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(
-    encoding, click_rate, input_index
-):
+def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(encoding, click_rate, layout):
     rows = generate_rows(click_rate=click_rate)
     days = split_rows(rows, "dt=2026-03-0{}", LABEL)
     files, period_count = {
@@ -117,14 +115,14 @@ def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(
             },
             4,
         ),
-    }[input_index]
+    }[layout]
     dataset, _ = inspect_rows(files, encoding)
     assert dataset.order.interleaves_labels
     assert not dataset.order.shuffles_blocks
     assert len(dataset.order.period_starts) == period_count
     assert len(dataset.staged_file_indices) == len(files)
     assert dataset.summary.positive_rate == pytest.approx(rows[:, LABEL].mean(), rel=0.4)
-    if input_index == "directories":
+    if layout == "directories":
         assert [file.name[-6] for file in dataset.files] == list("11223344")
 
 
