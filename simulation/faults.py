@@ -19,7 +19,7 @@ READS = ("get", "head", "list")
 STORE_METHODS = (*WRITES, *READS, "delete")
 
 FAULT_KINDS = (*FAULT_METHODS, "kill_all")
-"""The faults of the emulator, and the death of all invocations. See docs/design/simulation.md."""
+"""The emulator's faults, and the death of all invocations. See docs/design/fault-testing.md."""
 PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew"}
 PLATFORM_FAULTS = {
     "kill_all",

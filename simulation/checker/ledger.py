@@ -12,7 +12,7 @@ from simulation.history import History
 
 class Violation(NamedTuple):
     promise: int
-    """1 to 5, as numbered in docs/design/simulation.md."""
+    """1 to 5, as numbered in docs/design/fault-testing.md."""
     message: str
 
 
