@@ -23,9 +23,10 @@ from scatterfit.core.concurrency import gather, run_coroutine
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
 from scatterfit.emulator.daemon import STORE_DIRECTORY_NAME, write_platform_file
+from scatterfit.platforms.selection import load_platform
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.reports import read_reports
-from scatterfit.service.connection import Connection, load_platform
+from scatterfit.service.connection import Connection
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.report.steps import compute_step_table, format_step_table
 from scatterfit.storage.interface import Location

@@ -16,10 +16,11 @@ import uvloop
 from msgspec.structs import replace
 
 from scatterfit.config.platform import StoreConfig
+from scatterfit.core import latency
 from scatterfit.emulator import store as emulator
 from scatterfit.emulator.auth import WorkerIdentity, generate_credentials, issue_worker_credentials
 from scatterfit.emulator.link import start_link_arbiter
-from scatterfit.emulator.store import INSTANT_SETTINGS, StoreSettings, latency
+from scatterfit.emulator.store import INSTANT_SETTINGS, StoreSettings
 from scatterfit.errors import StoreThrottledError
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store

@@ -12,11 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 import xxhash
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.emulator.store.latency import (
-    READ_QUANTILES_MS,
-    WRITE_QUANTILES_MS,
-    interpolate_quantile,
-)
+from scatterfit.core.latency import READ_QUANTILES_MS, WRITE_QUANTILES_MS, interpolate_quantile
 from scatterfit.errors import (
     ObjectChangedError,
     ObjectExistsError,

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from scatterfit.platforms.aws.operations import deploy as deploy
     from scatterfit.platforms.aws.operations import remove_deployment as remove_deployment
     from scatterfit.platforms.aws.settings import Deployment as Deployment
+    from scatterfit.platforms.interface import Platform as Platform
     from scatterfit.service.lifecycle import RunChanges as RunChanges
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
@@ -48,6 +49,7 @@ _NAMES_BY_MODULE = {
     "models.export": ["load_model"],
     "platforms.aws.operations": ["deploy", "remove_deployment"],
     "platforms.aws.settings": ["Deployment"],
+    "platforms.interface": ["Platform"],
     "service.lifecycle": ["RunChanges"],
     "nightly.operations": [
         "export_promoted",

@@ -14,10 +14,11 @@ from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.factory import create_model
 from scatterfit.planner import skew
-from scatterfit.planner.environment import Environment, describe_environment
+from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.models import profile_model
 from scatterfit.planner.sizes import estimate_payloads
+from scatterfit.platforms.selection import describe_environment
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.defaults import resolve_computation
 from tests.planner.datasets import describe_logs, describe_parquet, plan_logs

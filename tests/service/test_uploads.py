@@ -12,9 +12,9 @@ from scatterfit.config.job import load_job
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, start_store_server
-from scatterfit.planner.environment import describe_environment
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.prediction import predict_run
+from scatterfit.platforms.selection import describe_environment
 from scatterfit.service import orphans, uploads
 from scatterfit.service.connection import Connection
 from scatterfit.service.defaults import resolve_job
@@ -91,7 +91,7 @@ def bucket(server, monkeypatch):
 def upload_data(bucket):
     """Upload `DATA` with a retry timeout that has expired at the first error, and read it."""
     bucket.connection.client.retry_timeout_seconds = 0
-    uploader = uploads.create_uploader(bucket.connection)
+    uploader = bucket.connection.platform.create_uploader(bucket.connection.client)
     location = Location(bucket.name, "log")
     asyncio.run(uploader.upload_object(location, len(DATA), lambda start, end: DATA[start:end]))
     return bucket.boto.get_object(Bucket=bucket.name, Key="log")["Body"].read()

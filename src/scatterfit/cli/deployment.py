@@ -14,7 +14,7 @@ from scatterfit.config.job import convert_table
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
 from scatterfit.platforms.aws.template import create_template
-from scatterfit.service.connection import PLATFORM_VARIABLE
+from scatterfit.platforms.selection import PLATFORM_VARIABLE
 
 
 @app.command("deploy")

@@ -16,7 +16,7 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeEl
 from scatterfit.cli.escaping import escape_stream
 from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
-from scatterfit.service.connection import LOCAL_DIRECTORY
+from scatterfit.platforms.selection import LOCAL_DIRECTORY
 from scatterfit.service.follow import ProgressCallback
 from scatterfit.service.status import RunResult
 

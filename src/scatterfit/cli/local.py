@@ -11,9 +11,9 @@ from scatterfit.cli.application import app
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_table
 from scatterfit.data.synthetic.workload import Workload
-from scatterfit.emulator.launcher import serve_emulator
 from scatterfit.errors import InvalidJobError
-from scatterfit.service.connection import LOCAL_DIRECTORY, PLATFORM_VARIABLE, load_platform
+from scatterfit.platforms.local.servers import serve_emulator
+from scatterfit.platforms.selection import LOCAL_DIRECTORY, PLATFORM_VARIABLE, load_platform
 
 DEFAULT = Workload()
 DISPATCH_PORT = 9002
@@ -102,7 +102,7 @@ def run_emulator(
         return
     if store_port or function_port:
         raise InvalidJobError("--platform excludes --store-port and --function-port: it has both")
-    from scatterfit.emulator.machines.server import Machine, serve_machine  # Slow to import.
+    from scatterfit.platforms.local.machines import Machine, serve_machine  # Slow to import.
 
     machine = Machine(
         directory=directory,

@@ -26,8 +26,8 @@ from scatterfit.cli.display import (
     print_disk_usage_note,
 )
 from scatterfit.config.model import ModelConfig
-from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError
+from scatterfit.platforms.local.servers import open_local_platform
 from scatterfit.service.compilation import start_compilation
 
 DEMO_ROW_COUNT = 1_000_000
@@ -47,7 +47,7 @@ def run_demo(is_json: JsonOption = False) -> None:
             "model": {"parameter_count": 2_000_000},
             "training": {"shard_count": 4, "round_count": 8},
         }
-        with open_local_emulator(directory / "emulator") as platform, display_progress() as show:
+        with open_local_platform(directory / "emulator") as platform, display_progress() as show:
             result = scatterfit.train(job, platform=platform, on_progress=show)
     exit_with_result(result, is_json)
 

@@ -1,4 +1,4 @@
-"""Usage counters and their price. All dollar figures are AWS us-east-1 list prices."""
+"""Usage counters and their price. The constants are AWS us-east-1 list prices."""
 
 import msgspec
 
@@ -9,6 +9,19 @@ USD_PER_GB_SECOND = 0.0000166667
 USD_PER_INVOCATION = 0.20 / 1_000_000
 MEMORY_MB_PER_VCPU = 1769
 WORKER_BYTES_PER_SECOND = 78e6
+
+
+class Prices(msgspec.Struct, frozen=True, kw_only=True):
+    """What a platform charges. A LIST request has the price of a PUT."""
+
+    usd_per_put: float = USD_PER_PUT
+    usd_per_get: float = USD_PER_GET
+    usd_per_gb_day: float = USD_PER_GB_DAY
+    usd_per_gb_second: float = USD_PER_GB_SECOND
+    usd_per_invocation: float = USD_PER_INVOCATION
+
+
+AWS_PRICES = Prices()
 
 
 class RequestCounts(msgspec.Struct):
@@ -52,10 +65,11 @@ def sum_usage(usages: list[Usage]) -> Usage:
     return Usage(requests, *map(sum, zip(*others, strict=True)))
 
 
-def compute_cost(usage: Usage) -> Cost:
-    """Return the list price of `usage`."""
-    functions = usage.gb_seconds * USD_PER_GB_SECOND + usage.invocation_count * USD_PER_INVOCATION
+def compute_cost(usage: Usage, prices: Prices = AWS_PRICES) -> Cost:
+    """Return the price of `usage`."""
+    functions = usage.gb_seconds * prices.usd_per_gb_second
+    functions += usage.invocation_count * prices.usd_per_invocation
     counts = usage.requests
-    requests = (counts.put + counts.list) * USD_PER_PUT + counts.get * USD_PER_GET
-    storage = usage.stored_bytes / 2**30 * USD_PER_GB_DAY
+    requests = (counts.put + counts.list) * prices.usd_per_put + counts.get * prices.usd_per_get
+    storage = usage.stored_bytes / 2**30 * prices.usd_per_gb_day
     return Cost(functions, requests, storage, functions + requests + storage)

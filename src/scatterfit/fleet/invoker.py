@@ -99,9 +99,7 @@ class LambdaLauncher:
         import_module("botocore.exceptions")
         self._get_client(is_synchronous=True)
 
-    async def send_event(
-        self, event: msgspec.Struct, memory_mb: int, lifetime_seconds: int
-    ) -> None:
+    async def send_event(self, event: object, memory_mb: int, lifetime_seconds: int) -> None:
         """Invoke the function with these limits asynchronously, or raise `FunctionError`."""
         name = get_function_name(self._function, memory_mb, lifetime_seconds)
         loop = asyncio.get_running_loop()
@@ -137,7 +135,7 @@ class LambdaLauncher:
         failure = create_invocation_failure(payload, fleet.memory_mb)
         return _Response(is_rejected=False, failure=failure)
 
-    def _send_event(self, name: str, event: msgspec.Struct) -> None:
+    def _send_event(self, name: str, event: object) -> None:
         # Importing botocore takes 0.2 s, and most workers never invoke.
         from botocore.exceptions import BotoCoreError, ClientError
 

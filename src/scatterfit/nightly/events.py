@@ -47,10 +47,8 @@ class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
         return Connection(PlatformConfig(store=self.store, function=self.function))
 
 
-async def handle_service_event(event: ServiceEvent) -> str:
-    """Return a description of the outcome. Any event may be delivered more than once."""
-    connection = event.open_connection()
-    action = event.action
+async def handle_action(connection: Connection, action: Promote | Submit | None) -> str:
+    """Return a description of the outcome. Any action may be delivered more than once."""
     if isinstance(action, Submit):
         from scatterfit.nightly.submission import submit_scheduled_job
 
@@ -81,7 +79,7 @@ async def check_store(connection: Connection, now: float) -> None:
     names = await list_schedule_names(client, buckets[0])
     run_ids = await list_active_runs(client, buckets)
     checks = [
-        check_active_runs(connection.create_launcher(), client, buckets),
+        check_active_runs(connection.platform.create_launcher(), client, buckets),
         *map(partial(request_submission, connection, now=now), names),
         *map(partial(request_promotion, connection, now=now), run_ids),
     ]
@@ -120,11 +118,6 @@ async def request_promotion(connection: Connection, run_id: str, now: float) -> 
 
 async def invoke_action(connection: Connection, action: Promote | Submit, memory_mb: int) -> None:
     platform = connection.platform
-    event = ServiceEvent(
-        run_id=action.run_id if isinstance(action, Promote) else None,
-        store=platform.store,
-        function=platform.function,
-        action=action,
-    )
+    run_id = action.run_id if isinstance(action, Promote) else None
     lifetime_seconds = max(platform.function.lifetimes_seconds, default=MAX_LIFETIME_SECONDS)
-    await connection.create_launcher().send_event(event, memory_mb, lifetime_seconds)
+    await platform.invoke_action(action, run_id, memory_mb, lifetime_seconds)

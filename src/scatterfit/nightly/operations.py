@@ -19,7 +19,8 @@ from scatterfit.nightly.schedules import (
     read_schedule,
     write_schedule,
 )
-from scatterfit.service.connection import Connection, PlatformSource, find_platform, open_connection
+from scatterfit.platforms.selection import PlatformSource, find_platform
+from scatterfit.service.connection import Connection, open_connection
 
 _logger = logging.getLogger(__name__)
 
@@ -40,7 +41,7 @@ def schedule(
 
     async def store_schedule(connection: Connection) -> ScheduleStatus:
         local_paths = [path for path in paths if not path.startswith("s3://")]
-        if local_paths and not connection.platform.is_emulated:
+        if local_paths and not connection.platform.shares_client_disk:
             raise InvalidJobError(f"a scheduled job needs s3:// input, got {local_paths[0]}")
         client = connection.client
         bucket = connection.buckets[0]

@@ -36,7 +36,7 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
         run = await wait_until_visible(
             client, lambda: read_run(billed_client, connection.buckets, run_id), run_id
         )
-        await activate_run(connection.create_launcher(), run)
+        await activate_run(connection.platform.create_launcher(), run)
     except ScatterfitError as error:
         await client.put(keys.error, encode_record(SubmissionError(str(error))))
         raise

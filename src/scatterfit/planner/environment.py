@@ -1,28 +1,16 @@
 """The properties of a platform that decide how long a job takes."""
 
-import dataclasses
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
-from importlib.util import find_spec
-from urllib.parse import urlsplit
-
-import psutil
-from msgspec.structs import replace
 
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.config.platform import PlatformConfig
-from scatterfit.core.concurrency import get_core_count
-from scatterfit.emulator.store.latency import (
-    READ_QUANTILES_MS,
-    WRITE_QUANTILES_MS,
-    interpolate_quantile,
-)
+from scatterfit.core.billing import AWS_PRICES, Prices
+from scatterfit.core.latency import READ_QUANTILES_MS, WRITE_QUANTILES_MS, interpolate_quantile
 
 LAMBDA_CPU_TIME_FACTOR = 1.5
 """An assumption: a Lambda vCPU is a hyperthread of an older CPU than the calibration machine's."""
 HEDGE_PROBABILITY = 0.95
-LOOPBACK_HOSTS = ("127.0.0.1", "localhost", "::1")
 
 
 @dataclass(frozen=True)
@@ -41,6 +29,7 @@ class Environment:
     """Whether PyTorch is a CUDA build, which is larger and slower to import."""
     confirms_local_files: bool = False
     """Whether the copies of local input files are read twice, because the store is plain HTTP."""
+    prices: Prices = AWS_PRICES
 
     @property
     def bytes_per_second(self) -> float:
@@ -73,40 +62,3 @@ class Environment:
         hedged = estimate_maximum(count * (1 - HEDGE_PROBABILITY))
         hedged += interpolate_quantile(quantiles, HEDGE_PROBABILITY)
         return min(estimate_maximum(count), hedged) / 1000
-
-
-def describe_environment(platform: PlatformConfig | None, config: EmulatorConfig) -> Environment:
-    """Return the environment of `platform`. None stands for the local emulator with `config`."""
-    local = Environment(
-        config,
-        core_count=get_core_count(),
-        machine_memory_mb=psutil.virtual_memory().total / 2**20,
-        has_cuda_libraries=find_spec("nvidia") is not None,
-    )
-    if platform is None:
-        return local
-    function = platform.function
-    bucket_count = len(platform.store.buckets)
-    is_plain_http = any(map(platform.store.is_plain_http, platform.store.buckets))
-    confirms = is_plain_http and not platform.has_emulated_store
-    is_started_locally = platform.store.endpoint is not None and function.endpoint is None
-    if not (platform.is_emulated or is_started_locally):
-        config = EmulatorConfig(bucket_count=bucket_count)
-        return Environment(
-            config,
-            LAMBDA_CPU_TIME_FACTOR,
-            None,
-            function.memory_sizes_mb,
-            confirms_local_files=confirms,
-        )
-    config = replace(config, bucket_count=bucket_count)
-    local = dataclasses.replace(
-        local,
-        config=config,
-        memory_sizes_mb=function.memory_sizes_mb,
-        confirms_local_files=confirms,
-    )
-    endpoints = [function.endpoint, *platform.store.bucket_endpoints.values()]
-    if all(urlsplit(url).hostname in LOOPBACK_HOSTS for url in endpoints if url):
-        return local
-    return dataclasses.replace(local, core_count=None, machine_memory_mb=math.inf)

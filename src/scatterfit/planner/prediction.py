@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from scatterfit.config.job import Job
 from scatterfit.config.model import TrainingConfig
-from scatterfit.core.billing import Cost, RequestCounts, Usage, compute_cost
+from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
 from scatterfit.core.schedule import list_shard_intervals
 from scatterfit.planner.environment import Environment
@@ -35,6 +35,7 @@ class Prediction:
 
     wall_seconds: float
     usage: Usage
+    prices: Prices
     peak_memory_mb: float
     fleet_memory_mb: float
     """That of all workers on one machine, which share the pages of their libraries."""
@@ -49,7 +50,7 @@ class Prediction:
 
     @property
     def cost(self) -> Cost:
-        return compute_cost(self.usage)
+        return compute_cost(self.usage, self.prices)
 
     def compute_min_lifetime(self, factor: float = 1.0) -> float:
         """Return the lifetime for a start and a task, and for two tasks. `factor` scales each."""
@@ -130,6 +131,7 @@ class _RunModel:
         return Prediction(
             wall_seconds=self._sum_seconds(),
             usage=self._sum_usage(handover_count, overlap_seconds),
+            prices=self._fleet.environment.prices,
             peak_memory_mb=peak_bytes / MB,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
             task_seconds=self._estimate_task_seconds(),

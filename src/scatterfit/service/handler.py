@@ -18,9 +18,10 @@ def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, the watchdog, a scheduled submission or a promotion, and describe the exit."""
     invocation = payload.get("invocation")
     if invocation is None:
-        from scatterfit.nightly.events import ServiceEvent, handle_service_event
+        from scatterfit.nightly.events import ServiceEvent, handle_action
 
-        return uvloop.run(handle_service_event(msgspec.convert(payload, ServiceEvent)))
+        event = msgspec.convert(payload, ServiceEvent)
+        return uvloop.run(handle_action(event.open_connection(), event.action))
     exit_reason = handler.handle_event(payload, context)
     if invocation["worker_index"] == 0 and exit_reason == RUN_COMPLETE:
         # The watchdog would request the promotion too, but only at its next period.

@@ -8,7 +8,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.files.table_formats import check_outside_tables, list_marker_directories
 from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
-from scatterfit.service.connection import PLATFORM_VARIABLE
+from scatterfit.platforms.selection import PLATFORM_VARIABLE
 from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient
 from scatterfit.storage.interface import Location
 

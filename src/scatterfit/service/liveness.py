@@ -1,61 +1,32 @@
-"""What the platform knows about the workers of a run. Only the emulator reports anything."""
+"""Uses what the platform knows about the workers of a run."""
 
 import asyncio
-import time
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from scatterfit.config.platform import PlatformConfig
-from scatterfit.emulator.client import fetch_function_usage
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.fleet.diagnosis import LAST_ERROR_LABEL
+from scatterfit.platforms.interface import FleetReport, Platform
 from scatterfit.protocol.control import find_latest_control
-from scatterfit.protocol.failures import (
-    QUOTA_FAILURE,
-    TimedFailure,
-    create_invocation_failure,
-    list_latest_messages,
-)
+from scatterfit.protocol.failures import list_latest_messages
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import RunResult
 
-LAUNCH_SECONDS = 5.0
+EXIT_TIMEOUT_SECONDS = 30.0
+UNMETERED_EXIT_SECONDS = 2.0
 
 
-class FleetReport(NamedTuple):
-    invocation_count: int
-    """The invocations of the run that are running or queued."""
-    last_start_time: float
-    platform_start_time: float
-    failures: list[TimedFailure]
-    """The failed invocations, and the quota if an invocation is waiting for it."""
-
-    def is_alive(self, launch_time: float, now: float) -> bool:
-        """Return whether workers run, or the launch at `launch_time` is about to start them."""
-        is_launching = max(self.last_start_time, self.platform_start_time) < launch_time
-        return self.invocation_count > 0 or (is_launching and now < launch_time + LAUNCH_SECONDS)
-
-
-async def fetch_fleet_report(platform: PlatformConfig, run_id: str) -> FleetReport | None:
-    endpoint = platform.function.endpoint
-    credentials = platform.credentials
-    if not (platform.is_emulated and endpoint and credentials):
-        return None
-    usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)
-    failures = [
-        TimedFailure(record.end_time, create_invocation_failure(error, record.memory_mb))
-        for record in usage.invocations
-        if record.end_time and (error := record.error_message)
-    ]
-    if usage.queued_count:
-        failures.append(TimedFailure(time.time(), QUOTA_FAILURE))
-    return FleetReport(
-        usage.running_count + usage.queued_count,
-        max((record.start_time for record in usage.invocations), default=0.0),
-        time.time() - usage.uptime_seconds,
-        failures,
-    )
+async def wait_for_workers(platform: Platform, run_id: str) -> None:
+    """Wait for the invocations of a run that has ended, so that its bill is complete."""
+    deadline = get_monotonic_time() + EXIT_TIMEOUT_SECONDS
+    while get_monotonic_time() < deadline:
+        fleet = await platform.fetch_fleet_report(run_id)
+        if fleet is None:
+            await asyncio.sleep(UNMETERED_EXIT_SECONDS)
+        if fleet is None or not fleet.invocation_count:
+            return
+        await asyncio.sleep(0.1)
 
 
 async def add_platform_failures(

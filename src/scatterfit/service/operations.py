@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import map_concurrently, run_coroutine
 from scatterfit.errors import CorruptObjectError, ObjectMissingError
+from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run
-from scatterfit.service.bill import read_usage, wait_for_workers
-from scatterfit.service.connection import Connection, PlatformSource, open_connection
+from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.lifecycle import cancel_run
-from scatterfit.service.liveness import add_platform_failures, fetch_fleet_report
+from scatterfit.service.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.logs import LogEntry, read_logs
 from scatterfit.service.orphans import prune_orphans
 from scatterfit.service.pruning import PruneResult, describe_skipped_run, prune_run
@@ -92,7 +92,7 @@ def cancel(run_id: str, *, platform: PlatformSource = None) -> RunResult:
     """Stop a run. Its committed versions stay, and `resume` continues from the latest."""
 
     async def cancel_and_describe(connection: Connection, run: Run) -> RunResult:
-        await cancel_run(connection.create_launcher(), run)
+        await cancel_run(connection.platform.create_launcher(), run)
         await wait_for_workers(connection.platform, run_id)
         return await read_billed_status(connection, run)
 
@@ -119,7 +119,9 @@ def prune(
     return operate_on_run(
         run_id,
         platform,
-        lambda connection, run: prune_run(connection.create_launcher(), run, kept_count, abandon),
+        lambda connection, run: prune_run(
+            connection.platform.create_launcher(), run, kept_count, abandon
+        ),
     )
 
 
@@ -130,7 +132,7 @@ def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[P
     """
 
     async def prune_listed_run(connection: Connection, run: Run) -> PruneResult:
-        return await prune_run(connection.create_launcher(), run, kept_count)
+        return await prune_run(connection.platform.create_launcher(), run, kept_count)
 
     async def prune_store(connection: Connection) -> list[PruneResult]:
         run_ids = await list_run_ids(connection)
@@ -160,13 +162,14 @@ def iterate_versions(
     """
     with open_connection(platform) as connection:
         run = run_coroutine(connection.open_run(run_id))
+        launcher = connection.platform.create_launcher()
         for number in list_version_numbers(run, first_version):
-            yield run_coroutine(wait_for_version(connection.create_launcher(), run, number))
+            yield run_coroutine(wait_for_version(launcher, run, number))
 
 
 async def read_billed_status(connection: Connection, run: Run) -> RunResult:
     status = await read_current_status(connection, run)
-    return add_bill(status, await read_usage(connection.platform, run))
+    return add_bill(status, await connection.platform.read_usage(run), connection.platform.prices)
 
 
 async def read_listed_status(connection: Connection, run: Run) -> RunResult:
@@ -178,7 +181,7 @@ async def read_listed_status(connection: Connection, run: Run) -> RunResult:
 
 
 async def read_current_status(connection: Connection, run: Run) -> RunResult:
-    fleet = await fetch_fleet_report(connection.platform, run.spec.run_id)
+    fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
     is_fleet_dead = fleet is not None and not fleet.invocation_count
     platform_start_time = fleet.platform_start_time if fleet else 0.0
     status = await read_status(run, time.time(), is_fleet_dead, platform_start_time)

@@ -14,7 +14,6 @@ from scatterfit.service.uploads import (
     HEARTBEAT_INTERVAL_SECONDS,
     HEARTBEAT_NAME,
     LEASE_NAME,
-    create_uploader,
     list_incomplete_uploads,
 )
 from scatterfit.storage.client import StoreClient
@@ -35,7 +34,7 @@ Objects = dict[Location, ObjectInfo]
 async def prune_orphans(connection: Connection) -> list[PruneResult]:
     """Delete the objects and incomplete uploads of every submission that ended without a spec."""
     client = connection.client
-    uploader = create_uploader(connection)
+    uploader = connection.platform.create_uploader(client)
     # Listed first, so that the lease of each of these uploads is among the objects.
     uploads = await list_incomplete_uploads(uploader, connection.buckets)
     objects_by_run = await _list_objects_by_run(client, connection.buckets)

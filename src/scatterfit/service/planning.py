@@ -5,9 +5,10 @@ from contextlib import ExitStack
 from scatterfit.config.job import Job, JobSource, load_job
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
-from scatterfit.planner.environment import Environment, describe_environment
+from scatterfit.planner.environment import Environment
 from scatterfit.planner.plans import Plan, create_plan
-from scatterfit.service.connection import Connection, PlatformSource, find_platform, open_connection
+from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
+from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.defaults import resolve_job
 from scatterfit.service.inputs import has_store_input, inspect_inputs
 

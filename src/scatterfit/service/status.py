@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from scatterfit.config.model import TrainingConfig
-from scatterfit.core.billing import Cost, RequestCounts, Usage, compute_cost
+from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.fleet.diagnosis import describe_stall
@@ -164,10 +164,10 @@ async def read_status(
     return msgspec.structs.replace(result, promotion=await read_promotion(run))
 
 
-def add_bill(result: RunResult, usage: Usage) -> RunResult:
+def add_bill(result: RunResult, usage: Usage, prices: Prices) -> RunResult:
     return msgspec.structs.replace(
         result,
         invocation_count=usage.invocation_count,
         requests=usage.requests,
-        cost_usd=compute_cost(usage),
+        cost_usd=compute_cost(usage, prices),
     )

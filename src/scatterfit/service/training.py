@@ -17,23 +17,22 @@ from scatterfit.models.export import check_export_directory
 from scatterfit.nightly.comparison import compare_runs
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
-from scatterfit.planner.environment import describe_environment
 from scatterfit.planner.limits import list_refusals
+from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.reference import run_reference
-from scatterfit.service.bill import read_usage, wait_for_workers
 from scatterfit.service.compilation import start_compilation, wait_for_compilation
-from scatterfit.service.connection import Connection, PlatformSource, open_connection
+from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.defaults import log_unused_workers, resolve_computation, resolve_job
 from scatterfit.service.export import export_run, write_export
 from scatterfit.service.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs
 from scatterfit.service.lifecycle import NO_CHANGES, RunChanges, resume_run
-from scatterfit.service.liveness import add_platform_failures, fetch_fleet_report
+from scatterfit.service.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.operations import operate_on_run, read_billed_status
 from scatterfit.service.status import RunResult, add_bill, summarize_history
 from scatterfit.service.submission import create_run_id, create_spec, start_run
@@ -99,12 +98,13 @@ def resume(
         check_export_directory(output_directory)
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
-        launcher, control = connection.create_launcher(), await find_latest_control(run)
+        launcher = connection.platform.create_launcher()
+        control = await find_latest_control(run)
         requested, _ = changes.apply_to(control, run.spec.shard_count)
         log_unused_workers(changes.worker_count, run.spec.shard_count)
         function = connection.platform.function
         check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
-        fleet = await fetch_fleet_report(connection.platform, run_id)
+        fleet = await connection.platform.fetch_fleet_report(run_id)
         is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time()) if fleet else None
         control = await resume_run(launcher, run, changes, is_alive)
         if detach:
@@ -132,25 +132,25 @@ def train_reference(
 
 
 async def submit_job(connection: Connection, job: Job) -> Run:
-    if connection.platform.is_emulated:
+    if connection.platform.shares_client_disk:
         start_compilation(job.model)
     spec = await prepare_spec(connection, job)
     client = connection.create_billed_client(spec.run_id)
-    return await start_run(connection.create_launcher(), client, spec)
+    return await start_run(connection.platform.create_launcher(), client, spec)
 
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     """Freeze the input and every open setting under a new run id, and upload local files."""
     inputs = await inspect_inputs(job, connection.client)
     job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
-    environment = describe_environment(connection.platform, job.emulator)
+    environment = connection.platform.describe_environment(job.emulator)
     job, profile = await resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
     assert job.workers.memory_mb
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
-    if connection.platform.is_emulated:
+    if connection.platform.shares_client_disk:
         wait_for_compilation(job.model)
         compile_kernels(job)  # Local workers share this machine's kernel cache.
     while True:
@@ -167,10 +167,10 @@ async def finish_run(
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
     on_progress = on_progress or (lambda _: None)
-    result = await follow_run(connection.create_launcher(), run, on_progress)
+    result = await follow_run(connection.platform.create_launcher(), run, on_progress)
     if result.state == "stalled":
         with suppress(StoreUnavailableError, EmulatorError):
-            fleet = await fetch_fleet_report(connection.platform, run.spec.run_id)
+            fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
             result = await add_platform_failures(run, result, fleet)
     on_progress(result)
     await wait_for_workers(connection.platform, run.spec.run_id)
@@ -178,7 +178,8 @@ async def finish_run(
     if result.state == "succeeded" and run.spec.job.registry is not None:
         result = replace(result, promotion=await promote_run(run, compare_runs, time.time()))
     with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
-        result = add_bill(result, await read_usage(connection.platform, run))
+        usage = await connection.platform.read_usage(run)
+        result = add_bill(result, usage, connection.platform.prices)
     if result.state == "succeeded" and output_directory is not None:
         await export_run(run, Path(output_directory))
     return result

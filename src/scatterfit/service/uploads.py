@@ -18,13 +18,14 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import StoreError, StoreUnavailableError
+from scatterfit.platforms.interface import FileUploader
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.service.connection import Connection
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
-from scatterfit.storage.multipart import IncompleteUpload, Uploader
+from scatterfit.storage.multipart import IncompleteUpload
 
 UPLOAD_CONCURRENCY = 16
 SMALL_UPLOAD_CONCURRENCY = 64
@@ -36,10 +37,6 @@ HEARTBEAT_NAME = "heartbeat"
 COMPLETION_NAME = "complete"
 
 
-def create_uploader(connection: Connection) -> Uploader:
-    return Uploader(connection.client, connection.platform.store, connection.platform.credentials)
-
-
 async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs) -> Inputs | None:
     """Copy local files to the run's prefix. They are deleted when the run succeeds.
 
@@ -49,7 +46,7 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
     if not any(_is_local(file) for dataset in inputs.list_datasets() for file in dataset.files):
         return inputs
     client = connection.client
-    uploader = create_uploader(connection)
+    uploader = connection.platform.create_uploader(client)
     lease = keys.get_uploaded_input(LEASE_NAME)
     await client.create(lease, b"")
     try:
@@ -71,14 +68,14 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
 
 
 async def list_incomplete_uploads(
-    uploader: Uploader, buckets: Sequence[str]
+    uploader: FileUploader, buckets: Sequence[str]
 ) -> list[IncompleteUpload]:
     listings = await gather(uploader.list_incomplete_uploads(bucket) for bucket in buckets)
     return [upload for listing in listings for upload in listing]
 
 
 async def _upload_datasets(
-    client: StoreClient, uploader: Uploader, keys: KeyLayout, inputs: Inputs
+    client: StoreClient, uploader: FileUploader, keys: KeyLayout, inputs: Inputs
 ) -> Inputs:
     storage = LocalStorage("")
 
@@ -116,7 +113,7 @@ async def _send_heartbeats(client: StoreClient, location: Location) -> None:
             await client.put(location, str(number).encode())
 
 
-async def _try_delete_uploads(client: StoreClient, uploader: Uploader, keys: KeyLayout) -> None:
+async def _try_delete_uploads(client: StoreClient, uploader: FileUploader, keys: KeyLayout) -> None:
     """Undo an incomplete submission. If that fails, `prune --all` finds what remains."""
     with suppress(StoreError, TimeoutError):
         async with asyncio.timeout(CLEANUP_TIMEOUT_SECONDS):

@@ -18,7 +18,7 @@ from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
 from scatterfit.emulator.daemon import write_platform_file
 from scatterfit.emulator.ports import reserve_port
-from scatterfit.service.connection import load_platform
+from scatterfit.platforms.selection import load_platform
 from tests.emulator.process_helpers import wait_until
 from tests.jobs import COMMAND, run_command, run_json_command
 

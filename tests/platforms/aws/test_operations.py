@@ -10,7 +10,7 @@ import scatterfit
 from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws import operations, stack
 from scatterfit.platforms.aws.template import DESCRIPTION
-from scatterfit.service.connection import load_platform
+from scatterfit.platforms.selection import load_platform
 
 DEPLOYMENT = scatterfit.Deployment(
     image="123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1",

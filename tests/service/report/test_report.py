@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from scatterfit.config.job import load_job
-from scatterfit.core.billing import RequestCounts, Usage, compute_cost, sum_usage
+from scatterfit.core.billing import AWS_PRICES, RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.models.metrics import compute_reliability, evaluate_logits
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, Fleet
@@ -86,7 +86,8 @@ def create_history(worker_count, state="succeeded", reason=None):
     return RunHistory(
         job=job,
         submit_time=0.0,
-        status=add_bill(status, usage),
+        status=add_bill(status, usage, AWS_PRICES),
+        prices=AWS_PRICES,
         usage=usage,
         is_metered=True,
         controls=[Control(epoch=0, author="", time=0.0, state="running", reason="", **launch)],

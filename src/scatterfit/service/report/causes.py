@@ -1,6 +1,6 @@
 """The bill by cause."""
 
-from scatterfit.core import billing
+from scatterfit.core.billing import compute_cost
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.steps import Cause, StepTotal
 
@@ -15,15 +15,16 @@ def itemize_bill(history: RunHistory, steps: list[StepTotal]) -> dict[str, float
         items[Cause.DOWNLOAD] += download_usd
         items[step.cause] += step.cost_usd - download_usd
     usage = history.usage
-    remainder = usage.gb_seconds * billing.USD_PER_GB_SECOND - sum(items.values())
+    prices = history.prices
+    remainder = usage.gb_seconds * prices.usd_per_gb_second - sum(items.values())
     if usage.invocation_count > len(history.reports):
         items[UNREPORTED] = remainder
     else:
         items[Cause.COLD_START] += remainder
     return items | {
-        "Invoke requests": usage.invocation_count * billing.USD_PER_INVOCATION,
-        "PUT requests": usage.requests.put * billing.USD_PER_PUT,
-        "GET requests": usage.requests.get * billing.USD_PER_GET,
-        "LIST requests": usage.requests.list * billing.USD_PER_PUT,
-        "Storage for one day": billing.compute_cost(usage).storage,
+        "Invoke requests": usage.invocation_count * prices.usd_per_invocation,
+        "PUT requests": usage.requests.put * prices.usd_per_put,
+        "GET requests": usage.requests.get * prices.usd_per_get,
+        "LIST requests": usage.requests.list * prices.usd_per_put,
+        "Storage for one day": compute_cost(usage, prices).storage,
     }

@@ -3,14 +3,13 @@
 from dataclasses import dataclass
 
 from scatterfit.config.job import Job
-from scatterfit.core.billing import Usage
+from scatterfit.core.billing import Prices, Usage
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
-from scatterfit.service.bill import read_usage
 from scatterfit.service.claims import read_claims
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import read_billed_status
@@ -23,6 +22,7 @@ class RunHistory:
     submit_time: float
     status: RunResult
     usage: Usage
+    prices: Prices
     is_metered: bool
     """Whether `usage` includes process start-up and the invocations without a report."""
     controls: list[Control]
@@ -52,6 +52,7 @@ async def read_history(connection: Connection, run: Run) -> RunHistory:
         manifests=[commit.manifest for commit in commits],
         claims=claims,
         reports=await read_reports(run),
-        usage=await read_usage(connection.platform, run),
-        is_metered=connection.platform.is_emulated,
+        usage=await connection.platform.read_usage(run),
+        prices=connection.platform.prices,
+        is_metered=connection.platform.is_metered,
     )

@@ -10,7 +10,7 @@ from xml.etree.ElementTree import Element, tostring
 import msgspec
 
 from scatterfit.errors import InvalidJobError
-from scatterfit.service.connection import PlatformSource
+from scatterfit.platforms.selection import PlatformSource
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.report import quality, timelines
 from scatterfit.service.report.causes import itemize_bill
@@ -35,7 +35,7 @@ def write_report(
 
 
 def render_page(history: RunHistory) -> str:
-    steps = compute_step_table(history.reports)
+    steps = compute_step_table(history.reports, prices=history.prices)
     claim_intervals = list_claim_intervals(history)
     head = create_element(
         "head",

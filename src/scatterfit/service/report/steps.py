@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple
 
-from scatterfit.core.billing import USD_PER_GB_SECOND, WORKER_BYTES_PER_SECOND
+from scatterfit.core.billing import AWS_PRICES, WORKER_BYTES_PER_SECOND, Prices
 from scatterfit.protocol.reports import InvocationReport, Span
 
 UNATTRIBUTED = "between steps"
@@ -79,7 +79,7 @@ def iterate_intervals(report: InvocationReport) -> Iterator[Interval]:
 
 
 def compute_step_table(
-    reports: Iterable[InvocationReport], round_index: int | None = None
+    reports: Iterable[InvocationReport], round_index: int | None = None, prices: Prices = AWS_PRICES
 ) -> list[StepTotal]:
     """Return the steps of one round, or of the whole run, in their usual order within a round.
 
@@ -95,7 +95,7 @@ def compute_step_table(
             if round_index in (None, span.round_index):
                 name = span.activity
                 total = totals.setdefault(name, StepTotal(name, get_cause(name)))
-                _add_interval(total, end - start, span, gigabytes)
+                _add_interval(total, end - start, span, gigabytes * prices.usd_per_gb_second)
                 rounds[name].add(span.round_index)
                 round_start = round_starts.setdefault(span.round_index, start)
                 offsets[name].append(span.start_seconds - round_start)
@@ -123,10 +123,10 @@ def format_step_table(table: list[StepTotal], worker_count: int) -> str:
     return "\n".join(lines)
 
 
-def _add_interval(total: StepTotal, seconds: float, span: Span, gigabytes: float) -> None:
+def _add_interval(total: StepTotal, seconds: float, span: Span, usd_per_second: float) -> None:
     fraction = seconds / (span.end_seconds - span.start_seconds)
     total.seconds += seconds
-    total.cost_usd += seconds * gigabytes * USD_PER_GB_SECOND
+    total.cost_usd += seconds * usd_per_second
     total.get_count += fraction * span.get_count
     total.put_count += fraction * span.put_count
     if total.cause is Cause.IDLE:

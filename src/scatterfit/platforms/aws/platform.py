@@ -1,0 +1,47 @@
+"""S3 and Lambda, or servers with the same APIs."""
+
+import dataclasses
+
+import msgspec
+
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.platform import PlatformConfig
+from scatterfit.fleet.invoker import LambdaLauncher
+from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
+from scatterfit.platforms.interface import Platform
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.multipart import Uploader
+from scatterfit.storage.s3 import S3Store
+
+
+class AwsPlatform(Platform):
+    """AWS reports neither the usage of a run nor its invocations, so the workers' records do."""
+
+    def __init__(self, config: PlatformConfig) -> None:
+        self.config = config
+        self.buckets = config.store.buckets
+        self.function = config.function
+
+    def create_store(self, run_id: str | None = None) -> S3Store:
+        return S3Store(self.config.store, self.config.credentials, run_id)
+
+    def create_uploader(self, client: StoreClient) -> Uploader:
+        return Uploader(client, self.config.store, self.config.credentials)
+
+    def create_launcher(self) -> LambdaLauncher:
+        return LambdaLauncher(self.config.store, self.function, self.config.credentials)
+
+    async def invoke_action(
+        self, action: msgspec.Struct, run_id: str | None, memory_mb: int, lifetime_seconds: int
+    ) -> None:
+        store = self.config.store
+        event = {"run_id": run_id, "store": store, "function": self.function, "action": action}
+        await self.create_launcher().send_event(event, memory_mb, lifetime_seconds)
+
+    def describe_environment(self, config: EmulatorConfig) -> Environment:
+        is_plain_http = any(map(self.config.store.is_plain_http, self.buckets))
+        return dataclasses.replace(
+            super().describe_environment(config),
+            cpu_time_factor=LAMBDA_CPU_TIME_FACTOR,
+            confirms_local_files=is_plain_http and not self.config.has_emulated_store,
+        )

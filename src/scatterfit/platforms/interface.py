@@ -1,0 +1,107 @@
+"""What the client needs from the platform on which runs execute."""
+
+from abc import ABC, abstractmethod
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.platform import FunctionConfig
+from scatterfit.core.billing import AWS_PRICES, Prices, Usage, sum_usage
+from scatterfit.fleet.invocation import WorkerLauncher
+from scatterfit.planner.environment import Environment
+from scatterfit.protocol.failures import TimedFailure
+from scatterfit.protocol.reports import read_reports
+from scatterfit.protocol.run import Run
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location, Store
+from scatterfit.storage.multipart import IncompleteUpload, RangeReader
+
+LAUNCH_SECONDS = 5.0
+
+
+class FleetReport(NamedTuple):
+    """What a platform knows about the workers of a run."""
+
+    invocation_count: int
+    """The invocations of the run that are running or queued."""
+    last_start_time: float
+    platform_start_time: float
+    failures: list[TimedFailure]
+    """The failed invocations, and the quota if an invocation is waiting for it."""
+
+    def is_alive(self, launch_time: float, now: float) -> bool:
+        """Return whether workers run, or the launch at `launch_time` is about to start them."""
+        is_launching = max(self.last_start_time, self.platform_start_time) < launch_time
+        return self.invocation_count > 0 or (is_launching and now < launch_time + LAUNCH_SECONDS)
+
+
+class FileUploader(Protocol):
+    """Copies the client's local input files to the store."""
+
+    async def upload_object(self, location: Location, size: int, read_range: RangeReader) -> None:
+        """Write `size` bytes unconditionally. A failure can leave an incomplete upload."""
+
+    async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]: ...
+
+    async def abort_upload(self, upload: IncompleteUpload) -> None: ...
+
+
+class Platform(ABC):
+    """An object store and the functions that run workers, with their limits, prices and usage.
+
+    Every function of the API accepts an instance as its `platform` argument.
+    """
+
+    buckets: tuple[str, ...]
+    """Keys are striped over these buckets. The first also holds specs and manifests."""
+    function: FunctionConfig = FunctionConfig()
+    """The memory sizes and lifetimes that a job may choose from. The default allows any."""
+    prices: Prices = AWS_PRICES
+    is_metered: bool = False
+    """Whether `read_usage` includes process start-up and the invocations without a report."""
+    shares_client_disk: bool = False
+    """Whether the functions can read the client's local files and its kernel cache."""
+
+    @abstractmethod
+    def create_store(self, run_id: str | None = None) -> Store:
+        """Return a store client. Its requests are billed to `run_id`, if there is one."""
+
+    @abstractmethod
+    def create_uploader(self, client: StoreClient) -> FileUploader:
+        """Return an uploader that retries its requests as `client` does."""
+
+    @abstractmethod
+    def create_launcher(self) -> WorkerLauncher:
+        """Return a launcher of workers with a new `launcher_id`."""
+
+    @abstractmethod
+    async def invoke_action(
+        self, action: msgspec.Struct, run_id: str | None, memory_mb: int, lifetime_seconds: int
+    ) -> None:
+        """Start a function that passes `action` to `service.events.handle_action`.
+
+        Only the periodic check of a store calls this. The function is billed to `run_id`.
+        """
+
+    def describe_environment(self, config: EmulatorConfig) -> Environment:
+        """Return the planner's model of this platform. `config` is the job's `[emulator]` table.
+
+        The default has the latency, bandwidth and rate limits of S3 and Lambda.
+        """
+        return Environment(
+            EmulatorConfig(bucket_count=len(self.buckets)),
+            memory_sizes_mb=self.function.memory_sizes_mb,
+            prices=self.prices,
+        )
+
+    async def read_usage(self, run: Run) -> Usage:
+        """Return the usage so far.
+
+        The default sums the workers' reports, which lack running and killed invocations.
+        """
+        return sum_usage([report.usage for report in await read_reports(run)])
+
+    async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
+        """Return the state of the run's invocations, or None if the platform does not report it."""
+        return None

@@ -1,0 +1,1 @@
+"""The emulator as a platform. No other package imports `emulator`."""

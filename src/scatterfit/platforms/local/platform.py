@@ -1,0 +1,83 @@
+"""A running emulator, which has the APIs of AWS and also meters each run."""
+
+import asyncio
+import dataclasses
+import math
+import time
+from importlib.util import find_spec
+from urllib.parse import urlsplit
+
+import psutil
+from msgspec.structs import replace
+
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.core.billing import Usage
+from scatterfit.core.concurrency import get_core_count
+from scatterfit.emulator.client import fetch_function_usage, get_run_usage
+from scatterfit.planner.environment import Environment
+from scatterfit.platforms.aws.platform import AwsPlatform
+from scatterfit.platforms.interface import FleetReport
+from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
+from scatterfit.protocol.run import Run
+
+LOOPBACK_HOSTS = ("127.0.0.1", "localhost", "::1")
+
+
+class EmulatedPlatform(AwsPlatform):
+    """The functions are emulated. The store is emulated too, or an external server."""
+
+    is_metered = True
+    shares_client_disk = True
+
+    def describe_environment(self, config: EmulatorConfig) -> Environment:
+        local = dataclasses.replace(
+            describe_local_environment(replace(config, bucket_count=len(self.buckets))),
+            memory_sizes_mb=self.function.memory_sizes_mb,
+            confirms_local_files=super().describe_environment(config).confirms_local_files,
+            prices=self.prices,
+        )
+        endpoints = [self.function.endpoint, *self.config.store.bucket_endpoints.values()]
+        if all(urlsplit(url).hostname in LOOPBACK_HOSTS for url in endpoints if url):
+            return local
+        return dataclasses.replace(local, core_count=None, machine_memory_mb=math.inf)
+
+    async def read_usage(self, run: Run) -> Usage:
+        """Return the metered usage. The requests to an external store come from the reports."""
+        metered = await asyncio.to_thread(get_run_usage, self.config, run.spec.run_id)
+        if metered.is_store_metered:
+            return metered.usage
+        return replace(
+            await super().read_usage(run),
+            gb_seconds=metered.usage.gb_seconds,
+            invocation_count=metered.usage.invocation_count,
+        )
+
+    async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
+        endpoint = self.function.endpoint
+        credentials = self.config.credentials
+        if not (endpoint and credentials):
+            return None
+        usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)
+        failures = [
+            TimedFailure(record.end_time, create_invocation_failure(error, record.memory_mb))
+            for record in usage.invocations
+            if record.end_time and (error := record.error_message)
+        ]
+        if usage.queued_count:
+            failures.append(TimedFailure(time.time(), QUOTA_FAILURE))
+        return FleetReport(
+            usage.running_count + usage.queued_count,
+            max((record.start_time for record in usage.invocations), default=0.0),
+            time.time() - usage.uptime_seconds,
+            failures,
+        )
+
+
+def describe_local_environment(config: EmulatorConfig) -> Environment:
+    """Return the environment of an emulator with `config` on this machine."""
+    return Environment(
+        config,
+        core_count=get_core_count(),
+        machine_memory_mb=psutil.virtual_memory().total / 2**20,
+        has_cuda_libraries=find_spec("nvidia") is not None,
+    )
