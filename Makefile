@@ -2,13 +2,15 @@ PYTHON ?= python3
 BIN := .venv/bin
 UV := $(BIN)/uv
 LOWEST := .venv-lowest
-INSTALLED := .venv/.installed
+# Each stamp file records that the package, or the package with the extra in its name, is installed.
+STAMP := .venv/.installed
+PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check
 # Unlike "auto" in pytest-xdist, nproc respects the CPU affinity.
 CORE_COUNT ?= $(shell nproc 2>/dev/null || echo auto)
 
 .PHONY: demo test test-lowest lock lint install install-torch
 
-demo: install
+demo: $(STAMP)
 	$(BIN)/scatterfit demo
 
 # Compiling the Numba kernels first keeps each pytest process from compiling them again.
@@ -17,7 +19,7 @@ define run_tests
 	$(1)/pytest --numprocesses=$(CORE_COUNT) --maxprocesses=8 $(PYTEST_ARGS)
 endef
 
-test: install
+test: $(STAMP)-test
 	$(call run_tests,$(BIN))
 
 # The tests with the lowest version of each dependency that pyproject.toml allows, PyTorch included.
@@ -43,16 +45,19 @@ lint: install-torch
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-install: $(INSTALLED)
+install: $(STAMP)-dev
 
 # On Linux, PyPI's build brings several GB of CUDA libraries: see docs/guides/pytorch.md for the CPU build.
 install-torch: install
-	@$(BIN)/pip show --quiet torch 2>/dev/null || \
-		$(BIN)/pip install --quiet --disable-pip-version-check torch==2.13.0
+	@$(BIN)/pip show --quiet torch 2>/dev/null || $(PIP_INSTALL) torch==2.13.0
 
-$(INSTALLED): pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+$(STAMP): pyproject.toml | $(BIN)/pip
+	$(PIP_INSTALL) --editable .
 	touch $@
+
+$(STAMP)-%: pyproject.toml | $(BIN)/pip
+	$(PIP_INSTALL) --editable '.[$*]'
+	touch $@ $(STAMP)
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \
