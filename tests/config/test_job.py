@@ -1,8 +1,5 @@
 """Errors in a job file, and the reference page of its keys."""
 
-import runpy
-from pathlib import Path
-
 import pytest
 
 from scatterfit.config.job import load_job
@@ -82,9 +79,3 @@ def test_cyclic_arguments_are_refused():
 def test_byte_order_mark_and_crlf_are_accepted(tmp_path):
     (tmp_path / "job.toml").write_text(DATA, encoding="utf-8-sig", newline="\r\n")
     assert load_job(tmp_path / "job.toml").data.train == (str(tmp_path / "logs"),)
-
-
-def test_reference_page_is_current():
-    writer = runpy.run_path(str(Path(__file__).parents[2] / "docs" / "write_job_reference.py"))
-    page = writer["PAGE_PATH"].read_text()
-    assert page == writer["format_page"](), "run: python docs/write_job_reference.py"

@@ -27,7 +27,9 @@ app.add_typer(registry_app, name="registry")
 @app.command("schedule")
 def schedule_job(
     job: JobArgument,
-    first_date: Annotated[date | None, create_date_option("Default: the next occurrence.")] = None,
+    first_date: Annotated[
+        date | None, create_date_option("The first date to train. Default: the next occurrence.")
+    ] = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
@@ -62,8 +64,10 @@ def list_models(
 @registry_app.command("export")
 def export_model(
     name: NameArgument,
-    directory: Annotated[Path, typer.Argument(metavar="DIR")],
-    number: Annotated[int | None, typer.Option(min=1, help="Default: the latest.")] = None,
+    directory: Annotated[Path, typer.Argument(metavar="DIR", help="The output directory.")],
+    number: Annotated[
+        int | None, typer.Option(min=1, help="The model number. Default: the latest.")
+    ] = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:

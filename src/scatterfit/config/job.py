@@ -131,7 +131,10 @@ JobSource = Job | dict[str, Any] | Path | str
 
 
 def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
-    """Like `load_job_template`, and expand the date templates. `date` overrides `Job.date`."""
+    """Return a validated job with absolute input paths and expanded date templates.
+
+    `source` is a job file, a `dict` of its tables or a `Job`. `date` overrides `Job.date`.
+    """
     job = load_job_template(source)
     train = list_patterns(job.data.train)
     holdout = list_patterns(job.data.holdout)

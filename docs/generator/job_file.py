@@ -1,22 +1,24 @@
-"""Writes the job file reference from the settings classes. Run it with `python`."""
+"""The job file reference, from the settings classes."""
 
-import ast
 import inspect
 import json
-from itertools import pairwise
-from pathlib import Path
 
 import msgspec.inspect as types
 
+from docs.generator.markdown import (
+    GENERATED_NOTE,
+    format_table,
+    join_blocks,
+    read_field_docstrings,
+)
 from scatterfit.config.job import Job
 
-PAGE_PATH = Path(__file__).parent / "reference" / "job-file.md"
-INTRODUCTION = """# The job file
-
-<!-- Written by docs/write_job_reference.py from the classes in src/scatterfit/config. -->
-
-A job file is TOML. Only `data.train` is required, and the column roles for formats with column
-names. An unknown key is an error. The Python API also takes the same tables as a `dict`.
+INTRODUCTION = """
+A job file is TOML, and the Python API takes the same tables as a `dict`. Only `data.train` is
+required, unless your files have column names: then also set `label`, `numeric` and `categorical`.
+An unknown key is an error. Where no default is shown, the key is optional or scatterfit chooses a
+value; the guides on [models](../guides/models.md), [PyTorch](../guides/pytorch.md) and
+[planning](../guides/plan.md) say how.
 
 ```toml
 name = "clicks"
@@ -45,15 +47,6 @@ TYPE_NAMES = {
 }
 
 
-def read_field_docstrings(table_type):
-    statements = ast.parse(inspect.getsource(table_type)).body[0].body
-    return {
-        field.target.id: " ".join(docstring.value.value.split())
-        for field, docstring in pairwise(statements)
-        if isinstance(field, ast.AnnAssign) and isinstance(docstring, ast.Expr)
-    }
-
-
 def list_alternatives(field_type):
     alternatives = field_type.types if isinstance(field_type, types.UnionType) else [field_type]
     return [option for option in alternatives if not isinstance(option, types.NoneType)]
@@ -77,28 +70,25 @@ def describe_default(field):
     return f"`{json.dumps(field.default, default=str)}`" if is_literal else ""
 
 
-def format_table(title, table):
-    docstrings = read_field_docstrings(table.cls)
-    lines = [f"\n## {title}\n\n{inspect.getdoc(table.cls)}\n"]
-    lines += ["| Key | Value | Default | Meaning |", "| --- | --- | --- | --- |"]
-    subtables = []
-    for field in table.fields:
+def format_section(title, section):
+    docstrings = read_field_docstrings(section.cls)
+    rows = []
+    subsections = []
+    for field in section.fields:
         options = list_alternatives(field.type)
         item = getattr(options[0], "item_type", None)
         if isinstance(options[0], types.StructType):
-            subtables.append(format_table(f"`[{field.name}]`", options[0]))
+            subsections.append(format_section(f"`[{field.name}]`", options[0]))
         elif isinstance(item, types.StructType):
-            subtables.append(format_table(f"`[[{title.strip('`[]')}.{field.name}]]`", item))
+            subsections.append(format_section(f"`[[{title.strip('`[]')}.{field.name}]]`", item))
         else:
             value = " or ".join(map(describe_type, options))
-            meaning = docstrings.get(field.name, "").replace("|", "\\|")
-            lines.append(f"| `{field.name}` | {value} | {describe_default(field)} | {meaning} |")
-    return "\n".join(lines) + "\n" + "".join(subtables)
+            meaning = docstrings.get(field.name, "")
+            rows.append([f"`{field.name}`", value, describe_default(field), meaning])
+    table = format_table(["Key", "Value", "Default", "Meaning"], rows)
+    return join_blocks([f"## {title}", inspect.getdoc(section.cls), table, *subsections])
 
 
 def format_page():
-    return INTRODUCTION + format_table("Top level", types.type_info(Job))
-
-
-if __name__ == "__main__":
-    PAGE_PATH.write_text(format_page())
+    sections = format_section("Top level", types.type_info(Job))
+    return join_blocks(["# The job file", GENERATED_NOTE, INTRODUCTION, sections])

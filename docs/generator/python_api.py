@@ -1,0 +1,95 @@
+"""The Python API reference, from the signatures and docstrings of the public names."""
+
+import ast
+import inspect
+import textwrap
+
+import scatterfit
+from docs.generator.markdown import (
+    GENERATED_NOTE,
+    format_table,
+    join_blocks,
+    read_field_docstrings,
+)
+from scatterfit.models.export import TrainedModel
+
+INTRODUCTION = """
+The API mirrors the [commands](cli.md). Import every name from `scatterfit`, except
+`TrainedModel`, which `load_model` returns.
+"""
+SHARED_ARGUMENTS = [
+    ("`job`", "The path of a [job file](job-file.md), a `dict` of the same tables, or a `Job`"),
+    ("`run_id`", "The `run_id` of a `RunResult`"),
+    ("`output_directory`", "The directory that the model is exported to"),
+    (
+        "`platform`",
+        "The path of a [platform file](../guides/operations.md#select-a-platform), or its "
+        "settings. The default is `$SCATTERFIT_PLATFORM`, or else the local emulator",
+    ),
+    ("`on_progress`", "A function that is called with the current `RunResult` during the run"),
+]
+
+
+def parse_definition(value):
+    return ast.parse(textwrap.dedent(inspect.getsource(value))).body[0]
+
+
+def format_function(name, function):
+    definition = parse_definition(function)
+    for argument in definition.args.args + definition.args.kwonlyargs:
+        argument.annotation = None
+    arguments = ast.unparse(definition.args).removeprefix("self, ")
+    signature = f"`{name}({arguments}) -> {ast.unparse(definition.returns)}`"
+    return join_blocks([f"### {name}", signature, inspect.getdoc(function)])
+
+
+def format_fields(class_type):
+    docstrings = read_field_docstrings(class_type)
+    rows = []
+    for field in parse_definition(class_type).body:
+        if isinstance(field, ast.AnnAssign):
+            annotation = field.annotation
+            name = field.target.id
+            rows.append([f"`{name}`", f"`{format_type(annotation)}`", docstrings.get(name, "")])
+    return format_table(["Field", "Type", "Meaning"], rows) if rows else None
+
+
+def format_type(annotation):
+    """Return the source of `annotation` without the constraints of `Annotated`."""
+
+    class ConstraintRemover(ast.NodeTransformer):
+        def visit_Subscript(self, node):
+            self.generic_visit(node)
+            return node.slice.elts[0] if ast.unparse(node.value) == "Annotated" else node
+
+    return ast.unparse(ConstraintRemover().visit(annotation))
+
+
+def format_class(name, class_type):
+    fields = format_fields(class_type)
+    if class_type is scatterfit.Job:
+        fields = "Its fields are the keys and tables of the [job file](job-file.md)."
+    return join_blocks([f"### {name}", inspect.getdoc(class_type), fields])
+
+
+def format_page():
+    values = {name: getattr(scatterfit, name) for name in dir(scatterfit)}
+    functions = {name: value for name, value in values.items() if inspect.isfunction(value)}
+    classes = {name: value for name, value in values.items() if name not in functions}
+    return join_blocks(
+        [
+            "# The Python API",
+            GENERATED_NOTE,
+            INTRODUCTION,
+            format_table(["Argument of many functions", "Meaning"], SHARED_ARGUMENTS),
+            "## Functions",
+            *(format_function(name, function) for name, function in functions.items()),
+            "## Classes",
+            *(format_class(name, class_type) for name, class_type in classes.items()),
+            format_class("TrainedModel", TrainedModel),
+            *(
+                format_function(f"TrainedModel.{method.__name__}", method)
+                for method in (TrainedModel.predict, TrainedModel.iterate_predictions)
+            ),
+        ]
+    )
