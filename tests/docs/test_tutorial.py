@@ -1,0 +1,52 @@
+"""Runs the code blocks of the tutorial as printed, in one shell."""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+
+TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
+
+
+def convert_to_script(page):
+    """Return a script of the `sh` and `python` blocks. A `toml` block is saved as job.toml."""
+    commands = []
+    for language, code in re.findall(r"^```(\w+)\n(.*?)^```", page, re.MULTILINE | re.DOTALL):
+        commands_by_language = {
+            "sh": code,
+            "python": f"python -c {shlex.quote(code)}",
+            "toml": f"printf %s {shlex.quote(code)} > job.toml",
+            "text": "",  # Sample output.
+        }
+        commands.append(commands_by_language[language])
+    return "\n".join(commands)
+
+
+def test_tutorial_leads_to_a_served_model(tmp_path):
+    # The first section installs the package, which the environment of the tests already has.
+    page = TUTORIAL.read_text()
+    script = convert_to_script(page[page.index("## 2.") :])
+    environment = dict(os.environ)
+    environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    environment.pop("SCATTERFIT_PLATFORM", None)
+    process = subprocess.run(
+        ["bash", "-euo", "pipefail", "-c", script],
+        cwd=tmp_path,
+        env=environment,
+        capture_output=True,
+        text=True,
+        timeout=600,
+    )
+    assert process.returncode == 0, process.stderr
+
+    # `reference`, `train` and `status` report one model.
+    digests = re.findall(r"^model digest +(\w+)", process.stdout, re.MULTILINE)
+    assert digests == [digests[0]] * 3
+    assert "<svg" in (tmp_path / "report.html").read_text()
+    predictions = np.loadtxt(tmp_path / "predictions.txt")
+    assert predictions.shape == (20_000,)
+    assert np.all((predictions > 0) & (predictions < 1))
