@@ -37,7 +37,9 @@ def deploy_stack(
     lifetime_seconds: Annotated[
         list[int] | None, typer.Option(help="A worker lifetime. Repeatable. Default: 900.")
     ] = None,
-    bucket_count: int = DEFAULT_BUCKET_COUNT,
+    bucket_count: Annotated[
+        int, typer.Option(help="The number of buckets, up to 24. Never lower it.")
+    ] = DEFAULT_BUCKET_COUNT,
     output: Annotated[Path, typer.Option(metavar="FILE", help="The platform file.")] = Path(
         "platform.toml"
     ),

@@ -22,19 +22,37 @@ LINK_PORT = 9003
 
 @app.command("generate")
 def generate_logs(
-    directory: Annotated[Path, typer.Argument(metavar="DIR")],
+    directory: Annotated[Path, typer.Argument(metavar="DIR", help="The output directory.")],
     row_count: Annotated[int, typer.Option(help="The number of training rows.")],
-    holdout_row_count: Annotated[int | None, typer.Option(help="Default: a tenth.")] = None,
-    file_count: Annotated[int | None, typer.Option(help="Default: one per million rows.")] = None,
+    holdout_row_count: Annotated[
+        int | None,
+        typer.Option(help="The number of holdout rows. Default: a tenth, at most 2 million."),
+    ] = None,
+    file_count: Annotated[
+        int | None,
+        typer.Option(help="The number of training files. Default: one per million rows."),
+    ] = None,
     compress: Annotated[bool, typer.Option("--gzip", help="Write gzip files.")] = False,
-    seed: int = DEFAULT.seed,
-    numeric_field_count: int = DEFAULT.numeric_field_count,
-    categorical_field_count: int = DEFAULT.categorical_field_count,
-    click_rate: float = DEFAULT.click_rate,
+    seed: Annotated[int, typer.Option(help="Selects the true model and the rows.")] = DEFAULT.seed,
+    numeric_field_count: Annotated[
+        int, typer.Option(help="The number of integer columns.")
+    ] = DEFAULT.numeric_field_count,
+    categorical_field_count: Annotated[
+        int, typer.Option(help="The number of hexadecimal columns.")
+    ] = DEFAULT.categorical_field_count,
+    click_rate: Annotated[
+        float, typer.Option(help="The expected fraction of positive rows.")
+    ] = DEFAULT.click_rate,
     skew: Annotated[float, typer.Option(help="The Zipf exponent.")] = DEFAULT.skew,
-    correlation: Annotated[float, typer.Option(help="From 0 to 1.")] = DEFAULT.correlation,
-    drift: Annotated[float, typer.Option(help="From 0 to 1.")] = DEFAULT.drift,
-    row_order: Literal["time", "campaign"] = DEFAULT.row_order,
+    correlation: Annotated[
+        float, typer.Option(help="The fraction of correlated fields.")
+    ] = DEFAULT.correlation,
+    drift: Annotated[
+        float, typer.Option(help="How much the true model changes over time, from 0 to 1.")
+    ] = DEFAULT.drift,
+    row_order: Annotated[
+        Literal["time", "campaign"], typer.Option(help="The sort key: time or campaign.")
+    ] = DEFAULT.row_order,
 ) -> None:
     """Write synthetic logs and a job file. The job file's path is printed."""
     workload = Workload(
@@ -66,8 +84,12 @@ def run_emulator(
         typer.Option("--config", metavar="FILE", help="A TOML file with the keys of [emulator]."),
     ] = None,
     host: Annotated[str, typer.Option(help="The address of this machine.")] = "127.0.0.1",
-    store_port: Annotated[int, typer.Option(min=0, max=65535, help="0 selects a port.")] = 0,
-    function_port: Annotated[int, typer.Option(min=0, max=65535, help="0 selects a port.")] = 0,
+    store_port: Annotated[
+        int, typer.Option(min=0, max=65535, help="The S3 port. 0 selects a free one.")
+    ] = 0,
+    function_port: Annotated[
+        int, typer.Option(min=0, max=65535, help="The Lambda port. 0 selects a free one.")
+    ] = 0,
     platform_path: Annotated[
         Path | None,
         typer.Option(

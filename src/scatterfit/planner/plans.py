@@ -30,13 +30,19 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     row_order: str
     """The order in which training reads the rows, and the reason."""
     wall_seconds: float
+    """The time from submission to the evaluated model."""
     invocation_count: int
+    """The number of worker invocations."""
     requests: RequestCounts
+    """The number of store requests of each kind."""
     cost_usd: Cost
+    """The bill at list prices, by cause and as `total`."""
     peak_memory_mb: int
+    """The resident size of the busiest worker."""
     step_seconds: dict[str, float]
     """The steps on the critical path. They add up to `wall_seconds`."""
     cluster: ClusterQuote
+    """The price of the same job on rented machines, with its `assumptions`."""
     notes: tuple[str, ...]
     """Assumptions, and limits that the run may exceed."""
     refusals: tuple[str, ...]

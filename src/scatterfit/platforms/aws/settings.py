@@ -35,9 +35,11 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
     kms_key_arns: tuple[Annotated[str, msgspec.Meta(pattern=_KMS_KEY_ARN)], ...] = ()
     """The keys that encrypt the logs, if they use SSE-KMS."""
     bucket_count: Annotated[int, msgspec.Meta(ge=1, le=24)] = DEFAULT_BUCKET_COUNT
+    """The number of buckets that runs are striped over, from 1 to 24."""
     memory_sizes_mb: tuple[Annotated[int, msgspec.Meta(ge=128, le=10240)], ...] = (
         DEFAULT_MEMORY_SIZES_MB
     )
+    """The values of `workers.memory_mb` that jobs can use."""
     lifetimes_seconds: tuple[Annotated[int, msgspec.Meta(ge=1, le=900)], ...] = (
         DEFAULT_LIFETIMES_SECONDS
     )
