@@ -15,7 +15,6 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 import uvloop
 
-from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol import base_version as warm_start
 from scatterfit.worker import allocator, handler
 
@@ -111,29 +110,6 @@ def test_a_root_creates_its_client_before_it_imports_numba(monkeypatch, has_desc
     uvloop.run(runtime.run_serially(runtime.stop_threads))
     expected = ["get_client"] * has_descendants + ["import_kernels"]
     assert [call[0] for call in calls.mock_calls] == expected
-
-
-@pytest.mark.parametrize(
-    ("changes", "warm_start_run", "is_reserved"),
-    [
-        ({}, None, False),
-        ({}, "base", True),
-        ({"launch_epoch": 1}, None, True),
-        ({"elapsed_seconds": 0.5}, None, True),
-    ],
-)
-def test_only_a_worker_that_loads_a_version_reserves_the_table(
-    monkeypatch, changes, warm_start_run, is_reserved
-):
-    for name in ("S3Store", "_create_model", "_reserve_table", "apply_warm_start"):
-        monkeypatch.setattr(handler, name, Mock())
-    monkeypatch.setattr(handler, "open_base_version", AsyncMock())
-    monkeypatch.setattr(handler.LambdaRuntime, "_decode_inputs", MagicMock())
-    fields = {"run_id": "run", "fleet": None, "launch_epoch": 0, "worker_index": 0} | changes
-    runtime = handler.LambdaRuntime(Mock(invocation=Invocation(**fields)), None, None)
-    uvloop.run(runtime.load_model(Mock(**{"spec.job.warm_start_run": warm_start_run})))
-    runtime.stop_threads()
-    assert handler._reserve_table.called == is_reserved
 
 
 def test_the_handler_imports_no_numpy():

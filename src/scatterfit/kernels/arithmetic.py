@@ -11,6 +11,7 @@ from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.kernels.intrinsics import emit_prefetch
 
 LN_2 = 0.6931471805599453
+SPLITMIX_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
 SQRT_2 = 1.4142135623730951
 MAX_LOGIT = 20.0
 ZERO = np.float32(0)
@@ -67,6 +68,12 @@ def mix_bits(bits: np.uint64) -> np.uint64:
     bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     return bits ^ (bits >> np.uint64(31))
+
+
+@inline_kernel
+def hash_key(key: np.uint64, salt: np.uint64) -> np.uint64:
+    """Return output number `key` of the SplitMix64 generator with the state `salt`."""
+    return mix_bits(np.uint64(key) * SPLITMIX_INCREMENT + np.uint64(salt))
 
 
 def _define_hash_counter(_context: Any, _seed: Any, _counter: Any) -> Any:

@@ -4,7 +4,7 @@
 - An entry depends on every module of the package that the kernel's module imports at its top
   level, directly or not, so an edit to an inlined function or to a constant invalidates it.
 - A cache that was built beforehand is usable on a read-only file system.
-- Loading does not import Numba's compiler registries, and `KernelFormat` does no compiler work.
+- Loading does not import Numba's compiler registries, which it does not need.
 """
 
 import os
@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from numba.core import caching, config
+from numba.core.runtime import rtsys
 
-from scatterfit.kernels.cache_format import KernelFormat
 from scatterfit.kernels.sources import collect_sources
 
 _START_TIME = time.time()
@@ -48,7 +48,7 @@ class _Locator(caching.InTreeCacheLocator):
         return is_writable or any(directory.glob(f"{self.prefix}{self._digest}.*"))
 
 
-class _Implementation(KernelFormat):
+class _Implementation(caching.CompileResultCacheImpl):
     _locator_classes = (_Locator,)
 
 
@@ -56,6 +56,7 @@ class KernelCache(caching.FunctionCache):
     _impl_class = _Implementation
 
     def load_overload(self, signature: Any, context: Any) -> Any:
+        rtsys.initialize(context)
         return self._load_overload(signature, context)
 
     def save_overload(self, signature: Any, result: Any) -> None:

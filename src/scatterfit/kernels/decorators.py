@@ -2,7 +2,7 @@
 
 Kernels release the GIL, are cached on disk and never use `fastmath`, so their results are the
 same on every CPU. A kernel may use whatever its module imports with absolute, top-level imports:
-`kernel_sources.py` tracks those.
+`sources.py` tracks those.
 """
 
 from collections.abc import Callable

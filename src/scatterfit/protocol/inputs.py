@@ -48,16 +48,23 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
     return await client.retry(read_once)
 
 
-class StoreInputStorage:
-    """An `InputStorage` whose calls, made from threads, run on the event loop of `bridge`."""
+class StoreFileSource:
+    """A `FileSource` whose calls, made from threads, run on the event loop of `bridge`."""
 
-    def __init__(self, client: StoreClient, keys: KeyLayout, bridge: ThreadBridge) -> None:
+    def __init__(self, client: StoreClient, bridge: ThreadBridge) -> None:
         self._client = client
-        self._keys = keys
         self._bridge = bridge
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         return self._bridge.run(read_input_range(self._client, file, start, end))
+
+
+class StoreInputStorage(StoreFileSource):
+    """An `InputStorage` that also keeps the staged parts in the store, under a run's `keys`."""
+
+    def __init__(self, client: StoreClient, keys: KeyLayout, bridge: ThreadBridge) -> None:
+        super().__init__(client, bridge)
+        self._keys = keys
 
     def read_part(self, name: str, start: int, end: int) -> Buffer:
         client = self._client

@@ -21,7 +21,7 @@ from scatterfit.errors import (
     InvalidJobError,
 )
 from scatterfit.models.row_options import get_row_options
-from scatterfit.protocol.inputs import Inputs, read_input_range
+from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
 from scatterfit.service.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
 
@@ -39,7 +39,7 @@ class ClientStorage(LocalStorage):
     ) -> None:
         super().__init__(part_directory)
         self._client = client
-        self._bridge = bridge
+        self._store_source = StoreFileSource(client, bridge) if client else None
         self._headers: dict[str, bytes] = {}
 
     async def prefetch_headers(self, files: list[InputFile]) -> None:
@@ -59,9 +59,9 @@ class ClientStorage(LocalStorage):
         # A header is served once, so that a repeated read of a malformed one is a new download.
         if end <= len(header := self._headers.pop(file.name, b"")):
             return header[start:end]
-        if self._client is None or not file.bucket:
+        if self._store_source is None or not file.bucket:
             return super().read_file(file, start, end)
-        return self._bridge.run(read_input_range(self._client, file, start, end))
+        return self._store_source.read_file(file, start, end)
 
 
 def has_store_input(job: Job) -> bool:

@@ -15,14 +15,11 @@ from typing import Any, TypeVar
 import msgspec
 import uvloop
 
-from scatterfit.config.model import ModelConfig
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import KERNEL_VERSION, Model
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.invoker import Event, LambdaLauncher
-from scatterfit.kernels.pages import release_reserved_pages, reserve_pages
-from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.inputs import Inputs
@@ -71,7 +68,6 @@ async def serve_event(event: Event, context: Any) -> InvocationReport:
             return await run_worker(runtime, event.invocation)
         finally:
             runtime.stop_threads()
-            release_reserved_pages()
 
 
 class LambdaRuntime(LambdaLauncher):
@@ -82,7 +78,6 @@ class LambdaRuntime(LambdaLauncher):
         self.random = Random()
         self._context = context
         self._bridge = bridge
-        self._is_first_launch = event.invocation is not None and event.invocation.is_first_launch
         self._serial_executor = ThreadPoolExecutor(1, THREAD_NAME_PREFIX)
         self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)
         self._input_executor = ThreadPoolExecutor(MAX_PENDING_COUNT + 2, THREAD_NAME_PREFIX)
@@ -106,8 +101,6 @@ class LambdaRuntime(LambdaLauncher):
 
     async def load_model(self, run: Run) -> Model:
         inputs = self._decode_inputs(run)
-        if self._needs_full_table(run, inputs):
-            _reserve_table(run.spec.job.model)
         model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
         self._has_kernels.set()
         base = await open_base_version(run.client, self.buckets, run.spec.job, self._bridge)
@@ -143,22 +136,9 @@ class LambdaRuntime(LambdaLauncher):
         for executor in (self._serial_executor, self._compute_executor, self._input_executor):
             executor.shutdown(wait=False, cancel_futures=True)
 
-    def _needs_full_table(self, run: Run, inputs: Inputs) -> bool:
-        """Round 1 trains on a packed table, and staging a large input needs the memory first."""
-        if self._is_first_launch and run.spec.job.warm_start_run is None:
-            return False
-        return all(data.is_exact or not data.needs_staging for data in inputs.list_datasets())
-
     def _decode_inputs(self, run: Run) -> Inputs:
         self._inputs = self._inputs or msgspec.json.decode(run.spec.inputs, type=Inputs)
         return self._inputs
-
-
-def _reserve_table(model: ModelConfig) -> None:
-    """Take the page faults of a hashed model during the imports."""
-    if (shape := ROW_SHAPES.get(model.type)) and model.parameter_count:
-        column_size = 4 * (model.parameter_count // shape.parameter_count)
-        reserve_pages(column_size * shape.min_column_count, column_size * shape.column_count)
 
 
 @pause_garbage_collection()

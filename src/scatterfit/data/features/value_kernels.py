@@ -6,6 +6,7 @@ Tokens are (start, end) pairs of memory addresses, and loads may run up to 8 byt
 import numpy as np
 from numpy import uint64
 
+from scatterfit.kernels.arithmetic import SPLITMIX_INCREMENT, mix_bits
 from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.kernels.intrinsics import get_float_bits, load_byte, load_word
 
@@ -15,7 +16,6 @@ _TRUE, _FALSE, _NAN, _INF, _INFINITY, _NULL, _NONE, _NA, _N_A, _HIVE_NULL = (
     for token in b"true false nan inf infinity null none na n/a \\N".split()
 )
 _ALL_BYTES = uint64(0x0101010101010101)
-_FIELD_MULTIPLIER = uint64(0x9E3779B97F4A7C15)
 _SIZE_MULTIPLIER = uint64(0xD1B54A32D192ED03)
 _POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(309)])
 _MAX_MANTISSA = 10**17
@@ -29,17 +29,9 @@ def truncate_word(word: uint64, size: int) -> uint64:
 
 
 @inline_kernel
-def _mix(state: uint64) -> uint64:
-    """Apply the finalizer of SplitMix64."""
-    state = (state ^ (state >> uint64(30))) * uint64(0xBF58476D1CE4E5B9)
-    state = (state ^ (state >> uint64(27))) * uint64(0x94D049BB133111EB)
-    return state ^ (state >> uint64(31))
-
-
-@inline_kernel
 def _hash_first_word(field_index: int, size: int, word: uint64) -> uint64:
-    return _mix(
-        (uint64(field_index + 1) * _FIELD_MULTIPLIER + uint64(size) * _SIZE_MULTIPLIER) ^ word
+    return mix_bits(
+        (uint64(field_index + 1) * SPLITMIX_INCREMENT + uint64(size) * _SIZE_MULTIPLIER) ^ word
     )
 
 
@@ -48,7 +40,7 @@ def hash_token(field_index: int, start: int, end: int) -> uint64:
     state = _hash_first_word(field_index, end - start, truncate_word(load_word(start), end - start))
     while end - start > 8:
         start += 8
-        state = _mix(state ^ truncate_word(load_word(start), end - start))
+        state = mix_bits(state ^ truncate_word(load_word(start), end - start))
     return state >> uint64(32)
 
 

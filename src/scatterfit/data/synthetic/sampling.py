@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.kernels.arithmetic import hash_key
 from scatterfit.kernels.decorators import inline_kernel, kernel
 
 # The keys that a field's value is a function of. The first three are also the groups of fields
@@ -45,15 +46,6 @@ class Distribution(NamedTuple):
     """The number of fields in each group."""
     numeric_bins: NDArray[np.uint8]
     """Indexed by value. The values of one bin have the same true parameters."""
-
-
-@inline_kernel
-def hash_key(key: np.uint64, salt: np.uint64) -> np.uint64:
-    """Return output number `key` of the SplitMix64 generator with the state `salt`."""
-    bits = np.uint64(key) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(salt)
-    bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return bits ^ (bits >> np.uint64(31))
 
 
 @inline_kernel

@@ -3,7 +3,7 @@
 import numpy as np
 
 from scatterfit.exchange.stored_matrix import round_to_bfloat16
-from scatterfit.kernels.arithmetic import compute_log, mix_bits
+from scatterfit.kernels.arithmetic import compute_log, hash_key, mix_bits
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.fm.shape import FACTOR_COUNT, RowShape
@@ -48,7 +48,7 @@ def _initialize_fm_rows(
     """Draw each factor from `factors`, by one byte of a 64-bit hash of its hash bucket."""
     key = mix_bits(seed + np.uint64(1))
     for row in range(len(rows)):
-        bits = mix_bits(key + np.uint64(hash_buckets[row]) * np.uint64(0x9E3779B97F4A7C15))
+        bits = hash_key(hash_buckets[row], key)
         for column in range(1, 1 + FACTOR_COUNT):
             rows[row, column] = factors[np.uint8(bits >> np.uint64(8 * column))]
         rows[row, 1 + FACTOR_COUNT] = accumulators[0]

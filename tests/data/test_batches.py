@@ -1,0 +1,58 @@
+import dataclasses
+
+import numpy as np
+import pytest
+
+from scatterfit.core.rows import Columns, RowBatch, RowOptions
+from scatterfit.data import batches
+
+ROW_COUNT = 10
+
+
+@pytest.fixture(params=[False, True], ids=["hashes", "numeric values"])
+def columns(request):
+    return Columns(5, 2, RowOptions(has_numeric_values=request.param))
+
+
+def generate_batch(columns):
+    random = np.random.default_rng(0)
+    return batches.build_batch(
+        columns,
+        random.random(ROW_COUNT, np.float32),
+        random.integers(2**32, size=(ROW_COUNT, columns.field_count), dtype=np.uint32),
+        random.random((ROW_COUNT, columns.value_count), np.float32),
+    )
+
+
+def assert_equal_batches(actual, expected):
+    """Compares every declared column, so an operation that drops a new one fails."""
+    for field in dataclasses.fields(RowBatch):
+        name = field.name
+        np.testing.assert_array_equal(getattr(actual, name), getattr(expected, name), strict=True)
+
+
+def test_slices_concatenate_to_the_batch_and_sum_their_skipped_rows(columns):
+    batch = dataclasses.replace(generate_batch(columns), skipped_row_count=3)
+    slices = [
+        batches.select_rows(batch, slice(4), skipped_row_count=1),
+        batches.collect_batches([], columns),
+        batches.select_rows(batch, slice(4, 6)),
+        batches.select_rows(batch, np.arange(ROW_COUNT) >= 6, skipped_row_count=2),
+    ]
+    assert [part.row_count for part in slices] == [4, 0, 2, 4]
+    assert_equal_batches(batches.concatenate_batches(slices), batch)
+
+
+def test_inverse_permutation_restores_the_batch(columns):
+    batch = generate_batch(columns)
+    order = np.random.default_rng(1).permutation(ROW_COUNT)
+    permuted = batches.select_rows(batch, order)
+    assert permuted.labels.tolist() == batch.labels[order].tolist()
+    assert_equal_batches(batches.select_rows(permuted, np.argsort(order)), batch)
+
+
+def test_records_have_the_declared_size_and_decode_to_the_batch(columns):
+    batch = generate_batch(columns)
+    records = batches.encode_records(batch)
+    assert records.nbytes == ROW_COUNT * columns.record_size
+    assert_equal_batches(batches.decode_records([records[:3], records[3:]], columns), batch)
