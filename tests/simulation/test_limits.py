@@ -7,7 +7,9 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
+from simulation.limit_scenarios import create_cost_scenario
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 
@@ -49,6 +51,30 @@ def test_the_bill_ends_near_the_cost_limit(case, is_attached):
     world = simulate(replace(scenario, max_resume_count=6))
     assert "the bill reached limits.max_cost_usd" in world.history.final_reason
     assert 0.8 <= world.limits.compute_bill() / max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault_profile", ["outages", "full_disk", "cancels"])
+def test_a_small_cost_limit_holds_although_queued_invocations_are_billed(fault_profile, seed):
+    scenario = create_cost_scenario("low quota", fault_profile, seed, seconds=30)
+    limits = simulate(scenario).limits
+    assert limits.is_stopped_for_cost()
+    assert 0.8 <= limits.compute_bill() / scenario.limits.max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize("staging_worker_count", [None, 1])
+def test_a_fleet_that_its_cost_limit_reduces_computes_the_same_model(staging_worker_count):
+    scenario = Scenario(
+        shard_count=8,
+        memory_mb=10240,
+        needs_staging=True,
+        staging_worker_count=staging_worker_count,
+        limits=LimitsConfig(max_cost_usd=0.012),
+    )
+    world = simulate(scenario)
+    indices = {r.invocation.worker_index for r in world.functions.started if r.invocation}
+    assert (world.history.final_state, indices) == ("succeeded", {0, 1, 2})
+    assert check_history(world.history) == []
 
 
 def test_a_run_far_below_its_cost_limit_sends_no_request_for_metering():

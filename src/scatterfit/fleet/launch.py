@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import split_evenly
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
+from scatterfit.fleet.meter import read_remaining_budget
 from scatterfit.protocol.control import Control, append_control, get_launched_count
 from scatterfit.protocol.run import Run
 
@@ -38,7 +39,7 @@ async def launch_fleet(
 ) -> None:
     template = Invocation(
         run_id=run.spec.run_id,
-        fleet=control.fleet,
+        fleet=replace(control.fleet, worker_count=control.launched_count),
         launch_epoch=control.launch_epoch,
         replay=control.replay,
         worker_index=0,
@@ -60,8 +61,9 @@ async def relaunch_fleet(
     `invoke` replaces `launcher.invoke`. Unless `changes` has a `restart_count`, the stall timeout
     starts anew.
     """
-    now = launcher.get_wall_time()
     previous = replace(replace(previous, restart_count=0), **changes)
+    remaining_usd = await read_remaining_budget(run, previous)
+    now = launcher.get_wall_time()
     control = await append_control(
         run,
         previous,
@@ -74,7 +76,7 @@ async def relaunch_fleet(
         start_epoch=previous.start_epoch if previous.restart_count else previous.epoch + 1,
         launch_time=now,
         launch_round_index=run.get_open_round_index(),
-        launched_count=get_launched_count(run, previous.fleet.worker_count),
+        launched_count=get_launched_count(run, previous.fleet, remaining_usd),
     )
     if control.author == launcher.launcher_id:
         await launch_fleet(launcher, run, control, invoke)

@@ -9,8 +9,12 @@ import asyncio
 from collections.abc import Callable
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import StoreUnavailableError
+from scatterfit.protocol.claims import ClaimLog
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
@@ -19,6 +23,8 @@ from scatterfit.storage.client import StoreClient
 
 STOP_FRACTION = 0.96
 """The fleet stops at this fraction of the budget, because stopping is billed too."""
+STOP_REQUEST_USD = 8 * USD_PER_PUT
+"""The requests that end a run whatever its size: control records, reports and final entries."""
 ALLOWANCE_FRACTION = 0.12
 """The sum of a fleet's allowances, as a fraction of the budget."""
 FIRST_ENTRY_FRACTION = 0.002
@@ -123,8 +129,7 @@ class UsageMeter:
         entries = await list_usage_entries(self._client, self._keys)
         others = [entry for entry in entries if entry.launcher_id != self._agent_id]
         cost_usd = self._get_cost_usd()
-        total_usd = cost_usd + sum(entry.cost_usd for entry in others)
-        remaining_usd = STOP_FRACTION * self._budget_usd - total_usd
+        remaining_usd = _compute_remaining_budget(self._budget_usd, others) - cost_usd
         # A killed process's entry is wrong by up to half its allowance for good. Allowances that
         # shrink with the square of the open entries keep the sum of these errors bounded.
         open_count = sum(not entry.is_final for entry in others)
@@ -151,10 +156,27 @@ def estimate_exit_cost(memory_mb: int) -> float:
     return memory_mb / 1024 * USD_PER_GB_SECOND + 2 * USD_PER_PUT
 
 
+def _compute_remaining_budget(budget_usd: float, entries: list[UsageEntry]) -> float:
+    return STOP_FRACTION * budget_usd - STOP_REQUEST_USD - sum(entry.cost_usd for entry in entries)
+
+
+async def read_remaining_budget(run: Run, control: Control) -> float:
+    """Return the USD that a fleet with the limits of `control` may spend before it stops."""
+    entries = await list_usage_entries(run.client, run.keys)
+    return _compute_remaining_budget(control.get_budget_usd(), entries)
+
+
 async def is_budget_spent(run: Run, control: Control) -> bool:
     """Return whether a fleet with the limits of `control` would have to stop at once."""
-    entries = await list_usage_entries(run.client, run.keys)
-    return sum(entry.cost_usd for entry in entries) >= STOP_FRACTION * control.get_budget_usd()
+    return await read_remaining_budget(run, control) <= estimate_exit_cost(control.fleet.memory_mb)
+
+
+async def add_unrecorded_cost(run: Run, control: Control) -> Control:
+    """Return `control` with the cost of the invocations of its dead fleet that stored nothing."""
+    claims = ClaimLog(run, control.launch_epoch)
+    has_started = await map_concurrently(claims.has_started, range(control.launched_count))
+    failed_usd = has_started.count(False) * control.fleet.estimate_failed_start_cost()
+    return replace(control, spent_usd=control.spent_usd + failed_usd)
 
 
 def describe_cost_limit(run: Run, control: Control) -> str:

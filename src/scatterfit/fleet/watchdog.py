@@ -6,15 +6,12 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from scatterfit.core.billing import USD_PER_GB_SECOND
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import relaunch_fleet
-from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
+from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure, write_failure
@@ -31,8 +28,6 @@ MAX_RESTART_COUNT = 3
 NEW_FLEET_SECONDS = 15.0
 MIN_OBSERVATION_SECONDS = 12.0
 """Workers that could not write during an outage show a sign of life within this time after it."""
-FAILED_START_SECONDS = 3.0
-"""The assumed billed time of a worker that ended before it could write anything."""
 MAX_CLOCK_ERROR_SECONDS = 2.0
 """`Last-Modified` has a resolution of one second, and the write takes time too."""
 
@@ -124,8 +119,7 @@ async def _restart_or_stall(launcher: WorkerLauncher, run: Run, control: Control
     restart_count = control.get_restart_count(run.get_open_round_index()) + 1
     if restart_count > 1 and await _has_stored_output(run, control):
         restart_count = 1
-    spent_usd = control.spent_usd + await _estimate_failed_start_cost(run, control)
-    control = replace(control, spent_usd=spent_usd)
+    control = await add_unrecorded_cost(run, control)
     if await is_budget_spent(run, control):
         reason = describe_cost_limit(run, control)
     elif cause := await _find_stall_cause(run, control, restart_count):
@@ -149,14 +143,6 @@ async def _find_stall_cause(run: Run, control: Control, restart_count: int) -> s
         if await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now:
             return f"all workers died, and {describe_timeout(control)}"
     return None
-
-
-async def _estimate_failed_start_cost(run: Run, control: Control) -> float:
-    """Return the cost of a fleet that wrote no claim, and thus no usage entry either."""
-    if await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
-        return 0.0
-    fleet_gb = control.launched_count * control.fleet.memory_mb / 1024
-    return FAILED_START_SECONDS * fleet_gb * USD_PER_GB_SECOND
 
 
 async def _invoke_and_store_failure(

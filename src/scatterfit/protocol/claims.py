@@ -72,6 +72,13 @@ class ClaimLog:
         )
         return self._latest.get(worker_index) if claim is None else self._remember(claim)
 
+    async def has_started(self, worker_index: int) -> bool:
+        """Return whether an invocation with `worker_index` as its own index has claimed it."""
+        attempt = 0
+        while (claim := await self._read_claim(worker_index, attempt)) and claim.kind == "takeover":
+            attempt += 1
+        return claim is not None
+
     async def create(self, claim: Claim) -> bool:
         """Return whether `claim` won its attempt."""
         location = self._run.keys.get_claim(self._launch_epoch, claim.worker_index, claim.attempt)

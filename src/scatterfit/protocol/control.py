@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.core.billing import USD_PER_GB_SECOND
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.backups import create_both_copies, prefer_backup, read_either_copy
 from scatterfit.protocol.records import find_last_record, wait_until_visible
@@ -23,12 +24,20 @@ REPAIRABLE_FAILURE = re.compile(
     r"|runs/\S+ (does not match its checksum|is not a valid record))"
 )
 """The reasons for which release 0.1.0 recorded `failed`, although a repair lets the run go on."""
+FAILED_START_SECONDS = 3.0
+"""The billed time of an invocation that can store nothing, as when it starts during an outage."""
+MAX_FAILED_LAUNCH_FRACTION = 0.15
+"""The fraction of the remaining budget that a launch may cost if all its invocations fail so."""
 
 
 class Fleet(msgspec.Struct, frozen=True):
     worker_count: int
     memory_mb: int
     lifetime_seconds: int
+
+    def estimate_failed_start_cost(self) -> float:
+        """Return the cost in USD of one invocation that can record no usage."""
+        return FAILED_START_SECONDS * self.memory_mb / 1024 * USD_PER_GB_SECOND
 
 
 class Control(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,7 +62,7 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     """The last launch that was not a restart by the watchdog. The stall timeout counts from it."""
     launch_time: float
     launched_count: int
-    """The number of worker indices. A long staging pass runs on fewer than the whole fleet."""
+    """The number of worker indices. See `get_launched_count` for when it is not the whole fleet."""
     launch_round_index: int = 0
     restart_count: int = 0
     """Consecutive restarts by the watchdog in `launch_round_index` with no new task output."""
@@ -110,6 +119,8 @@ async def _derive_lost_control(run: Run, epoch: int, reason: str) -> Control:
 def create_first_control(run: Run, author: str, time: float) -> Control:
     workers = run.spec.job.workers
     assert workers.count and workers.memory_mb
+    fleet = Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds)
+    limits = run.spec.job.limits
     return Control(
         epoch=0,
         author=author,
@@ -117,16 +128,22 @@ def create_first_control(run: Run, author: str, time: float) -> Control:
         state="running",
         decides_outcome=True,
         reason="submitted",
-        fleet=Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds),
-        limits=run.spec.job.limits,
+        fleet=fleet,
+        limits=limits,
         launch_epoch=0,
         launch_time=time,
-        launched_count=get_launched_count(run, workers.count),
+        launched_count=get_launched_count(run, fleet, limits.max_cost_usd),
     )
 
 
-def get_launched_count(run: Run, worker_count: int) -> int:
-    """Return how many of `worker_count` workers the open round can use."""
+def get_launched_count(run: Run, fleet: Fleet, remaining_usd: float) -> int:
+    """Return how many workers of `fleet` the open round can use and `remaining_usd` can stop.
+
+    An invocation cannot be withdrawn: it starts and is billed, even after the run has ended.
+    """
+    launch_usd = MAX_FAILED_LAUNCH_FRACTION * remaining_usd
+    stoppable_count = max(1.0, launch_usd / fleet.estimate_failed_start_cost())
+    worker_count = int(min(fleet.worker_count, stoppable_count))
     if run.get_open_round_index() == 0 and run.spec.staging_worker_count:
         return min(worker_count, run.spec.staging_worker_count)
     return worker_count

@@ -108,11 +108,13 @@ class _Worker:
     async def run_and_report(self) -> InvocationReport:
         start_time = self._runtime.get_wall_time()
         error = None
+        is_outage = False
         try:
             await self._serve_until_exit()
         except WorkerExit as signal:
             exit_reason = str(signal)
-        except Exception:
+        except Exception as exception:
+            is_outage = isinstance(exception, StoreUnavailableError)
             exit_reason = "error"
             error = traceback.format_exc()
         if (prefetcher := self._prefetcher) is not None:
@@ -131,7 +133,7 @@ class _Worker:
             peak_memory_mb=self._runtime.get_peak_memory_mb(),
             spans=self._timeline.spans,
         )
-        is_outage = get_monotonic_time() - self._client.last_outage_time < REPORT_TIMEOUT_SECONDS
+        is_outage |= get_monotonic_time() - self._client.last_outage_time < REPORT_TIMEOUT_SECONDS
         timeout_seconds = OUTAGE_REPORT_TIMEOUT_SECONDS if is_outage else REPORT_TIMEOUT_SECONDS
         with suppress(StoreError, TimeoutError):
             async with asyncio.timeout(timeout_seconds):

@@ -84,6 +84,8 @@ class Supervisor:
 
     async def expand_fleet(self) -> None:
         """Replace the workers of a long staging pass by the whole fleet."""
+        if self.control.launch_round_index > 0 or not self._run.spec.staging_worker_count:
+            return  # Only the cost limit can have reduced `launched_count`.
         while self.control.launched_count < self.control.fleet.worker_count:
             await self._relaunch(self._run, "staging is complete")
 
