@@ -79,11 +79,17 @@ def resume_run(
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
-    max_cost_usd: Annotated[float | None, typer.Option(help="For the whole run.")] = None,
-    stall_timeout_seconds: float | None = None,
-    worker_count: int | None = None,
-    memory_mb: int | None = None,
-    lifetime_seconds: int | None = None,
+    max_cost_usd: Annotated[
+        float | None, typer.Option(help="Replaces limits.max_cost_usd, which covers the whole run.")
+    ] = None,
+    stall_timeout_seconds: Annotated[
+        float | None, typer.Option(help="Replaces limits.stall_timeout_seconds.")
+    ] = None,
+    worker_count: Annotated[int | None, typer.Option(help="Replaces workers.count.")] = None,
+    memory_mb: Annotated[int | None, typer.Option(help="Replaces workers.memory_mb.")] = None,
+    lifetime_seconds: Annotated[
+        int | None, typer.Option(help="Replaces workers.lifetime_seconds.")
+    ] = None,
     platform: PlatformOption = None,
 ) -> None:
     """Continue a run from its latest version. The options replace its limits and resources."""
@@ -114,7 +120,7 @@ def train_reference(
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
-    """Do the same computation in one process, without a store."""
+    """Train a job in one process, without a store. The model is the same as that of `train`."""
     job = scatterfit.load_job(job_path, date)
     exit_with_result(scatterfit.train_reference(job, output_directory, platform=platform), is_json)
 
