@@ -41,7 +41,7 @@ class StoreRowSource:
         self._run = run
         self._inputs = inputs
         self._executor = executor
-        self._layouts: list[InputIndex] = []
+        self._input_indices: list[InputIndex] = []
 
     async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
         def stage_datasets(storage: StoreInputStorage) -> list[bytes]:
@@ -60,7 +60,7 @@ class StoreRowSource:
 
     def set_staged(self, staged: Sequence[bytes]) -> None:
         shards = [msgspec.msgpack.decode(output, type=list[bytes]) for output in staged]
-        self._layouts = [
+        self._input_indices = [
             build_input_index(dataset, [shard[index] for shard in shards])
             for index, dataset in enumerate(self._inputs.list_datasets())
         ]
@@ -69,28 +69,30 @@ class StoreRowSource:
         spec = self._run.spec
         if round_index <= spec.round_count:
             intervals = list_shard_intervals(spec.job.training, round_index, shard_index)
-            return [chunk for part in intervals for chunk in list_chunks(self._layouts[0], *part)]
+            return [
+                chunk for part in intervals for chunk in list_chunks(self._input_indices[0], *part)
+            ]
         chunks: list[Chunk] = [
             _CheckChunk(chunk, chunk.size)
             for interval in list_check_intervals(spec.job.training, shard_index)
-            for chunk in list_chunks(self._layouts[0], *interval)
+            for chunk in list_chunks(self._input_indices[0], *interval)
         ]
         if self._inputs.holdout is not None:
             interval = get_holdout_interval(spec.shard_count, shard_index)
-            chunks += list_chunks(self._layouts[1], *interval)
+            chunks += list_chunks(self._input_indices[1], *interval)
         return chunks
 
     async def read_chunk(self, round_index: int, chunk: Any) -> RowBatch:
         if isinstance(chunk, _CheckChunk):
             batch = await self.read_chunk(self._run.spec.round_count, chunk.training_chunk)
             return batch.mark_divergence_check()
-        layout = self._layouts[round_index > self._run.spec.round_count]
+        input_index = self._input_indices[round_index > self._run.spec.round_count]
         with ThreadBridge() as bridge:
 
             def read_rows(storage: StoreInputStorage) -> RowBatch:
                 if (event := self._has_kernels) is None or event.is_set():
-                    return read_chunk(layout, chunk, storage)
-                return read_chunk(layout, chunk, storage, lambda: bridge.run(event.wait()))
+                    return read_chunk(input_index, chunk, storage)
+                return read_chunk(input_index, chunk, storage, lambda: bridge.run(event.wait()))
 
             return await retry_corrupt_read(lambda: self._run_in_thread(read_rows))
 

@@ -1,0 +1,39 @@
+# Optimizations that cost more code than they gain
+
+Several optimizations of a worker's start used private interfaces or state of the whole process. Each one can break with a library's next version, and has to be understood by anyone who changes the code near it. The rule: such an optimization stays only if it gains at least 1% of the main job's time or bill. With 300 workers of 3,008 MB, 1% is 0.5 s, and a second costs $0.0147 at list prices.
+
+## Each one by itself
+
+Measured CPU seconds of a process that imports the handler and loads the cached kernels of `fm`, in seven runs each, with the four variants side by side on a loaded machine:
+
+| Variant | Median (range) | Peak memory |
+| --- | --- | --- |
+| With every optimization | 0.80 (0.71 to 1.07) | 123 MB |
+| Numba's own cache format | 1.01 (0.88 to 1.08) | 154 MB |
+| The same, and garbage collection during the imports | 1.17 (1.00 to 1.25) | 154 MB |
+| Numba's own cache format, and its own `load_overload` | 1.51 (1.35 to 2.03) | 177 MB |
+
+The shares of the main job are projected from these and from the journal entries that are named.
+
+| Optimization | What it needs | Gain | Decision |
+| --- | --- | --- | --- |
+| A cache format without bitcode, unused environments and a compiled runtime | The layout of Numba's pickles, `_nrt_python`, a replaced method of each library | 0.21 s here and 0.15 s in `cold-start.md`: $0.002 to $0.003, or 0.4%. Also 31 MB | Removed |
+| Page faults of the table during the imports | A global reservation with a lock and four threads, inside every `map_pages` | Only for replacements and warm starts. None on backed memory. Otherwise 0.8 s less for the table and up to 0.6 s more for the kernels (`cold-start.md`) | Removed |
+| No garbage collection during the imports, then `gc.freeze` | The collector's global switch, set from two threads | 0.16 s: $0.002, or 0.3% | Meets the rule, and is not yet removed |
+| Loading a kernel without Numba's compiler registries | Two lines that call `_load_overload`, in the subclass that correct invalidation needs anyway | 0.5 s and 23 MB: 1%, and twice the time at 1,024 MB | Stays, narrowly |
+| One `malloc` arena that keeps freed memory | Three calls of `mallopt` | System time fell from 60.5 to 19.3 s in a job of 8 workers and 34 s (`worker-memory.md`) | Stays |
+| The cache of Parquet footers | A global dictionary, which a repeated read empties | Nothing on text. On Parquet see below | Stays |
+| The packed table of round 1 | Nothing private or global | 1.2 s to the first row (`cold-start.md`) | Stays |
+
+I expected the footer cache to go, since a footer is small. But every chunk would fetch it with two requests of its own. Reading a file of 154 MB with 40 row groups and 40 columns from memory took 42 reads and 2.36, 2.89 and 2.95 CPU seconds with the cache. Without it, that took 120 reads, 6% more bytes, and 2.42, 3.05 and 3.24 s.
+
+## Whole jobs
+
+`python -m benchmarks.cold_start --shard-count 2 --job-count 2`, three times alternately, at 3,008 MB. Tests ran on the same cores during the first two pairs. Measured median seconds:
+
+| Variant | First row | Contribution | Job |
+| --- | --- | --- | --- |
+| With every optimization | 1.06, 0.84, 0.72 | 1.68, 1.30, 1.19 | 12.6, 13.4, 12.1 |
+| Without the cache format and the early page faults | 0.77, 0.93, 0.91 | 1.36, 1.53, 1.37 | 12.0, 13.1, 12.8 |
+
+The last pair shows the 0.2 s of the single process. These jobs have no replacement and no warm start, so they do not measure the early page faults.
