@@ -11,7 +11,9 @@ import resource
 import numpy as np
 from codec_round import create_parser, create_workload_model, generate_batches
 
-from scatterfit.config.job import load_job
+from scatterfit.config.job import ResolvedJob, load_job
+from scatterfit.config.model import resolve_training
+from scatterfit.config.section import extend_section
 from scatterfit.worker.allocator import retain_freed_memory
 from scatterfit.worker.budget import plan_memory_budget
 
@@ -26,7 +28,11 @@ def measure_peak_megabytes(arguments: argparse.Namespace) -> float:
     retain_freed_memory()
     model, grid, workload, summary = create_workload_model(arguments)
     job = {"data": {"train": "logs"}, "training": {"shard_count": arguments.shard_count}}
-    budget = plan_memory_budget(load_job(job), 1, MEMORY_MB)
+    loaded_job = load_job(job)
+    training = resolve_training(loaded_job.training, round_count=1)
+    budget = plan_memory_budget(
+        extend_section(loaded_job, ResolvedJob, training=training), 1, MEMORY_MB
+    )
     # The whole budget, which only staged rows take. Parsed text takes about two thirds.
     prefetched_rows = np.ones(budget.prefetch_bytes, np.uint8)
     replica = model.create_replica()

@@ -9,10 +9,10 @@ from random import Random
 from typing import Any, NamedTuple, get_args
 
 from scatterfit.config.data import Format, Quoting
-from scatterfit.config.model import TORCH_TYPES
 from scatterfit.data.synthetic.workload import Workload
 from simulation.logs import Compression, LogSettings
 
+TORCH_TYPES = ("dcn", "torch")
 Table = dict[str, Any]
 REPOSITORY_DIRECTORY = str(Path(__file__).parents[1])
 
@@ -21,6 +21,9 @@ class RandomJob(NamedTuple):
     tables: Table
     """A job file without the fleet, the limits and the emulator."""
     logs: LogSettings
+
+
+TORCH_TYPES = ("dcn", "torch")
 
 
 def draw_job(

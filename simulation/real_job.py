@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, cast
 from unittest.mock import patch
 
 from scatterfit import reference
-from scatterfit.config.job import Job, load_job
+from scatterfit.config.job import load_job
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, gather
 from scatterfit.core.grid import create_grid
@@ -52,7 +52,7 @@ class RealJob:
         client = StoreClient(copy, world.create_random("inspection"))
         job = load_job(random_job.tables)
         self.inputs: Inputs = asyncio.run(inspect_inputs(job, client))
-        self.job: Job = resolve_computation(job, self.inputs.train)
+        self.job = resolve_computation(job, self.inputs.train)
         # The order of the sums follows the grid, which has two levels for few shards only here.
         limit = world.scenario.max_one_level_shard_count
         with patch.object(reference, "create_grid", lambda count: create_grid(count, limit)):

@@ -8,8 +8,9 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.job import Job, WorkersConfig
-from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.job import PlannedJob, ResolvedWorkers
+from scatterfit.config.model import ModelConfig, ResolvedTraining
+from scatterfit.config.section import extend_section
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service import submission
@@ -20,13 +21,15 @@ if TYPE_CHECKING:
 
 def create_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
-    workers = WorkersConfig(
+    workers = ResolvedWorkers(
         count=scenario.worker_count or scenario.shard_count,
         memory_mb=scenario.memory_mb,
         lifetime_seconds=scenario.lifetime_seconds,
     )
     if world.real_job is not None:
-        job = replace(world.real_job.job, workers=workers, limits=scenario.limits)
+        job = extend_section(
+            world.real_job.job, PlannedJob, workers=workers, limits=scenario.limits
+        )
         spec = submission.create_spec(
             world.history.run_id, job, world.real_job.inputs, world.buckets
         )
@@ -36,10 +39,12 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
             max_one_level_shard_count=scenario.max_one_level_shard_count,
             staging_worker_count=scenario.staging_worker_count if spec.needs_staging else None,
         )
-    job = Job(
+    job = PlannedJob(
         data=DataConfig(train="input"),
         model=ModelConfig(parameter_count=scenario.workload.parameter_count),
-        training=TrainingConfig(shard_count=scenario.shard_count, round_count=scenario.round_count),
+        training=ResolvedTraining(
+            shard_count=scenario.shard_count, round_count=scenario.round_count
+        ),
         workers=workers,
         limits=scenario.limits,
     )

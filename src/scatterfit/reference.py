@@ -9,7 +9,7 @@ from queue import SimpleQueue
 from typing import TypeVar
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.grid import Grid, create_grid
@@ -38,6 +38,7 @@ from scatterfit.data.input_index import build_input_index, list_chunks, read_chu
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.models.factory import create_model
+from scatterfit.models.family import load_family
 from scatterfit.models.warm_start import BaseVersion, apply_warm_start
 
 MEMORY_PER_THREAD = 2**28
@@ -66,7 +67,7 @@ class ReferenceResult:
 
 def run_reference(
     model: ModelConfig,
-    training: TrainingConfig,
+    training: ResolvedTraining,
     summary: InputSummary,
     train: Dataset,
     holdout: Dataset | None,
@@ -78,7 +79,6 @@ def run_reference(
 
     Memory holds one replica per thread, one version and the encoded payloads of one round.
     """
-    assert training.shard_count
     grid = create_grid(training.shard_count)
     thread_count = thread_count or choose_thread_count(model, training, summary.row_count)
     with ThreadPoolExecutor(thread_count) as executor:
@@ -94,7 +94,7 @@ def run_reference(
 
 def run_rounds(
     model: Model,
-    training: TrainingConfig,
+    training: ResolvedTraining,
     grid: Grid,
     read_train: Reader,
     read_holdout: Reader | None,
@@ -102,7 +102,6 @@ def run_rounds(
     data: DataConfig,
 ) -> ReferenceResult:
     """Like `run_reference`, for any model and any thread-safe source of rows."""
-    assert training.round_count
     thread_count = min(thread_count, grid.shard_count)
     with ThreadPoolExecutor(thread_count) as trainers, ThreadPoolExecutor(thread_count) as mergers:
         run = _Run(model, grid, trainers, mergers, thread_count)
@@ -122,10 +121,9 @@ def run_rounds(
     return ReferenceResult(replica, run.history, metrics, replica.compute_digest(), skipped_count)
 
 
-def choose_thread_count(model: ModelConfig, training: TrainingConfig, row_count: int) -> int:
+def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_count: int) -> int:
     """Return the number of threads that the cores, the memory and the work of a round allow."""
-    assert training.shard_count and training.round_count
-    if model.type == "torch":  # Its size is unknown, and its tasks share the global generators.
+    if not load_family(model).has_known_size:  # Users' code also shares the global generators.
         return 1
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     parameter_count = model.parameter_count or DEFAULT_PARAMETER_COUNT
@@ -171,7 +169,7 @@ class _Run:
         self.history: list[Statistics] = []
         self.replicas = list(trainers.map(lambda _: model.create_replica(), range(replica_count)))
 
-    def run_round(self, read: Reader, training: TrainingConfig, round_index: int) -> None:
+    def run_round(self, read: Reader, training: ResolvedTraining, round_index: int) -> None:
         def train_shard(replica: Replica, shard_index: int) -> Contribution:
             skipped = SkippedRowCounter()
             batches = read(list_shard_intervals(training, round_index, shard_index))
@@ -191,7 +189,7 @@ class _Run:
         self.history.append(sum_statistics(statistics))
         self._merge_slices(merge_inputs)
 
-    def check_divergence(self, read: Reader, training: TrainingConfig) -> None:
+    def check_divergence(self, read: Reader, training: ResolvedTraining) -> None:
         if intervals := list_check_intervals(training, self._grid.shard_count - 1):
             self.replicas[0].evaluate_shard(map(RowBatch.mark_divergence_check, read(intervals)))
 

@@ -13,10 +13,10 @@ from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.factory import create_model
+from scatterfit.models.family import load_family
 from scatterfit.planner import skew
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
-from scatterfit.planner.models import profile_model
 from scatterfit.planner.sizes import estimate_payloads
 from scatterfit.platforms.selection import describe_environment
 from scatterfit.protocol.inputs import Inputs
@@ -123,7 +123,7 @@ def test_only_a_local_emulator_shares_the_cores():
     ],
 )
 def test_payload_sizes_match_the_encodings(tmp_path, monkeypatch, model_type, encoding, exponent):
-    """If this fails after a change of a merge rule or an encoding, update planner/models.py."""
+    """If this fails after a change of a merge rule or an encoding, update the family's profile."""
     row_count = 40_000
     shard_count = 2
     path = tmp_path / "train.tsv"
@@ -141,7 +141,8 @@ def test_payload_sizes_match_the_encodings(tmp_path, monkeypatch, model_type, en
     dataset = inspect_files(list_local_files(str(path)), job.data, storage)
     job = resolve_computation(job, dataset)
     inputs = profile_inputs(Inputs(dataset, None), skew.measure_skew(dataset, storage))
-    payloads = estimate_payloads(profile_model(job, dataset.summary), inputs, grid, 1)
+    profile = load_family(job.model).profile_model(job.model, job.training, dataset.summary)
+    payloads = estimate_payloads(profile, inputs, grid, 1)
 
     batches = list(iterate_input_batches(path, job.data))
     labels, hashes = (

@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from scatterfit.config.model import TORCH_TYPES
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
 from simulation.history import read_history, write_history
+from simulation.jobs import TORCH_TYPES
 from simulation.world import simulate
 
 ROOT = Path(__file__).parents[2]

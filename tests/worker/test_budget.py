@@ -5,18 +5,21 @@ from hypothesis import strategies as st
 from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.service.defaults import resolve_computation
 from scatterfit.worker import budget
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
+from tests.planner.datasets import describe_logs
 
 PARAMETER_COUNT = 50_000_000
+SUMMARY = InputSummary(field_count=5, numeric_count=0, row_count=800, positive_rate=0.5)
 
 
 def create_job(shard_count, model_type="fm", parameter_count=PARAMETER_COUNT, **training):
     model = {"type": model_type, "parameter_count": parameter_count}
     training["shard_count"] = shard_count
-    return load_job({"data": {"train": "logs"}, "model": model, "training": training})
+    job = load_job({"data": {"train": "logs"}, "model": model, "training": training})
+    return resolve_computation(job, describe_logs(800))
 
 
 @settings(derandomize=True)
@@ -64,9 +67,7 @@ def test_the_only_slice_of_a_large_model_displaces_the_prefetch_buffer(model_typ
 )
 def test_sizes_match_the_model(model_type, shard_count, encoding):
     job = create_job(shard_count, model_type, 1_600_000, encoding=encoding)
-    summary = InputSummary(field_count=5, numeric_count=0, row_count=800, positive_rate=0.5)
-    tables = resolve_model(job.model, job.training, summary)
-    model = create_model(*tables, summary, create_grid(shard_count))
+    model = create_model(job.model, job.training, SUMMARY, create_grid(shard_count))
     replica = model.create_replica()
     state, _ = model.merge_slice(0, None, [], [replica.train_shard([], 0, []).statistics])
     expected = replica.learner.arrays[0].nbytes, len(state.parameters) + len(state.optimizer_state)

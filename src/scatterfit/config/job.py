@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.config.model import MODEL_TYPES_BY_KEY, ModelConfig, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.config.model_types import check_type_keys, load_model_type
 from scatterfit.config.nightly import (
     RegistryConfig,
     ScheduleConfig,
@@ -21,7 +22,7 @@ from scatterfit.config.nightly import (
     has_date_template,
 )
 from scatterfit.config.platform import FunctionConfig, StoreConfig
-from scatterfit.config.section import ConfigSection, PositiveFloat
+from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
 from scatterfit.config.validation import describe_validation_error
 from scatterfit.errors import InvalidJobError
 
@@ -81,6 +82,29 @@ class Job(ConfigSection, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.registry is not None and not (self.data.holdout and self.model.task == "binary"):
             raise ValueError("the [registry] table requires data.holdout and binary labels")
+
+
+class ResolvedJob(Job, frozen=True, kw_only=True):
+    """A job whose `[model]` and `[training]` have their defaults, which fixes the model's bits."""
+
+    training: ResolvedTraining
+
+
+class ResolvedWorkers(WorkersConfig, frozen=True, kw_only=True):
+    count: Annotated[int, msgspec.Meta(ge=1, le=4096)]
+    memory_mb: Annotated[int, msgspec.Meta(ge=128, le=10240)]
+
+
+class PlannedJob(ResolvedJob, frozen=True, kw_only=True):
+    """A job without an open setting, as the spec of a run stores it."""
+
+    workers: ResolvedWorkers
+
+
+def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:
+    """Return `job` with `count` workers of `memory_mb` each."""
+    workers = extend_section(job.workers, ResolvedWorkers, count=count, memory_mb=memory_mb)
+    return extend_section(job, PlannedJob, workers=workers)
 
 
 def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
@@ -153,16 +177,6 @@ def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
     return replace(job, date=date, data=data)
 
 
-def _check_training_keys(job: Job) -> None:
-    """This is not part of `Job`, because stored specs and schedules can have unused keys."""
-    problems = [
-        f"training.{key} requires model.type {' or '.join(map(repr, MODEL_TYPES_BY_KEY[key]))}"
-        for key in job.training.list_unused_keys(job.model.type)
-    ]
-    if problems:
-        raise InvalidJobError(f"{'; '.join(problems)}, but model.type is {job.model.type!r}")
-
-
 def load_job_template(source: JobSource) -> Job:
     """Return a validated job whose input paths are absolute.
 
@@ -175,7 +189,7 @@ def load_job_template(source: JobSource) -> Job:
         _check_nesting_depth(source, "job")
         job = convert_table(msgspec.to_builtins(source, enc_hook=str), Job, "job")
         directory = Path.cwd()
-    _check_training_keys(job)
+    check_type_keys(job.model, job.training)
 
     def resolve_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
         if "" in list_patterns(patterns):
@@ -191,7 +205,5 @@ def load_job_template(source: JobSource) -> Job:
     holdout = resolve_patterns(job.data.holdout)
     if not train:
         raise InvalidJobError("data.train must name at least one path")
-    if job.model.type == "torch":
-        import_directory = str(directory / (job.model.import_directory or ""))
-        job = replace(job, model=replace(job.model, import_directory=import_directory))
-    return replace(job, data=replace(job.data, train=train, holdout=holdout))
+    model = load_model_type(job.model.type).prepare_model_table(job.model, directory)
+    return replace(job, model=model, data=replace(job.data, train=train, holdout=holdout))

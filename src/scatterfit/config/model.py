@@ -4,31 +4,18 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from scatterfit.config.section import ConfigSection, PositiveInt, Seed
+from scatterfit.config.section import ConfigSection, PositiveInt, Seed, extend_section
 
 LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
-
-HASHED_TYPES = ("fm", "linear")
-TORCH_TYPES = ("dcn", "torch")
-MODEL_TYPES_BY_KEY = {
-    "linear_learning_rate": HASHED_TYPES,
-    "factor_learning_rate": ("fm",),
-    "l2_regularization": HASHED_TYPES,
-    "negative_sampling_rate": HASHED_TYPES,
-    "divergence_check_fraction": HASHED_TYPES,
-    "batch_size": TORCH_TYPES,
-    "dense_learning_rate": TORCH_TYPES,
-    "embedding_learning_rate": TORCH_TYPES,
-}
-"""The keys of `[training]` that only some model types use."""
 
 
 class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """The model's type and size."""
 
-    type: Literal["fm", "linear", "dcn", "torch"] = "fm"
-    """A factorization machine, logistic regression, a deep and cross network, or `builder`'s."""
+    type: str = "fm"
+    """`fm` (a factorization machine), `linear` (logistic regression), `dcn` (a deep and cross
+    network), `torch` (the module of `builder`), or a type that an installed package adds."""
     parameter_count: PositiveInt | None = None
     """The number of parameters. The default follows from the row count."""
     builder: ImportPath | None = None
@@ -41,12 +28,6 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """Searched for `builder` after `sys.path`. The default is the job file's directory."""
 
     def __post_init__(self) -> None:
-        if (self.type == "torch") != (self.builder is not None):
-            raise ValueError("type 'torch' requires builder, and no other type accepts it")
-        if self.type != "torch" and (self.task != "binary" or self.import_directory is not None):
-            raise ValueError("task and import_directory require type 'torch'")
-        if self.arguments and self.type not in TORCH_TYPES:
-            raise ValueError("arguments require type 'dcn' or 'torch'")
         if msgspec.json.decode(msgspec.json.encode(self.arguments)) != self.arguments:
             raise ValueError("arguments must be strings, finite numbers, Booleans, lists or tables")
 
@@ -84,11 +65,20 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     seed: Seed = 0
     """The seed of the initial parameters."""
 
-    def list_unused_keys(self, model_type: str) -> list[str]:
-        """Return the keys that differ from their default, but that `model_type` does not use."""
-        defaults = TrainingConfig()
-        return [
-            key
-            for key, model_types in MODEL_TYPES_BY_KEY.items()
-            if model_type not in model_types and getattr(self, key) != getattr(defaults, key)
-        ]
+
+class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
+    """`[training]` with its defaults filled in. `TypeSettings.read` gives a type's own keys."""
+
+    shard_count: Annotated[int, msgspec.Meta(ge=1, le=4096)]
+    round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)]
+
+    @property
+    def is_quantized(self) -> bool:
+        """A single shard is never quantized."""
+        return self.encoding == "quantized" and self.shard_count > 1
+
+
+def resolve_training(training: TrainingConfig, **values: Any) -> ResolvedTraining:
+    """Return `training` with `values` for the keys that it leaves open."""
+    defaults = {key: value for key, value in values.items() if getattr(training, key) is None}
+    return extend_section(training, ResolvedTraining, **defaults)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import count_rounds, sum_first_epoch
 from scatterfit.errors import InvalidInputError
@@ -18,7 +18,7 @@ def check_label_counts(model: ModelConfig, row_count: int, positive_count: float
 
 
 def check_trained_labels(
-    model: ModelConfig, training: TrainingConfig, history: Sequence[Statistics]
+    model: ModelConfig, training: ResolvedTraining, history: Sequence[Statistics]
 ) -> None:
     """Apply `check_label_counts` once `history` covers the first epoch.
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from fractions import Fraction
 from functools import cache
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Statistics, sum_statistics
 
 Interval = tuple[Fraction, Fraction]
@@ -15,7 +15,7 @@ MAX_STRIDED_FRACTION = Fraction(2, 3)
 
 
 def list_shard_intervals(
-    training: TrainingConfig, round_index: int, shard_index: int
+    training: ResolvedTraining, round_index: int, shard_index: int
 ) -> list[Interval]:
     """Return the half-open intervals that a shard trains on in round 1 to `round_count`.
 
@@ -23,19 +23,17 @@ def list_shard_intervals(
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
     their share of every shard's block. So sorted input still gives them similar rows.
     """
-    assert training.shard_count
     segment, part = _locate_round(training, round_index)
     return [_select_part(_select_part(segment, _get_part(training.shard_count, shard_index)), part)]
 
 
-def list_round_positions(training: TrainingConfig) -> list[float]:
+def list_round_positions(training: ResolvedTraining) -> list[float]:
     """Return the middle of the segment over which each round's rows are spread."""
-    assert training.round_count
     segments = (_locate_round(training, index + 1)[0] for index in range(training.round_count))
     return [float(start + end) / 2 for start, end in segments]
 
 
-def list_check_intervals(training: TrainingConfig, shard_index: int) -> list[Interval]:
+def list_check_intervals(training: ResolvedTraining, shard_index: int) -> list[Interval]:
     """Return the training rows on which a shard checks the last version for divergence."""
     fraction = Fraction(training.divergence_check_fraction or 0)
     is_checking = fraction and shard_index + 1 == training.shard_count
@@ -47,14 +45,13 @@ def get_holdout_interval(shard_count: int, shard_index: int) -> Interval:
     return _get_part(shard_count, shard_index)
 
 
-def sum_first_epoch(history: Sequence[Statistics], training: TrainingConfig) -> Statistics:
+def sum_first_epoch(history: Sequence[Statistics], training: ResolvedTraining) -> Statistics:
     """Return totals that count each input row at most once."""
     return sum_statistics(history[: count_rounds(training, 1)])
 
 
-def _locate_round(training: TrainingConfig, round_index: int) -> tuple[Interval, Interval]:
+def _locate_round(training: ResolvedTraining, round_index: int) -> tuple[Interval, Interval]:
     """Return the segment that the shards divide, and the part of its block that each one reads."""
-    assert training.round_count
     epoch_index = (round_index - 1) * training.epoch_count // training.round_count
     first, end = (count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
     index = round_index - 1 - first
@@ -68,9 +65,8 @@ def _locate_round(training: TrainingConfig, round_index: int) -> tuple[Interval,
     return (bounds[0], strided_end), (bounds[index] / strided_end, bounds[index + 1] / strided_end)
 
 
-def count_rounds(training: TrainingConfig, epoch_count: int) -> int:
+def count_rounds(training: ResolvedTraining, epoch_count: int) -> int:
     """Return the number of rounds in the first `epoch_count` epochs."""
-    assert training.round_count
     return -(-epoch_count * training.round_count // training.epoch_count)
 
 

@@ -40,10 +40,13 @@ class EncodingSettings:
     vector_bit_count: Literal[2, 4, 8] = 4
     has_bfloat16_values: bool = False
     """Whether the values of a version are rounded to bfloat16, which halves a stored version's
-    parameters. The owner's residual keeps the lower bits. A table that enables this must create
-    its version 0 as `TableExchange.initialize_rows` does."""
+    parameters. The owner's residual keeps the lower bits."""
     sampling_threshold: float = 0.0
     """A shard sends a row whose root of the summed squared errors is below this threshold with
     a proportional probability, and scales it by the inverse. 0 sends every row."""
     delta_row_fraction: float = 1.0
     """The fraction of rows that a delta may change. Other changes wait in the owner's residual."""
+
+    @property
+    def is_bfloat16(self) -> bool:
+        return self.is_quantized and self.has_bfloat16_values

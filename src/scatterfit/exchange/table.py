@@ -17,7 +17,7 @@ from scatterfit.exchange.delta import DeltaCodec
 from scatterfit.exchange.partition import TablePartition, split_into_blocks
 from scatterfit.exchange.sampling import sample_rows
 from scatterfit.exchange.sparse_rows import EMPTY_BLOCK, PayloadReader, RowCodec, derive_seed
-from scatterfit.exchange.stored_matrix import StoredMatrix, round_to_bfloat16
+from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.kernels.arrays import Floats, Indices, check_finite
 
 MAX_BLOCK_VALUE_COUNT = 2**19
@@ -59,14 +59,17 @@ class TableExchange:
         initialize_values: Callable[[Floats, int], None],
         settings: EncodingSettings,
     ) -> None:
-        """`initialize_values(rows, first_row)` writes version 0 into rows that are 0."""
+        """`initialize_values(rows, first_row)` writes version 0 into rows that are 0.
+
+        If `settings.is_bfloat16`, its values must be rounded to bfloat16.
+        """
         self._partition = partition
         self._grid = grid
         self._rule = rule
         self._settings = settings
         self._initialize_values = initialize_values
         self._value_count = count_columns(value_encodings)
-        self.is_bfloat16 = settings.is_quantized and settings.has_bfloat16_values
+        self.is_bfloat16 = settings.is_bfloat16
         self._update_codec = RowCodec(rule.update_encodings, settings)
         self._delta_codec = DeltaCodec(value_encodings, settings)
         max_row_count = max(1, MAX_BLOCK_VALUE_COUNT // self._update_codec.column_count)
@@ -75,8 +78,6 @@ class TableExchange:
     def initialize_rows(self, rows: Floats, first_row: int) -> None:
         """Write version 0 into the first columns of `rows`, which must be 0."""
         self._initialize_values(rows, first_row)
-        if self.is_bfloat16:
-            round_to_bfloat16(rows)
 
     def build_sections(
         self, indices: Indices, compute_local_update: Callable[[slice], Floats], shard_index: int

@@ -1,50 +1,82 @@
-"""Defaults that follow from the input. Imports no kernel."""
+"""The defaults that all model types share. Imports no kernel."""
 
 import math
 
-from msgspec.structs import replace
-
-from scatterfit.config.model import TORCH_TYPES, ModelConfig, TrainingConfig
+from scatterfit.config.job import Job
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError
-from scatterfit.models.fm.shape import ROW_SHAPES
-from scatterfit.models.pytorch.defaults import resolve_torch_model
+from scatterfit.models.family import load_family
 
 MAX_HASH_BUCKET_COUNT = 2**31
-MIN_DEFAULT_HASH_BUCKET_COUNT = 4096
-MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
-FEATURES_PER_HASH_BUCKET = 4
-ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
-"""Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
-SEQUENTIAL_ROUND_COUNT = 12
-COMMITTED_PARAMETERS_PER_ROW = 10
-MIN_COMMITTED_PARAMETER_COUNT = 60_000_000
-"""One shard's rounds are only checkpoints. These limit the parameters that an epoch commits."""
-MIN_ROWS_PER_CONTRIBUTION = 600
-MIN_DEFAULT_ROUND_COUNT = 6
-MAX_ROUND_COUNT = 1000
-MIN_CHECK_ROW_COUNT = 20_000
-MAX_CHECK_ROW_COUNT = 100_000
-CHECK_POSITIVE_COUNT = 200
+SHARD_COUNTS = (
+    1,
+    2,
+    3,
+    4,
+    6,
+    8,
+    12,
+    16,
+    20,
+    24,
+    28,
+    32,
+    40,
+    48,
+    64,
+    81,
+    100,
+    144,
+    196,
+    300,
+    484,
+    729,
+)
+MIN_ROWS_PER_SHARD = 2_000_000
+"""Shards with fewer rows learn worse."""
+RELAXED_SHARD_COUNTS = (
+    (30_000_000, 8),
+    (15_000_000, 6),
+    (8_000_000, 4),
+    (6_000_000, 3),
+    (4_000_000, 2),
+    (0, 1),
+)
+"""Pairs of a minimum row count and the shard count when the deadline does not matter. More shards
+than these mainly add requests. journal/model-families.md has the evidence."""
+MIN_FIELD_COUNT = 20
+"""A row with fewer fields still takes about as long as one with this many."""
+STAGING_FACTOR = 1.4
+"""The work of a row that is decompressed and staged first, relative to a plain one."""
+
+
+def choose_shard_count(job: Job, summary: InputSummary, needs_staging: bool) -> int:
+    """Return the fewest shards that train the input by `limits.deadline_seconds`, within bounds."""
+    row_count = summary.row_count * job.training.epoch_count
+    value_count = (
+        row_count
+        * max(summary.field_count, MIN_FIELD_COUNT)
+        * (STAGING_FACTOR if needs_staging else 1)
+    )
+    values_per_shard = load_family(job.model).values_per_shard_second * job.limits.deadline_seconds
+    relaxed_count = next(count for minimum, count in RELAXED_SHARD_COUNTS if row_count >= minimum)
+    required_count = max(relaxed_count, value_count / values_per_shard)
+    max_count = max(1, math.ceil(summary.row_count / MIN_ROWS_PER_SHARD))
+    counts = [count for count in SHARD_COUNTS if count <= max_count]
+    return next((count for count in counts if count >= required_count), counts[-1])
 
 
 def resolve_model(
     model: ModelConfig, training: TrainingConfig, summary: InputSummary
-) -> tuple[ModelConfig, TrainingConfig]:
-    """Return both tables with the defaults of `model.type`, except `training.shard_count`.
+) -> tuple[ModelConfig, ResolvedTraining]:
+    """Return both tables with the defaults of `model.type`. An open shard count becomes 1.
 
     Raises `InvalidJobError` for a setting that is out of range for `model.type`.
     """
-    if model.type in TORCH_TYPES:
-        model, training = resolve_torch_model(model, training, summary)
-    else:
-        parameter_count = _resolve_parameter_count(model, summary)
-        model = replace(model, parameter_count=parameter_count)
-        round_count = training.round_count or _choose_round_count(
-            training, summary, parameter_count
-        )
-        training = _resolve_training(replace(training, round_count=round_count), summary)
-    if training.epoch_count > (training.round_count or 0):
+    shard_count = training.shard_count or 1
+    model, training = load_family(model).resolve_defaults(model, training, summary, shard_count)
+    if training.epoch_count > training.round_count:
         raise InvalidJobError(
             f"training.epoch_count is {training.epoch_count}, but each epoch needs one of the "
             f"{training.round_count} rounds; raise training.round_count"
@@ -52,42 +84,10 @@ def resolve_model(
     return model, training
 
 
-def _resolve_training(training: TrainingConfig, summary: InputSummary) -> TrainingConfig:
-    """With fewer fields, each one explains more of the logit and needs larger steps."""
-    root = math.sqrt(summary.field_count)
-    check_fraction = training.divergence_check_fraction
-    if check_fraction is None:
-        row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
-        row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)
-        check_fraction = min(1.0, row_count / summary.row_count)
-    factor_learning_rate = round(0.375 / (root * math.sqrt(root)), 4)
-    return replace(
-        training,
-        linear_learning_rate=training.linear_learning_rate or round(0.33 / root, 4),
-        factor_learning_rate=training.factor_learning_rate or factor_learning_rate,
-        schedule=training.schedule or ("equal" if training.shard_count == 1 else "strided"),
-        divergence_check_fraction=check_fraction,
-    )
-
-
-def _choose_round_count(
-    training: TrainingConfig, summary: InputSummary, parameter_count: int
-) -> int:
-    row_count = summary.row_count // (training.shard_count or 1)
-    if training.shard_count == 1:
-        limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, MIN_COMMITTED_PARAMETER_COUNT)
-        count = min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
-    else:
-        count = next(count for minimum, count in ROUND_COUNTS if row_count >= minimum)
-        count = min(count, max(row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
-    return min(count * training.epoch_count, MAX_ROUND_COUNT)
-
-
-def _resolve_parameter_count(model: ModelConfig, summary: InputSummary) -> int:
-    width = ROW_SHAPES[model.type].parameter_count
+def resolve_parameter_count(model: ModelConfig, width: int, default_count: int) -> int:
+    """Return the checked parameter count of a table with `width` parameters per hash bucket."""
     if model.parameter_count is None:
-        count = summary.row_count * summary.field_count // FEATURES_PER_HASH_BUCKET
-        return width * min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
+        return default_count
     if not width <= model.parameter_count <= width * MAX_HASH_BUCKET_COUNT:
         raise InvalidJobError(
             f"model.parameter_count is {model.parameter_count}, but type {model.type!r} requires "

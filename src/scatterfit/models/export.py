@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
 import numpy as np
@@ -20,18 +20,14 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.model import TORCH_TYPES, ModelConfig, TrainingConfig
+from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.prediction import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.models.composite import CompositeReplica
-from scatterfit.models.fm.logits import compute_logits
-from scatterfit.models.fm.shape import ROW_SHAPES
-from scatterfit.models.metrics import compute_probabilities
-from scatterfit.models.pytorch.user_code import check_torch_installed
-from scatterfit.models.row_options import get_row_options
+from scatterfit.models.family import Predictor, get_row_options, load_family
 
 if TYPE_CHECKING:
     from scatterfit.models.pytorch.network import Network
@@ -70,14 +66,17 @@ class TrainedModel:
         return self.tensors["parameters"]
 
     @cached_property
-    def network(self) -> "Network":
-        """For types `dcn` and `torch`: the loaded `module`. Calls `model.builder`."""
-        check_torch_installed()
-        from scatterfit.models.pytorch.network import load_network
-
+    def predictor(self) -> Predictor:
+        """The model in its family's form. For type `torch`, this calls `model.builder`."""
         description = self.description
-        seed = description.training.seed
-        return load_network(description.model, description.summary, seed, self.tensors)
+        return load_family(description.model).load_predictor(
+            description.model, description.summary, description.training.seed, self.tensors
+        )
+
+    @property
+    def network(self) -> "Network":
+        """For types `dcn` and `torch`: the loaded `module`."""
+        return cast("Network", self.predictor)
 
     def iterate_predictions(self, source: PredictionInput) -> Iterator[NDArray[np.float64]]:
         """Yield the predictions for the rows of `source`, in batches, in input order."""
@@ -93,14 +92,7 @@ class TrainedModel:
         return np.concatenate(list(self.iterate_predictions(source)) or [np.empty(0)])
 
     def _predict_batches(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
-        model_type = self.description.model.type
-        if model_type in TORCH_TYPES:
-            yield from self.network.iterate_predictions(batches)
-            return
-        shape = ROW_SHAPES[model_type]
-        bias = self.tensors["bias"].item()
-        for batch in batches:
-            yield compute_probabilities(compute_logits(self.parameters, shape, bias, batch))
+        yield from self.predictor.iterate_predictions(batches)
 
 
 def check_export_directory(directory: PathLike) -> None:
@@ -162,6 +154,8 @@ def load_model(path: PathLike) -> TrainedModel:
         _check_parameters(trained)
     except FileNotFoundError as error:
         raise InvalidInputError(f"{path} is not an exported model: {file} is missing") from error
+    except InvalidJobError as error:
+        raise InvalidInputError(f"cannot load {file}: {error}") from error
     except (OSError, KeyError, ValueError, SafetensorError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{file} is not a valid exported model: {error}") from error
     return trained
@@ -183,13 +177,7 @@ def _check_parameters(trained: TrainedModel) -> None:
     model = trained.description.model
     if compute_tensor_digest(trained.tensors) != trained.description.model_digest:
         raise ValueError("the parameters do not match model_digest")
-    if model.type in TORCH_TYPES:
-        return
-    parameters = trained.parameters
-    width = ROW_SHAPES[model.type].parameter_count
-    expected_shape = (max(1, (model.parameter_count or 0) // width), width)
-    if parameters.dtype != np.float32 or parameters.shape != expected_shape:
-        raise ValueError(f"the parameters are not float32 values of shape {expected_shape}")
+    load_family(model).check_tensors(model, trained.tensors)
 
 
 def _replace_file(path: Path, content: bytes) -> None:

@@ -12,7 +12,7 @@ from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.row_options import get_row_options
+from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.warm_start import FEATURE_KEYS, list_feature_differences
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage

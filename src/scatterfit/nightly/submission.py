@@ -5,6 +5,7 @@ import datetime
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, load_job
+from scatterfit.config.model_types import list_unused_keys
 from scatterfit.errors import InvalidJobError, ScatterfitError
 from scatterfit.nightly.schedules import (
     Submission,
@@ -46,7 +47,7 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
 
 def _remove_ignored_keys(job: Job) -> Job:
     """Release 0.1.0 accepted the learning rates and batch size of other model types."""
-    unused_keys = job.training.list_unused_keys(job.model.type)
+    unused_keys = list_unused_keys(job.training, job.model.type)
     keys = [key for key in unused_keys if key.endswith("_learning_rate") or key == "batch_size"]
     return replace(job, training=replace(job.training, **dict.fromkeys(keys)))
 

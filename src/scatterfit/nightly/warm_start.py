@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import Job
 from scatterfit.errors import InvalidJobError
+from scatterfit.models.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.outcome import read_success
@@ -74,8 +75,8 @@ def _adopt_layout(job: Job, base: Run) -> Job:
     model_keys = [key for key in asdict(job.model) if key != "import_directory"]
     remedy = "remove warm_start_run" if job.warm_start_run else "set registry.warm_start = false"
     model = _fill_open_settings(job.model, base_job.model, model_keys)
-    if model.type == base_job.model.type == "dcn":  # Each of its arguments has a default.
-        model = replace(model, arguments=base_job.model.arguments | model.arguments)
+    if model.type == base_job.model.type:
+        model = load_family(model).inherit_settings(model, base_job.model)
     job = replace(
         job,
         warm_start_run=base.spec.run_id,

@@ -1,48 +1,20 @@
-"""Chooses the shard count, the worker count and the memory size."""
+"""Chooses the worker count and the memory size."""
 
 import dataclasses
 import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from scatterfit.config.job import Job, WorkersConfig
-from scatterfit.core.rows import InputSummary
-from scatterfit.models.defaults import resolve_model
+from scatterfit.config.job import PlannedJob, ResolvedJob, assign_workers
+from scatterfit.models.defaults import SHARD_COUNTS
+from scatterfit.models.family import load_family
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import Prediction, predict_run
 
-SHARD_COUNTS = (
-    1,
-    2,
-    3,
-    4,
-    6,
-    8,
-    12,
-    16,
-    20,
-    24,
-    28,
-    32,
-    40,
-    48,
-    64,
-    81,
-    100,
-    144,
-    196,
-    300,
-    484,
-    729,
-)
 MEMORY_SIZES_MB = (1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
-MIN_ROWS_PER_SHARD = 2_000_000
-"""Shards with fewer rows learn worse."""
 MEMORY_MARGIN = 1.25
-ASSUMED_TORCH_MEMORY_MB = 3008
+UNKNOWN_MODEL_MEMORY_MB = 3008
 COST_TOLERANCE = 0.03
 COST_TOLERANCE_USD = 0.005
 TIME_TOLERANCE = 0.03
@@ -51,47 +23,19 @@ DEADLINE_TOLERANCE = 0.2
 
 
 class Candidate(NamedTuple):
-    job: Job
+    job: PlannedJob
     prediction: Prediction
 
 
-def apply_shard_count(job: Job, shard_count: int, summary: InputSummary) -> Job:
-    """Return `job` with `shard_count`, and the defaults of `[model]` and `[training]`."""
-    training = replace(job.training, shard_count=shard_count)
-    model, training = resolve_model(job.model, training, summary)
-    return replace(job, model=model, training=training)
-
-
-def choose_shard_count(job: Job, inputs: InputProfile) -> int:
-    """Return the best shard count on a fixed, nominal platform with one worker per shard.
-
-    The result depends only on `inputs`, `[model]`, `[training]` and `limits.deadline_seconds`.
-    """
-    nominal = Job(data=job.data, model=job.model, training=job.training)
-    max_count = math.ceil(inputs.summary.row_count / MIN_ROWS_PER_SHARD)
-    jobs = (
-        replace(computation, workers=WorkersConfig(count=count, memory_mb=memory_mb))
-        for count in SHARD_COUNTS
-        if count <= max_count
-        for computation in [apply_shard_count(nominal, count, inputs.summary)]
-        for memory_mb in MEMORY_SIZES_MB
-    )
-    candidates = _predict_candidates(jobs, inputs, Environment())
-    shard_count = _select_job(candidates, job.limits.deadline_seconds).training.shard_count
-    assert shard_count
-    return shard_count
-
-
-def choose_workers(job: Job, inputs: InputProfile, environment: Environment) -> Job:
+def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environment) -> PlannedJob:
     """Fill in `[workers]` for a resolved computation. This machine's cores play no part."""
     workers = job.workers
     shard_count = job.training.shard_count
-    assert shard_count
     counts = {math.ceil(shard_count / share) for share in (*SHARD_COUNTS, shard_count)}
     counts = {count for count in counts if count <= environment.config.concurrency_quota}
     memory_sizes = environment.memory_sizes_mb or MEMORY_SIZES_MB
     jobs = (
-        replace(job, workers=replace(workers, count=count, memory_mb=memory_mb))
+        assign_workers(job, count, memory_mb)
         for count in ([min(workers.count, shard_count)] if workers.count else sorted(counts))
         for memory_mb in ([workers.memory_mb] if workers.memory_mb else memory_sizes)
     )
@@ -103,7 +47,7 @@ def choose_workers(job: Job, inputs: InputProfile, environment: Environment) -> 
 
 
 def _predict_candidates(
-    jobs: Iterable[Job], inputs: InputProfile, environment: Environment
+    jobs: Iterable[PlannedJob], inputs: InputProfile, environment: Environment
 ) -> list[Candidate]:
     """Return the jobs that fit their memory and lifetime on a slow CPU, or else the closest."""
     environment = dataclasses.replace(
@@ -126,8 +70,7 @@ def _predict_candidates(
 
 def _get_memory_utilization(candidate: Candidate) -> float:
     job, prediction = candidate
-    assert job.workers.memory_mb
-    unknown_mb = ASSUMED_TORCH_MEMORY_MB * (job.model.type == "torch")
+    unknown_mb = 0 if load_family(job.model).has_known_size else UNKNOWN_MODEL_MEMORY_MB
     return max(MEMORY_MARGIN * prediction.peak_memory_mb, unknown_mb) / job.workers.memory_mb
 
 
@@ -135,7 +78,7 @@ def _get_lifetime_utilization(candidate: Candidate) -> float:
     return candidate.prediction.compute_min_lifetime() / candidate.job.workers.lifetime_seconds
 
 
-def _select_job(candidates: list[Candidate], deadline_seconds: float) -> Job:
+def _select_job(candidates: list[Candidate], deadline_seconds: float) -> PlannedJob:
     """Of the jobs that meet the deadline at nearly the lowest cost, return the fastest.
 
     More workers count as faster. Of memory sizes with nearly equal times, the cheapest wins.
@@ -147,7 +90,7 @@ def _select_job(candidates: list[Candidate], deadline_seconds: float) -> Job:
     min_cost = min(c.prediction.cost.total for c in candidates)
     max_cost = min_cost + max(COST_TOLERANCE * min_cost, COST_TOLERANCE_USD)
     candidates = [c for c in candidates if c.prediction.cost.total <= max_cost]
-    max_count = max(c.job.workers.count or 0 for c in candidates)
+    max_count = max(c.job.workers.count for c in candidates)
     candidates = [c for c in candidates if c.job.workers.count == max_count]
     max_seconds = (1 + TIME_TOLERANCE) * min(c.prediction.wall_seconds for c in candidates)
     candidates = [c for c in candidates if c.prediction.wall_seconds <= max_seconds]

@@ -3,7 +3,7 @@
 import math
 
 from scatterfit.core.grid import Grid
-from scatterfit.planner.models import ModelProfile
+from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.worker.budget import MemoryBudget
@@ -23,7 +23,7 @@ def list_exchange_steps(
 ) -> list[Step]:
     """Return the critical path, in order."""
     section_seconds = grid.shard_count * SECTION_SECONDS
-    encoding_seconds = payloads.touched_count * model.report_count * ENCODING_SECONDS
+    encoding_seconds = payloads.touched_count * model.update_count * ENCODING_SECONDS
     encoding_seconds += payloads.touched_count * RESTORE_SECONDS
     encoding_seconds = fleet.worker_shard_count * (encoding_seconds + section_seconds)
     apply_seconds = payloads.changed_count * model.value_count * DECODING_SECONDS + section_seconds
@@ -49,7 +49,7 @@ def _list_partial_sum_steps(
     count = fleet.worker_shard_count
     entry_count = fan_in * payloads.reported_count + model.hash_bucket_count
     seconds = entry_count * DECODING_SECONDS + payloads.summed_count * ENCODING_SECONDS
-    seconds = seconds * model.report_count / column_count + grid.shard_count * SECTION_SECONDS
+    seconds = seconds * model.update_count / column_count + grid.shard_count * SECTION_SECONDS
     read_bytes = fan_in * payloads.contribution_bytes / column_count
     written_bytes = payloads.partial_sum_bytes / column_count
     return [
@@ -73,7 +73,7 @@ def _list_slice_steps(
         fan_in = len(grid.shard_groups)
         size = payloads.partial_sum_bytes * fan_in / shard_count
         entry_count = payloads.summed_count * fan_in / shard_count
-    seconds = entry_count * model.report_count * DECODING_SECONDS + fan_in * SECTION_SECONDS
+    seconds = entry_count * model.update_count * DECODING_SECONDS + fan_in * SECTION_SECONDS
     seconds += model.hash_bucket_count / shard_count * model.value_count * MERGE_SECONDS
     merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
     slice_bytes = payloads.version_bytes / shard_count

@@ -5,8 +5,9 @@ import math
 
 from msgspec.structs import replace
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ModelConfig
+from scatterfit.models.family import load_family
 from scatterfit.planner.choice import MEMORY_MARGIN, MEMORY_SIZES_MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile
@@ -21,25 +22,28 @@ MAX_LIFETIME_SECONDS = 900
 MIN_ADVISED_PARAMETER_COUNT = 1000
 
 
-def list_refusals(job: Job, inputs: InputProfile, environment: Environment) -> list[str]:
+def list_refusals(job: PlannedJob, inputs: InputProfile, environment: Environment) -> list[str]:
     """Return why a resolved job clearly cannot work. This machine's cores play no part."""
     environment = dataclasses.replace(
         environment, cpu_time_factor=1.0, core_count=None, has_cuda_libraries=False
     )
     bounded_job = job
-    if job.model.type == "torch":  # Nothing is known about the module but that it reads the rows.
+    if not load_family(job.model).has_known_size:  # It is known only to read the rows.
         bounded_job = replace(job, model=ModelConfig(type="linear", parameter_count=1))
     prediction = predict_run(bounded_job, inputs, environment)
     return list_limit_violations(job, inputs, environment, prediction, CERTAINTY_FACTOR)
 
 
 def list_limit_violations(
-    job: Job, inputs: InputProfile, environment: Environment, prediction: Prediction, factor: float
+    job: PlannedJob,
+    inputs: InputProfile,
+    environment: Environment,
+    prediction: Prediction,
+    factor: float,
 ) -> list[str]:
     """Return a message for each limit that `factor` times `prediction` exceeds."""
     workers = job.workers
     messages = []
-    assert workers.memory_mb
     if factor * prediction.peak_memory_mb > workers.memory_mb:
         messages.append(
             f"workers.memory_mb is {workers.memory_mb}, but a worker needs about "
@@ -68,7 +72,7 @@ def list_limit_violations(
     return messages
 
 
-def _advise_memory(job: Job, inputs: InputProfile, environment: Environment) -> str:
+def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
     for memory_mb in sorted({*environment.memory_sizes_mb, *MEMORY_SIZES_MB}):
         larger_job = replace(job, workers=replace(job.workers, memory_mb=memory_mb))
         if MEMORY_MARGIN * predict_run(larger_job, inputs, environment).peak_memory_mb <= memory_mb:
@@ -86,8 +90,8 @@ def _advise_memory(job: Job, inputs: InputProfile, environment: Environment) -> 
     )
 
 
-def _advise_count(job: Job, inputs: InputProfile, environment: Environment) -> str:
-    count = job.workers.count or 1
+def _advise_count(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
+    count = job.workers.count
     while count := count * 3 // 4:
         smaller_job = replace(job, workers=replace(job.workers, count=count))
         fleet_memory_mb = predict_run(smaller_job, inputs, environment).fleet_memory_mb
@@ -96,8 +100,7 @@ def _advise_count(job: Job, inputs: InputProfile, environment: Environment) -> s
     return f"lower model.parameter_count (now {job.model.parameter_count})"
 
 
-def _advise_lifetime(job: Job, prediction: Prediction) -> str:
-    assert job.training.shard_count
+def _advise_lifetime(job: PlannedJob, prediction: Prediction) -> str:
     lifetime_seconds = math.ceil(prediction.compute_min_lifetime(TIME_MARGIN))
     if lifetime_seconds <= MAX_LIFETIME_SECONDS:
         return f"set workers.lifetime_seconds = {lifetime_seconds}"

@@ -4,13 +4,13 @@ import dataclasses
 
 import msgspec
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import PlannedJob
 from scatterfit.core.billing import Cost, RequestCounts
+from scatterfit.models.family import load_family
 from scatterfit.planner.cluster import ClusterQuote, quote_cluster
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.limits import list_limit_violations, list_refusals
-from scatterfit.planner.models import ASSUMED_TORCH_PARAMETER_COUNT
 from scatterfit.planner.prediction import Prediction, predict_run
 
 MIN_NOTED_SLOWDOWN = 1.1
@@ -49,11 +49,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Why `train` would refuse the job. Empty if it would run it."""
 
 
-def create_plan(job: Job, inputs: InputProfile, environment: Environment) -> Plan:
-    """Describe the run of a job that has no open setting."""
+def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment) -> Plan:
+    """Describe the run of `job`."""
     training = job.training
     workers = job.workers
-    assert training.shard_count and training.round_count and workers.count and workers.memory_mb
     prediction = predict_run(job, inputs, environment)
     refusals = list_refusals(job, inputs, environment)
     notes = _list_notes(job, inputs, environment, prediction)
@@ -86,7 +85,7 @@ def create_plan(job: Job, inputs: InputProfile, environment: Environment) -> Pla
 
 
 def _list_notes(
-    job: Job, inputs: InputProfile, environment: Environment, prediction: Prediction
+    job: PlannedJob, inputs: InputProfile, environment: Environment, prediction: Prediction
 ) -> list[str]:
     notes = []
     deadline_seconds = job.limits.deadline_seconds
@@ -104,12 +103,8 @@ def _list_notes(
             f"a Lambda vCPU is assumed to need {environment.cpu_time_factor} times the CPU time "
             "of the calibration machine; the prediction has not been checked on AWS"
         )
-    if job.model.type == "torch":
-        notes.append(
-            "model.builder is not run: the module is assumed to cost as much as a default dcn with "
-            f"{job.model.parameter_count or ASSUMED_TORCH_PARAMETER_COUNT:,} parameters "
-            "(model.parameter_count)"
-        )
+    family = load_family(job.model)
+    notes += family.profile_model(job.model, job.training, inputs.summary).assumptions
     if environment.config.faults != "none" or environment.config.rules:
         notes.append("the prediction excludes the faults that [emulator] injects")
     return notes

@@ -5,15 +5,16 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
 
-from scatterfit.config.job import Job
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.job import PlannedJob
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
 from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.models.family import load_family
+from scatterfit.models.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.inputs import PARQUET_IMPORT_SECONDS, InputProfile
-from scatterfit.planner.models import MB, profile_model
 from scatterfit.planner.rows import RowPipeline, estimate_staging
 from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
@@ -60,15 +61,14 @@ class Prediction:
         )
 
 
-def predict_run(job: Job, inputs: InputProfile, environment: Environment) -> Prediction:
+def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment) -> Prediction:
     """Predict the run of a job that has no open setting."""
     return _RunModel(job, inputs, environment).create_prediction()
 
 
 @lru_cache(maxsize=64)
-def _group_rounds(training: TrainingConfig) -> list[tuple[int, float]]:
+def _group_rounds(training: ResolvedTraining) -> list[tuple[int, float]]:
     """Return groups of consecutive rounds: their count and their mean fraction of the input."""
-    assert training.round_count and training.shard_count
     groups = split_evenly(training.round_count, min(training.round_count, MAX_MODELED_ROUND_COUNT))
     sizes = [
         float(sum(end - start for start, end in list_shard_intervals(training, index + 1, 0)))
@@ -78,10 +78,9 @@ def _group_rounds(training: TrainingConfig) -> list[tuple[int, float]]:
 
 
 class _RunModel:
-    def __init__(self, job: Job, inputs: InputProfile, environment: Environment) -> None:
+    def __init__(self, job: PlannedJob, inputs: InputProfile, environment: Environment) -> None:
         shard_count = job.training.shard_count
         workers = job.workers
-        assert shard_count and workers.count and workers.memory_mb
         worker_count = min(workers.count, environment.config.concurrency_quota)
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._job = job
@@ -89,7 +88,9 @@ class _RunModel:
         self._grid = create_grid(shard_count)
         self._fleet = FleetModel(environment, self._limits, self._grid)
         self._budget = plan_memory_budget(job, self._fleet.worker_shard_count, workers.memory_mb)
-        self._model = model = profile_model(job, inputs.summary, environment.has_cuda_libraries)
+        self._model = model = load_family(job.model).profile_model(
+            job.model, job.training, inputs.summary, environment.has_cuda_libraries
+        )
         self._rounds = _group_rounds(job.training)
         self._max_fraction = max(fraction for _, fraction in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from scatterfit.core.grid import Grid
 from scatterfit.data.staging.shards import BYTES_PER_LIFETIME_SECOND, PART_SIZE
+from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
-from scatterfit.planner.models import ModelProfile
 from scatterfit.planner.steps import FleetModel
 from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
@@ -74,8 +74,8 @@ def estimate_payloads(
         reported_count=reported_count,
         summed_count=summed_count,
         changed_count=changed_count,
-        contribution_bytes=reported_count * model.report_size + model.dense_bytes,
-        partial_sum_bytes=(summed_count * model.report_size + model.dense_bytes)
+        contribution_bytes=reported_count * model.update_size + model.dense_bytes,
+        partial_sum_bytes=(summed_count * model.update_size + model.dense_bytes)
         * grid.is_two_level,
         delta_bytes=delta_bytes,
         version_bytes=hash_bucket_count * model.version_size + 2 * model.dense_bytes + delta_bytes,
@@ -102,7 +102,7 @@ def estimate_peak_bytes(
     replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
     # A merge overwrites its slice. It copies one that also has dense parameters.
     copy_count = min(count, budget.cached_count + concurrent_count)
-    copy_count += concurrent_count * (model.dense_bytes > 0)
+    copy_count += concurrent_count * model.has_dense_parameters
     slice_bytes = (payloads.version_bytes - payloads.delta_bytes) / fleet.shard_count * copy_count
     training_bytes = payloads.touched_count * model.touched_size + payloads.contribution_bytes
     merge_bytes = concurrent_count * payloads.contribution_bytes + payloads.delta_bytes

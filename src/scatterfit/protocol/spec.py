@@ -2,7 +2,7 @@
 
 import msgspec
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import PlannedJob
 from scatterfit.core.model import LAYOUT_VERSION
 
 
@@ -14,7 +14,7 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     layout_version: int = 1
     """The meaning of the stored slices. Whoever reads the model must match it."""
     buckets: tuple[str, ...]
-    job: Job
+    job: PlannedJob
     """The job with every default filled in."""
     shard_count: int
     round_count: int

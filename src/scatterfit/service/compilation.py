@@ -10,7 +10,8 @@ import sys
 
 import msgspec
 
-from scatterfit.config.model import TORCH_TYPES, ModelConfig
+from scatterfit.config.model import ModelConfig
+from scatterfit.models.family import load_family
 
 _processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -18,9 +19,9 @@ _processes: dict[str, subprocess.Popen[bytes]] = {}
 def start_compilation(model: ModelConfig) -> None:
     """Start filling the kernel cache, at most once per process and model type.
 
-    PyTorch models are left out, because their import in the child would delay every later run.
+    A family with a slow import, such as that of PyTorch, would delay every later run in the child.
     """
-    if model.type in _processes or model.type in TORCH_TYPES:
+    if model.type in _processes or not load_family(model).has_fast_import:
         return
     command = [sys.executable, "-P", "-m", __name__, model.type]
     _processes[model.type] = subprocess.Popen(

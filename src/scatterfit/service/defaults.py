@@ -4,16 +4,16 @@ import asyncio
 import logging
 from functools import partial
 
-from scatterfit.config.job import Job
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job, PlannedJob, ResolvedJob
+from scatterfit.config.section import extend_section
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.rereading import retry_damaged_reads
-from scatterfit.planner.choice import (
-    apply_shard_count,
-    choose_shard_count,
-    choose_workers,
-)
+from scatterfit.models.defaults import choose_shard_count, resolve_model
+from scatterfit.planner.choice import choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
 from scatterfit.planner.skew import measure_skew
@@ -24,18 +24,21 @@ from scatterfit.storage.client import StoreClient
 _logger = logging.getLogger(__name__)
 
 
-def resolve_computation(job: Job, train: Dataset) -> Job:
+def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
     """Return `job` with no open setting in `[model]` and `[training]`.
 
     These never depend on `[workers]`, the holdout, the platform or this machine.
     """
-    profile = profile_inputs(Inputs(train, None))
-    shard_count = job.training.shard_count or choose_shard_count(job, profile)
-    return apply_shard_count(job, shard_count, train.summary)
+    shard_count = job.training.shard_count or choose_shard_count(
+        job, train.summary, train.needs_staging
+    )
+    training = replace(job.training, shard_count=shard_count)
+    model, training = resolve_model(job.model, training, train.summary)
+    return extend_section(job, ResolvedJob, model=model, training=training)
 
 
-def log_unused_workers(worker_count: int | None, shard_count: int | None) -> None:
-    if worker_count and shard_count and worker_count > shard_count:
+def log_unused_workers(worker_count: int | None, shard_count: int) -> None:
+    if worker_count and worker_count > shard_count:
         _logger.warning(
             f"note: workers.count is {worker_count}, but only {shard_count} will run, one for each "
             "shard. training.shard_count changes the model, so it never follows workers.count: "
@@ -45,7 +48,7 @@ def log_unused_workers(worker_count: int | None, shard_count: int | None) -> Non
 
 async def resolve_job(
     job: Job, inputs: Inputs, client: StoreClient | None, environment: Environment
-) -> tuple[Job, InputProfile]:
+) -> tuple[PlannedJob, InputProfile]:
     """Return `job` with no open setting, and the description of its input after a sample."""
     job = resolve_computation(job, inputs.train)
     log_unused_workers(job.workers.count, job.training.shard_count)

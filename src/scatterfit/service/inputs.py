@@ -20,7 +20,7 @@ from scatterfit.data.schema import HEADER_READ_SIZE
 from scatterfit.errors import (
     InvalidJobError,
 )
-from scatterfit.models.row_options import get_row_options
+from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
 from scatterfit.service.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
@@ -64,9 +64,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def summarize_history(
-    history: tuple[Statistics, ...], training: TrainingConfig, state: State, exit_status: int = 0
+    history: tuple[Statistics, ...], training: ResolvedTraining, state: State, exit_status: int = 0
 ) -> RunResult:
-    assert training.round_count
     totals = sum_first_epoch(history, training)
     return RunResult(
         state=state,

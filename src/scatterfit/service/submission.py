@@ -5,7 +5,7 @@ import time
 
 import msgspec
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import PlannedJob
 from scatterfit.core.billing import compute_cost
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
@@ -26,12 +26,11 @@ LONG_STAGING_BYTES = 200 << 20
 """Staging a file of this size takes longer than starting the other workers afterwards."""
 
 
-def create_run_id(job: Job) -> str:
+def create_run_id(job: PlannedJob) -> str:
     return f"{job.name}-{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
 
 
-def create_spec(run_id: str, job: Job, inputs: Inputs, buckets: tuple[str, ...]) -> RunSpec:
-    assert job.training.shard_count and job.training.round_count
+def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str, ...]) -> RunSpec:
     staged_sizes = [
         unit.size for dataset in inputs.list_datasets() for unit in dataset.list_staging_units()
     ]

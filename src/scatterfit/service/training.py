@@ -147,7 +147,6 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     job, profile = await resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
-    assert job.workers.memory_mb
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
     if connection.platform.shares_client_disk:

@@ -2,11 +2,10 @@
 
 from typing import NamedTuple
 
-from scatterfit.config.job import Job
-from scatterfit.config.model import TORCH_TYPES
+from scatterfit.config.job import ResolvedJob
 from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
 from scatterfit.core.grid import create_grid
-from scatterfit.models.fm.shape import LINEAR_SHAPE, ROW_SHAPES
+from scatterfit.models.family import load_family
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES
 
 STEP_CONCURRENCY = 8
@@ -32,7 +31,7 @@ class MemoryBudget(NamedTuple):
     """The number of slices that are kept for the next round. The others are downloaded again."""
 
 
-def plan_memory_budget(job: Job, owned_count: int, memory_mb: int) -> MemoryBudget:
+def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> MemoryBudget:
     """Return the budget of a worker that owns `owned_count` slices of a resolved `job`.
 
     The larger prefetch buffer of two levels gets only what the slices leave of their share of the
@@ -53,30 +52,21 @@ def plan_memory_budget(job: Job, owned_count: int, memory_mb: int) -> MemoryBudg
     return MemoryBudget(prefetch_bytes, merge_count, cached_count)
 
 
-def _plan_prefetch(job: Job, spare_bytes: int, memory_mb: int) -> int:
+def _plan_prefetch(job: ResolvedJob, spare_bytes: int, memory_mb: int) -> int:
     one_level_bytes, two_level_bytes = (
         min(memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND))
         for seconds in (ONE_LEVEL_BARRIER_SECONDS, TWO_LEVEL_BARRIER_SECONDS)
     )
-    is_two_level = create_grid(job.training.shard_count or 1).is_two_level
+    is_two_level = create_grid(job.training.shard_count).is_two_level
     max_bytes = two_level_bytes if is_two_level else one_level_bytes
     return min(max_bytes, max(one_level_bytes + spare_bytes, MAX_PENDING_BYTES))
 
 
-def estimate_model_sizes(job: Job) -> tuple[int, int, int]:
-    """Return the bytes of the replica, of a slice, and of the rest of a merge.
-
-    A PyTorch model counts as a linear one, and its merge also copies the slice.
-    """
-    shape = ROW_SHAPES.get(job.model.type, LINEAR_SHAPE)
-    shard_count = job.training.shard_count or 1
-    row_count = (job.model.parameter_count or 0) // shape.parameter_count
-    is_merged = shard_count > 1
-    is_quantized = is_merged and job.training.encoding == "quantized"
-    # A slice has the values and the momentum. If it is quantized, it also has the residuals.
-    column_count = shape.value_count * (1 + is_quantized) + shape.parameter_count * is_merged
-    slice_bytes = row_count * column_count * (2 if is_quantized else 4) // shard_count
-    factor = QUANTIZED_MERGE_FACTOR if is_quantized else FLOAT32_MERGE_FACTOR
-    factor += job.model.type in TORCH_TYPES
-    replica_bytes = 4 * row_count * shape.get_column_count(is_quantized, not is_merged)
+def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:
+    """Return the bytes of the replica, of a slice, and of the rest of a merge."""
+    sizes = load_family(job.model).estimate_sizes(job.model, job.training)
+    slice_bytes = sizes.hash_bucket_count * sizes.version_size // job.training.shard_count
+    factor = QUANTIZED_MERGE_FACTOR if sizes.is_quantized else FLOAT32_MERGE_FACTOR
+    factor += sizes.has_dense_parameters
+    replica_bytes = sizes.hash_bucket_count * sizes.resident_size
     return replica_bytes, max(1, slice_bytes), max(1, int(factor * slice_bytes))

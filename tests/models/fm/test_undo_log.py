@@ -12,10 +12,10 @@ from scatterfit.exchange.stored_matrix import round_to_bfloat16
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.factory import create_model
 from scatterfit.models.fm import undo_log
+from scatterfit.models.fm.gauss_newton import GaussNewtonRule
 from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.fm.step_sizes import derive_step_settings
 from scatterfit.models.fm.training import train_batch
-from scatterfit.models.merge.gauss_newton import GaussNewtonRule
 from tests.models.helpers import SUMMARY, generate_batch, resolve_configs, split_batch
 
 ROW_COUNT = 1000

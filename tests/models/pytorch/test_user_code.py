@@ -36,10 +36,10 @@ def test_missing_module_is_not_a_final_error(tmp_path):
     ("model", "message"),
     [
         ({"type": "torch"}, "requires builder"),
-        ({"builder": "a:b"}, "requires builder"),
+        ({"builder": "a:b"}, "model.builder requires model.type 'torch'"),
         ({"type": "torch", "builder": "model.py"}, "model.builder"),
         ({"type": "torch", "builder": "a:b", "arguments": {"x": float("inf")}}, "finite"),
-        ({"type": "dcn", "task": "regression"}, "require type 'torch'"),
+        ({"type": "dcn", "task": "regression"}, "model.task requires model.type 'torch'"),
         ({"arguments": {"x": 1}}, "arguments require"),
         ({"type": "dcn", "arguments": {"depth": 1}}, "unknown key `depth`"),
         ({"type": "dcn", "parameter_count": 7}, "requires 8 to"),

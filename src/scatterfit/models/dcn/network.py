@@ -8,7 +8,7 @@ from torch import Tensor, nn
 
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.fm.initialization import compute_bias
-from scatterfit.models.pytorch.defaults import DcnArguments
+from scatterfit.models.pytorch.family import LayerSizes
 
 MAX_INITIAL_EMBEDDING = 0.01
 INITIAL_LINEAR_WEIGHT = 0.4
@@ -40,7 +40,7 @@ class CrossLayer(nn.Module):
 class DeepCrossNetwork(nn.Module):
     """Cross layers and a multilayer perceptron, side by side on one embedding table."""
 
-    def __init__(self, embeddings: Tensor, field_count: int, sizes: DcnArguments) -> None:
+    def __init__(self, embeddings: Tensor, field_count: int, sizes: LayerSizes) -> None:
         super().__init__()
         width = field_count * sizes.embedding_width
         self.embedding = nn.Embedding(len(embeddings), sizes.embedding_width, _weight=embeddings)
@@ -86,7 +86,7 @@ def build_dcn(
     summary: InputSummary, parameter_count: int, **arguments: Any
 ) -> tuple[nn.Module, nn.Module]:
     """Return a network whose embedding table has `parameter_count` values, and its loss."""
-    sizes = DcnArguments(**arguments)
+    sizes = LayerSizes(**arguments)
     shape = (parameter_count // sizes.embedding_width, sizes.embedding_width)
     # Scaled integers have the same bits on every CPU, so the initial table is never transferred.
     levels = np.random.default_rng(torch.initial_seed()).integers(-128, 128, shape, np.int8)

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_log
@@ -22,7 +22,7 @@ MIN_EXCESS_LOSS = 20
 
 
 def check_progressive_loss(
-    history: Sequence[Statistics], training: TrainingConfig, bias: float
+    history: Sequence[Statistics], training: ResolvedTraining, bias: float
 ) -> None:
     """Raise `ModelError` if the loss of all rounds so far is far above the constant's."""
     if training.divergence_check_fraction:

@@ -1,12 +1,11 @@
 """A full copy of a hashed model."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Statistics, sum_statistics
 from scatterfit.core.rows import RowBatch
@@ -14,9 +13,9 @@ from scatterfit.exchange.partition import TablePartition, split_into_blocks
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.models.fm.divergence import check_final_loss, check_progressive_loss
-from scatterfit.models.fm.initialization import initialize_values
 from scatterfit.models.fm.lazy_table import LazyTable
 from scatterfit.models.fm.logits import compute_logits
+from scatterfit.models.fm.merge_rule import MergeRule
 from scatterfit.models.fm.shape import RowShape
 from scatterfit.models.fm.step_sizes import StepSettings, derive_shard_settings
 from scatterfit.models.fm.training import train_batch
@@ -29,7 +28,6 @@ from scatterfit.models.fm.undo_log import (
     undo_changes,
     undo_remaining_changes,
 )
-from scatterfit.models.merge.rule import MergeRule
 from scatterfit.models.metrics import evaluate_logits, sum_losses
 
 RESTORED_BLOCK_ROW_COUNT = 2**15
@@ -42,9 +40,10 @@ class HashedSpec:
     shape: RowShape
     partition: TablePartition
     step_settings: StepSettings
-    training: TrainingConfig
+    training: ResolvedTraining
     rule: MergeRule
     exchange: TableExchange
+    initialize_rows: Callable[[Floats, Indices | range], None]
 
 
 class HashedLearner:
@@ -57,15 +56,7 @@ class HashedLearner:
         is_sequential = spec.step_settings.is_sequential
         column_count = spec.shape.get_column_count(is_bfloat16, is_sequential)
         is_inline = is_bfloat16 and not is_sequential
-        self._table = LazyTable(
-            (spec.partition.row_count, column_count),
-            partial(
-                initialize_values,
-                shape=spec.shape,
-                seed=spec.training.seed,
-                is_bfloat16=is_bfloat16,
-            ),
-        )
+        self._table = LazyTable((spec.partition.row_count, column_count), spec.initialize_rows)
         self._log = create_undo_log(self._table.rows, spec.shape, is_inline)
 
     @property

@@ -6,10 +6,11 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.rows import InputSummary
 from scatterfit.kernels.decorators import inline_kernel
 from scatterfit.models.fm.initialization import compute_bias
+from scatterfit.models.fm.settings import FmSettings
 
 AMPLIFICATION_PER_SHARD = 0.7
 MAX_LINEAR_RESPONSE = 0.5
@@ -50,9 +51,9 @@ def compute_inverse_step(size: StepSize, accumulator: Any) -> Any:
     return np.sqrt(size.scale * accumulator + size.offset)
 
 
-def derive_step_settings(training: TrainingConfig, summary: InputSummary) -> StepSettings:
+def derive_step_settings(training: ResolvedTraining, summary: InputSummary) -> StepSettings:
     """Return the settings for a resolved `training` table."""
-    assert training.shard_count and training.linear_learning_rate and training.factor_learning_rate
+    rates = FmSettings.read(training)
     is_sequential = training.shard_count == 1
     amplification = max(1.0, AMPLIFICATION_PER_SHARD * training.shard_count)
     row_curvature = summary.field_count * compute_sampled_curvature(training, summary)
@@ -69,9 +70,9 @@ def derive_step_settings(training: TrainingConfig, summary: InputSummary) -> Ste
         bias=np.float32(compute_bias(summary.positive_rate)),
         is_sequential=is_sequential,
         amplification=np.float32(amplification),
-        linear=derive_size(training.linear_learning_rate, LINEAR_PRIOR, MAX_LINEAR_RESPONSE),
+        linear=derive_size(rates.linear_learning_rate, LINEAR_PRIOR, MAX_LINEAR_RESPONSE),
         factor=derive_size(
-            training.factor_learning_rate, compute_factor_prior(summary), MAX_FACTOR_RESPONSE
+            rates.factor_learning_rate, compute_factor_prior(summary), MAX_FACTOR_RESPONSE
         ),
         l2_regularization=np.float32(training.l2_regularization),
         negative_rate=float(training.negative_sampling_rate),
@@ -91,7 +92,7 @@ def compute_factor_prior(summary: InputSummary) -> float:
     return FACTOR_PRIOR_TIMES_FIELD_COUNT / summary.field_count
 
 
-def compute_sampled_curvature(training: TrainingConfig, summary: InputSummary) -> float:
+def compute_sampled_curvature(training: ResolvedTraining, summary: InputSummary) -> float:
     """Return the curvature of the loss at the click rate of the sampled rows."""
     rate = summary.positive_rate
     rate /= rate + (1 - rate) * training.negative_sampling_rate

@@ -1,1 +1,1 @@
-"""The rules that combine the local updates of all shards."""
+"""The part of the merge rule that follows from a job and its history, for any row layout."""

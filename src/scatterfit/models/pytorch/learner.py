@@ -9,7 +9,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import LOSS_SCALE, Statistics
 from scatterfit.core.rows import RowBatch
@@ -18,6 +18,7 @@ from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.pytorch.batches import iterate_minibatches
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
+from scatterfit.models.pytorch.family import NetworkSettings
 from scatterfit.models.pytorch.network import (
     Network,
     configure_torch,
@@ -41,7 +42,9 @@ MAX_SCALED_LOSS_SUM = 2**62
 class TorchSpec:
     """What all learners of a model share."""
 
-    training: TrainingConfig
+    training: ResolvedTraining
+    settings: NetworkSettings
+    draws_random_numbers: bool
     layout: TensorGroups
     tables: Sequence[EmbeddingExchange]
     vectors: Sequence[DenseExchange]
@@ -100,8 +103,8 @@ class TorchLearner:
         return self._network.export_tensors()
 
     def _seed_task(self, round_index: int, shard_index: int) -> AbstractContextManager[None]:
-        """Type `dcn` draws no random numbers, so its replicas can train in parallel threads."""
-        if self._network.config.type == "dcn":
+        """The replicas of a module that draws no random numbers can train in parallel threads."""
+        if not self._spec.draws_random_numbers:
             return nullcontext()
         return seed_random_state(self._spec.training.seed, 1 + round_index, shard_index)
 
@@ -118,16 +121,15 @@ class TorchLearner:
         self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, finished_round_count: int
     ) -> Statistics:
         training = self._spec.training
-        assert training.batch_size and training.dense_learning_rate
-        assert training.round_count and training.shard_count
+        settings = self._spec.settings
         decay = 1 - finished_round_count / training.round_count
-        learning_rate = training.dense_learning_rate * decay
+        learning_rate = settings.dense_learning_rate * decay
         row_count = 0
         positive_count = 0
         loss_sum = 0.0
         with translate_errors("training the module"):
             self._network.module.train()
-        for batch in iterate_minibatches(batches, training.batch_size):
+        for batch in iterate_minibatches(batches, settings.batch_size):
             with translate_errors("training the module"):
                 loss_sum += len(batch.labels) * self._take_step(batch, optimizer, learning_rate)
             row_count += len(batch.labels)
@@ -138,8 +140,7 @@ class TorchLearner:
 
     def _take_step(self, batch: RowBatch, optimizer: DenseOptimizer, learning_rate: float) -> float:
         """Return the mean loss before the step."""
-        embedding_learning_rate = self._spec.training.embedding_learning_rate
-        assert embedding_learning_rate
+        embedding_learning_rate = self._spec.settings.embedding_learning_rate
         loss = self._network.compute_loss(batch)
         inputs = [*self._embeddings, *self._parameters]
         gradients = torch.autograd.grad(loss, inputs, allow_unused=True)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
@@ -10,28 +10,33 @@ from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.models.composite import CompositeModel
 from scatterfit.models.metrics import compute_reliability
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
+from scatterfit.models.pytorch.family import NetworkSettings
 from scatterfit.models.pytorch.learner import TorchLearner, TorchSpec
 from scatterfit.models.pytorch.network import create_network_factory
 from scatterfit.models.pytorch.settings import derive_embedding_settings, derive_outer_step
 from scatterfit.models.pytorch.tasks import TASKS
 from scatterfit.models.pytorch.tensor_groups import get_tensor, prepare_module, read_tensors
-from scatterfit.models.pytorch.user_code import translate_errors
+from scatterfit.models.pytorch.user_code import ModuleSource, translate_errors
 
 
 def create_torch_model(
-    model: ModelConfig, training: TrainingConfig, summary: InputSummary, grid: Grid
+    source: ModuleSource,
+    model: ModelConfig,
+    training: ResolvedTraining,
+    summary: InputSummary,
+    grid: Grid,
 ) -> CompositeModel:
     """Build the module once for its layout and version 0. Each replica builds it again."""
-    build_network = create_network_factory(model, summary, training.seed)
+    build_network = create_network_factory(source, model, summary, training.seed)
     module = build_network().module
     with translate_errors("reading the module's tensors"):
         layout = prepare_module(module)
         weights = [get_tensor(module, name).detach().numpy() for name in layout.tables]
         groups = [(name, read_tensors(module, names)) for name, names in layout.list_dense_groups()]
-    encoding = EncodingSettings(training.encoding == "quantized" and grid.shard_count > 1)
+    encoding = EncodingSettings(training.is_quantized)
     settings = derive_embedding_settings(training)
     tables = [
-        EmbeddingExchange(values, settings, encoding, grid, model.type == "dcn")
+        EmbeddingExchange(values, settings, encoding, grid, source.has_portable_tables)
         for values in weights
     ]
     (name, parameters), *constant_groups = groups
@@ -41,7 +46,14 @@ def create_torch_model(
         DenseExchange(name, parameters, derive_outer_step(training), grid),
         *(DenseExchange(name, values, OuterStep(), grid) for name, values in constant_groups),
     ]
-    spec = TorchSpec(training, layout, tables, vectors)
+    spec = TorchSpec(
+        training,
+        NetworkSettings.read(training),
+        source.draws_random_numbers,
+        layout,
+        tables,
+        vectors,
+    )
     return CompositeModel(
         exchanges=[*tables, *vectors],
         create_learner=lambda: TorchLearner(spec, build_network()),

@@ -5,7 +5,6 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,10 +16,9 @@ from scatterfit.config.model import ModelConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.dcn.network import build_dcn
 from scatterfit.models.pytorch.batches import iterate_minibatches
 from scatterfit.models.pytorch.tasks import TASKS, convert_class_labels
-from scatterfit.models.pytorch.user_code import import_builder, translate_errors
+from scatterfit.models.pytorch.user_code import ModuleSource, translate_errors
 
 INFERENCE_BATCH_SIZE = 512
 
@@ -120,17 +118,14 @@ class Network:
 
 
 def create_network_factory(
-    config: ModelConfig, summary: InputSummary, seed: int
+    source: ModuleSource, config: ModelConfig, summary: InputSummary, seed: int
 ) -> Callable[[], Network]:
-    """Import the builder, and return a function that builds version 0."""
-    builder: Callable[..., Any] = partial(build_dcn, parameter_count=config.parameter_count or 0)
-    if config.builder is not None:
-        builder = import_builder(config.builder, config.import_directory)
+    """Return a function that builds version 0."""
 
     def build_network() -> Network:
         configure_torch()
         with seed_random_state(seed), translate_errors("building the module"):
-            match builder(summary, **config.arguments):
+            match source.builder(summary, **config.arguments):
                 case (nn.Module() as module, loss) if callable(loss):
                     return Network(module, loss, config)
         raise ModelError(f"model.builder {config.builder!r} must return (nn.Module, loss function)")
@@ -139,10 +134,14 @@ def create_network_factory(
 
 
 def load_network(
-    config: ModelConfig, summary: InputSummary, seed: int, tensors: dict[str, NDArray[Any]]
+    source: ModuleSource,
+    config: ModelConfig,
+    summary: InputSummary,
+    seed: int,
+    tensors: dict[str, NDArray[Any]],
 ) -> Network:
     """Build the module and load the `state_dict` `tensors` into it, in evaluation mode."""
-    network = create_network_factory(config, summary, seed)()
+    network = create_network_factory(source, config, summary, seed)()
     with translate_errors("loading the state_dict"):
         state = {name: torch.from_numpy(array) for name, array in tensors.items()}
         network.module.load_state_dict(state)

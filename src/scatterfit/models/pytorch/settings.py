@@ -1,8 +1,9 @@
 """The merge settings that follow from a job. journal/deep-model-merge.md has the evidence."""
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.exchange.dense import OuterStep
 from scatterfit.models.pytorch.embedding_rule import EmbeddingSettings
+from scatterfit.models.pytorch.family import NetworkSettings
 
 EMBEDDING_MOMENTUM = 0.75
 DENSE_MOMENTUM = 0.6
@@ -15,22 +16,20 @@ MAX_SCALE_RATIO = 3.2
 INITIAL_ACCUMULATOR = 0.1
 
 
-def derive_embedding_settings(training: TrainingConfig) -> EmbeddingSettings:
-    assert training.shard_count and training.embedding_learning_rate
+def derive_embedding_settings(training: ResolvedTraining) -> EmbeddingSettings:
     return EmbeddingSettings(
-        convergence_rate=CONVERGENCE_RATE * training.embedding_learning_rate,
+        convergence_rate=CONVERGENCE_RATE * NetworkSettings.read(training).embedding_learning_rate,
         momentum=_limit_momentum(EMBEDDING_MOMENTUM, training),
         max_scale=min(1.0, MAX_SCALE_RATIO / training.shard_count),
         initial_accumulator=INITIAL_ACCUMULATOR,
     )
 
 
-def derive_outer_step(training: TrainingConfig) -> OuterStep:
+def derive_outer_step(training: ResolvedTraining) -> OuterStep:
     return OuterStep(momentum=_limit_momentum(DENSE_MOMENTUM, training))
 
 
-def _limit_momentum(momentum: float, training: TrainingConfig) -> float:
+def _limit_momentum(momentum: float, training: ResolvedTraining) -> float:
     """Momentum makes up for the progress that averaging loses, so one shard gets none."""
-    assert training.shard_count and training.round_count
     limit = max(0.0, 1 - SETTLING_ROUND_COUNT / training.round_count)
     return min(momentum * (1 - 1 / training.shard_count), limit)

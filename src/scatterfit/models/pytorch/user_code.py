@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
 
@@ -16,6 +16,16 @@ MAX_TRACEBACK_LENGTH = 8000
 
 _added_directories: dict[str, frozenset[str]] = {}
 """The entry that was added to `sys.path`, with the modules that were imported before it."""
+
+
+class ModuleSource(NamedTuple):
+    """A builder, and what is known about its module."""
+
+    builder: Callable[..., Any]
+    has_portable_tables: bool = False
+    """Whether the initial embedding tables have the same bits on every CPU."""
+    draws_random_numbers: bool = True
+    """Whether training uses the global generators, which one thread at a time may do."""
 
 
 def check_torch_installed() -> None:

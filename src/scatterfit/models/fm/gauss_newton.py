@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Statistics
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import list_round_positions
@@ -22,6 +22,7 @@ from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.kernels.vector import fill_vector, get_lane
 from scatterfit.models.fm.logits import load_parameters, store_parameters
+from scatterfit.models.fm.settings import FmSettings
 from scatterfit.models.fm.shape import FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.fm.step_sizes import (
     LINEAR_PRIOR,
@@ -58,9 +59,12 @@ class GaussNewtonRule:
     """A local update has each distance times its curvature, the curvatures, a sampling weight."""
 
     def __init__(
-        self, shape: RowShape, training: TrainingConfig, summary: InputSummary, steps: StepSettings
+        self,
+        shape: RowShape,
+        training: ResolvedTraining,
+        summary: InputSummary,
+        steps: StepSettings,
     ) -> None:
-        assert training.round_count
         self.update_encodings = shape.value_encodings
         self.squared_error_column: int | None = shape.value_count
         self.state_column_count = shape.parameter_count
@@ -94,10 +98,10 @@ class GaussNewtonRule:
 
 
 def _derive_group_settings(
-    training: TrainingConfig, summary: InputSummary, click_weights: ClickCountWeights
+    training: ResolvedTraining, summary: InputSummary, click_weights: ClickCountWeights
 ) -> tuple[GroupSettings, GroupSettings]:
     """Return the settings of the linear weights and of the factors."""
-    assert training.linear_learning_rate and training.factor_learning_rate
+    rates = FmSettings.read(training)
     interpolate = click_weights.interpolate
     field_count = summary.field_count
     root = math.sqrt(field_count)
@@ -106,7 +110,7 @@ def _derive_group_settings(
     cube = ratio * ratio * ratio
     linear = GroupSettings(
         collinearity=interpolate(0.21, 0.226, 0.35) * field_count,
-        learning_rate=interpolate(1.16 * ratio, 1.16 * ratio, 0.8) * training.linear_learning_rate,
+        learning_rate=interpolate(1.16 * ratio, 1.16 * ratio, 0.8) * rates.linear_learning_rate,
         prior=LINEAR_PRIOR,
         precision=interpolate(0.36, 0.41, 0.0) * field_count,
         momentum=interpolate(0.16, 0.12, 0.2),
@@ -115,7 +119,7 @@ def _derive_group_settings(
     )
     factor = GroupSettings(
         collinearity=interpolate(0.66, 0.6, 0.6) * field_count,
-        learning_rate=interpolate(1.3 * cube, 0.85 * cube, 0.8) * training.factor_learning_rate,
+        learning_rate=interpolate(1.3 * cube, 0.85 * cube, 0.8) * rates.factor_learning_rate,
         prior=compute_factor_prior(summary),
         precision=0.0,
         momentum=interpolate(0.07, 0.21, 0.25),

@@ -1,0 +1,101 @@
+"""The keys and defaults of types `fm` and `linear`. Imports no kernel."""
+
+import math
+
+from msgspec.structs import replace
+
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, resolve_training
+from scatterfit.config.model_types import TypeSettings
+from scatterfit.core.rows import InputSummary
+from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.models.defaults import resolve_parameter_count
+
+MIN_DEFAULT_HASH_BUCKET_COUNT = 4096
+MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
+FEATURES_PER_HASH_BUCKET = 4
+ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
+"""Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
+SEQUENTIAL_ROUND_COUNT = 12
+COMMITTED_PARAMETERS_PER_ROW = 10
+MIN_COMMITTED_PARAMETER_COUNT = 60_000_000
+"""One shard's rounds are only checkpoints. These limit the parameters that an epoch commits."""
+MIN_ROWS_PER_CONTRIBUTION = 600
+MIN_DEFAULT_ROUND_COUNT = 6
+MAX_ROUND_COUNT = 1000
+MIN_CHECK_ROW_COUNT = 20_000
+MAX_CHECK_ROW_COUNT = 100_000
+CHECK_POSITIVE_COUNT = 200
+SAMPLING_THRESHOLD = 0.5
+"""As a multiple of the labels' standard deviation."""
+DELTA_ROW_FRACTION = 0.2
+MIN_SPARSIFIED_ROW_COUNT = 2**17
+"""Up to this many hash buckets, payloads are small: no row is omitted and values are float32."""
+
+
+class LinearSettings(TypeSettings, frozen=True):
+    linear_learning_rate: float
+    l2_regularization: float
+    negative_sampling_rate: float
+    divergence_check_fraction: float
+
+
+class FmSettings(LinearSettings, frozen=True):
+    """A resolved `linear` job has these values too, since both types share their kernels."""
+
+    factor_learning_rate: float
+
+
+def resolve_hashed_defaults(
+    model: ModelConfig,
+    training: TrainingConfig,
+    summary: InputSummary,
+    shard_count: int,
+    width: int,
+) -> tuple[ModelConfig, ResolvedTraining]:
+    """Like `ModelFamily.resolve_defaults`, for `width` parameters per hash bucket."""
+    count = summary.row_count * summary.field_count // FEATURES_PER_HASH_BUCKET
+    count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
+    parameter_count = resolve_parameter_count(model, width, width * count)
+    epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
+    # With fewer fields, each one explains more of the logit and needs larger steps.
+    root = math.sqrt(summary.field_count)
+    return replace(model, parameter_count=parameter_count), resolve_training(
+        training,
+        shard_count=shard_count,
+        round_count=min(epoch_round_count * training.epoch_count, MAX_ROUND_COUNT),
+        linear_learning_rate=round(0.33 / root, 4),
+        factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
+        schedule="equal" if shard_count == 1 else "strided",
+        divergence_check_fraction=_choose_check_fraction(summary),
+    )
+
+
+def _choose_check_fraction(summary: InputSummary) -> float:
+    row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
+    row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)
+    return min(1.0, row_count / max(summary.row_count, 1))
+
+
+def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:
+    """Return the rounds of one epoch."""
+    if shard_count == 1:
+        limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, MIN_COMMITTED_PARAMETER_COUNT)
+        return min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
+    shard_row_count = row_count // shard_count
+    count = next(count for minimum, count in ROUND_COUNTS if shard_row_count >= minimum)
+    return min(count, max(shard_row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
+
+
+def derive_encoding_settings(
+    training: ResolvedTraining, summary: InputSummary, row_count: int
+) -> EncodingSettings:
+    """Return the settings for a table of `row_count` rows."""
+    if row_count <= MIN_SPARSIFIED_ROW_COUNT:
+        return EncodingSettings(training.is_quantized)
+    label_deviation = math.sqrt(summary.positive_rate * (1 - summary.positive_rate))
+    return EncodingSettings(
+        training.is_quantized,
+        has_bfloat16_values=True,
+        sampling_threshold=SAMPLING_THRESHOLD * label_deviation,
+        delta_row_fraction=max(DELTA_ROW_FRACTION, MIN_SPARSIFIED_ROW_COUNT / row_count),
+    )

@@ -1,0 +1,67 @@
+"""What a model family tells the worker's budget and the planner."""
+
+from dataclasses import dataclass
+
+from scatterfit.exchange.columns import EncodingSettings
+
+MB = 2**20
+
+
+@dataclass(frozen=True)
+class ModelSizes:
+    """One sparse table. These sizes do not depend on the input."""
+
+    hash_bucket_count: int
+    value_count: int
+    """The float32 values of a hash bucket in a version."""
+    state_count: int
+    """The values of a hash bucket that only its owner keeps, without residuals."""
+    resident_size: int
+    """A worker's bytes per hash bucket."""
+    is_quantized: bool = False
+    is_bfloat16: bool = False
+    """Whether a version stores its values as bfloat16."""
+    has_dense_parameters: bool = False
+    """If so, a merge copies its slice instead of overwriting it."""
+
+    @property
+    def stored_value_size(self) -> int:
+        return self.value_count * (2 if self.is_bfloat16 else 4)
+
+    @property
+    def version_size(self) -> int:
+        """The stored bytes of one hash bucket: its values and its owner's state."""
+        if self.is_quantized:
+            return self.stored_value_size + 2 * (self.value_count + self.state_count)
+        return self.stored_value_size + 4 * self.state_count
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelProfile(ModelSizes):
+    """The sizes with the payloads and times. Times are measured on the calibration machine."""
+
+    update_count: int
+    """The values of a hash bucket in a local update."""
+    quantized_update_size: int
+    quantized_delta_size: int
+    touched_size: int
+    """A worker's bytes per hash bucket that a task touches."""
+    encoding: EncodingSettings
+    train_seconds_per_row: float
+    evaluation_seconds_per_row: float
+    import_seconds: float = 0.45
+    runtime_bytes: int = 175 * MB
+    dense_bytes: int = 0
+    task_overhead_seconds: float = 0.0
+    """To copy the version into a module, before every task."""
+    assumptions: tuple[str, ...] = ()
+    """Notes for the plan."""
+
+    @property
+    def update_size(self) -> int:
+        """The bytes of one entry of a contribution or a partial sum, with its index."""
+        return 1 + (self.quantized_update_size if self.is_quantized else 4 * self.update_count)
+
+    @property
+    def delta_size(self) -> int:
+        return 1 + (self.quantized_delta_size if self.is_quantized else 4 * self.value_count)
