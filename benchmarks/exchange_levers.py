@@ -23,10 +23,10 @@ LEVERS = {
     "striping": ("--buckets 1", {}),
     "hedging": ("", {"storage.hedging.MAX_HEDGE_BURST": 0}),
     "fixed-slots": ("", {"protocol.outputs._add_margin": lambda size: 0}),
-    "probe": ("", {"worker.waiting.MIN_PROBE_SECONDS": math.inf}),
-    "predicted-attempt": ("", {"worker.waiting.FIRST_ATTEMPT_FACTOR": 0}),
-    "prefetch": ("", {"worker.round.PREFETCHED_ROUND_COUNT": 0}),
-    "launch-tree": ("", {"worker.launch.MAX_DIRECT_INVOCATION_COUNT": math.inf}),
+    "probe": ("", {"worker.rounds.waiting.MIN_PROBE_SECONDS": math.inf}),
+    "predicted-attempt": ("", {"worker.rounds.waiting.FIRST_ATTEMPT_FACTOR": 0}),
+    "prefetch": ("", {"worker.rounds.scheduler.PREFETCHED_ROUND_COUNT": 0}),
+    "launch-tree": ("", {"fleet.launch.MAX_DIRECT_INVOCATION_COUNT": math.inf}),
 }
 
 

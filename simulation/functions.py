@@ -110,7 +110,7 @@ class FunctionPlatform:
         try:
             await asyncio.sleep(runtime.handler_start_time - self._loop.now)
             if runtime.invocation:
-                runtime.report = await worker.run_worker(runtime, runtime.invocation)
+                runtime.report = (await worker.run_worker(runtime, runtime.invocation)).report
             else:
                 await watchdog.check_active_runs(runtime, runtime.create_client(), runtime.buckets)
         except ScatterfitError:

@@ -11,7 +11,8 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Step, Topology
 from scatterfit.service import reader
 from scatterfit.worker.replica import ReplicaLoader
-from scatterfit.worker.rounds import steps
+from scatterfit.worker.rounds.tasks import TaskOperations
+from scatterfit.worker.rounds.training import TrainingRound
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, StoreConnection
@@ -98,19 +99,19 @@ def test_commit_before_the_last_slice(expect_violation):
     ("model", "promise", "text"), [("trace", 1, "each shard once"), ("sum", 5, "the model is")]
 )
 def test_contribution_counted_twice(expect_violation, model, promise, text):
-    read_inputs = steps.Steps._read_inputs
+    read_inputs = TaskOperations.read_inputs
 
     async def repeat_first_input(self, task):
         headers, payloads = await read_inputs(self, task)
         return headers, payloads + payloads[:1] if task.step is Step.SLICE else payloads
 
-    patch = (steps.Steps, "_read_inputs", repeat_first_input)
+    patch = (TaskOperations, "read_inputs", repeat_first_input)
     expect_violation(replace(BASE, model=model), [patch], promise, text)
 
 
 def test_overwritten_parent_stays_in_the_cache(expect_violation):
     """A new generation interrupts the uploads, so the merges of round 2 are repeated."""
-    take_parent_state = steps.Steps._take_parent_state
+    take_parent_state = TrainingRound._take_parent_state
 
     async def keep_parent_state(self, slice_index):
         cache = self._worker.slice_states
@@ -123,7 +124,7 @@ def test_overwritten_parent_stays_in_the_cache(expect_violation):
         Fault("corrupt_object", "0002/0/contribution-0001"),
         Fault("drop", "0002/0/slice-*", WRITES, max_count=math.inf),
     )
-    patch = (steps.Steps, "_take_parent_state", keep_parent_state)
+    patch = (TrainingRound, "_take_parent_state", keep_parent_state)
     expect_violation(replace(BASE, faults=faults), [patch], 1, "version 2 is not its parent plus")
 
 

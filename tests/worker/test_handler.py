@@ -92,7 +92,9 @@ def test_only_a_warm_process_releases_an_invocation(monkeypatch):
     monkeypatch.setattr(handler, "_invocation_indices", itertools.count())
     for name in ("msgspec", "retain_freed_memory"):
         monkeypatch.setattr(handler, name, Mock())
-    monkeypatch.setattr(handler, "serve_event", AsyncMock(return_value=Mock(error=None)))
+    monkeypatch.setattr(
+        handler, "serve_event", AsyncMock(return_value=Mock(report=Mock(error=None)))
+    )
     for expected_count in range(3):
         handler.handle_event({}, context=None)
         assert release.call_count == expected_count

@@ -5,6 +5,7 @@ control log decides instead: `succeeded` and `cancelled` compete for the same ep
 """
 
 from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.run import Run
 
@@ -44,3 +45,9 @@ async def record_success(run: Run, control: Control, author: str, time: float) -
             run, control, author, time, state="succeeded", reason="the result is committed"
         )
     return control
+
+
+async def conclude_run(run: Run, control: Control, author: str, time: float) -> None:
+    """Accept the committed result and delete the intermediate objects, unless cancelled."""
+    if has_succeeded(run, await record_success(run, control, author, time)):
+        await sweep_finished_run(run)

@@ -25,7 +25,7 @@ from scatterfit.protocol.sections import (
     verify_section,
 )
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.topology import RoundKind, Step, Task, get_round_kind
 from scatterfit.storage.interface import Location
 
 DIGEST_SIZE = 32
@@ -65,6 +65,10 @@ class RoundOutputs:
         if task.step is Step.BUNDLE:
             return [DIGEST_SIZE * (section_count - 1)] + [0] * (section_count - 1)
         return [0]
+
+    async def has_output(self, task: Task) -> bool:
+        """Return whether the output of `task` exists, without reading or verifying it."""
+        return await self.run.client.head(self.get_location(task)) is not None
 
     async def read_section(self, task: Task, section_index: int) -> Section | None:
         """Return one section of the output of `task`, or None if the output does not exist."""
@@ -177,7 +181,7 @@ def check_digest(section: Section, expected_digest: str) -> Section:
 
 def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, round_index: int) -> PayloadSizes:
     """Return the sizes for the round after `round_index`, which may have more or fewer rows."""
-    if round_index == spec.round_count:
+    if get_round_kind(round_index + 1, spec.round_count) is not RoundKind.TRAINING:
         return sizes
     current, following = (
         sum(end - start for start, end in list_shard_intervals(spec.job.training, index, 0))

@@ -15,7 +15,7 @@ from scatterfit.protocol.keys import KeyLayout, RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.records import encode_record, find_last_record, wait_until_visible
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.topology import Topology
+from scatterfit.protocol.topology import RoundKind, Topology
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -91,6 +91,9 @@ class Run:
     def get_open_round_index(self) -> int:
         """Return the first round that is not known to be committed."""
         return 0 if self.latest is None else self.latest.round_index + 1
+
+    def get_open_round_kind(self) -> RoundKind:
+        return self.topology.get_round_kind(self.get_open_round_index())
 
     def is_finished(self) -> bool:
         """Return whether the result is known to be committed. `has_succeeded` says if it counts."""

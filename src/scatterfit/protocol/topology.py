@@ -12,6 +12,19 @@ from scatterfit.core.grid import Grid
 DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
 
 
+class RoundKind(StrEnum):
+    STAGING = "staging"
+    TRAINING = "training"
+    EVALUATION = "evaluation"
+
+
+def get_round_kind(round_index: int, round_count: int) -> RoundKind:
+    """Return the kind of a round in a run with `round_count` training rounds."""
+    if round_index == 0:
+        return RoundKind.STAGING
+    return RoundKind.TRAINING if round_index <= round_count else RoundKind.EVALUATION
+
+
 class Step(StrEnum):
     """The kind of a task, named after its output."""
 
@@ -22,6 +35,13 @@ class Step(StrEnum):
     SLICE = "slice"
     BUNDLE = "bundle"
     MANIFEST = "manifest"
+
+
+_FIRST_STEPS = {
+    RoundKind.STAGING: Step.STAGING,
+    RoundKind.TRAINING: Step.CONTRIBUTION,
+    RoundKind.EVALUATION: Step.EVALUATION,
+}
 
 
 class Task(NamedTuple):
@@ -49,11 +69,12 @@ class Topology:
             index for index, group in enumerate(grid.slice_groups) for _ in group
         ]
 
+    def get_round_kind(self, round_index: int) -> RoundKind:
+        return get_round_kind(round_index, self.round_count)
+
     def get_first_step(self, round_index: int) -> Step:
         """Return the step that reads input rows."""
-        if round_index == 0:
-            return Step.STAGING
-        return Step.CONTRIBUTION if round_index <= self.round_count else Step.EVALUATION
+        return _FIRST_STEPS[self.get_round_kind(round_index)]
 
     def get_commit_task(self, round_index: int) -> Task:
         return Task(round_index, Step.MANIFEST, 0)
@@ -64,7 +85,7 @@ class Topology:
     def list_tasks(self, round_index: int, shard_index: int) -> list[Task]:
         """Return the tasks that belong to a shard, each after those that it depends on."""
         steps = [self.get_first_step(round_index)]
-        if steps == [Step.CONTRIBUTION]:
+        if self.get_round_kind(round_index) is RoundKind.TRAINING:
             is_two_level = self.grid.is_two_level
             if is_two_level and self._get_column(shard_index) < len(self.grid.slice_groups):
                 steps.append(Step.PARTIAL_SUM)

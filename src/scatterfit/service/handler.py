@@ -11,8 +11,6 @@ with pause_garbage_collection():
 
     from scatterfit.worker import handler
 
-RUN_COMPLETE = "the run is complete"
-
 
 def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, the watchdog, a scheduled submission or a promotion, and describe the exit."""
@@ -22,11 +20,11 @@ def handle_event(payload: dict[str, Any], context: Any) -> str:
 
         event = msgspec.convert(payload, ServiceEvent)
         return uvloop.run(handle_action(event.open_connection(), event.action))
-    exit_reason = handler.handle_event(payload, context)
-    if invocation["worker_index"] == 0 and exit_reason == RUN_COMPLETE:
+    result = handler.handle_event(payload, context)
+    if invocation["worker_index"] == 0 and result.is_run_complete:
         # The watchdog would request the promotion too, but only at its next period.
         from scatterfit.nightly.events import ServiceEvent, request_promotion
 
         connection = msgspec.convert(payload, ServiceEvent).open_connection()
         uvloop.run(request_promotion(connection, invocation["run_id"], time.time()))
-    return exit_reason
+    return result.report.exit_reason

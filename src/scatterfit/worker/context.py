@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.model import Model, SliceState
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.run import Run
 from scatterfit.worker.budget import MemoryBudget
@@ -21,6 +22,7 @@ class WorkerContext:
     """Nothing here affects a result: every cache is checked against a manifest."""
 
     runtime: Runtime
+    invocation: Invocation
     run: Run
     scope: TaskScope
     timeline: Timeline

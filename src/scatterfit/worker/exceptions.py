@@ -2,7 +2,14 @@
 
 
 class WorkerExit(Exception):
-    """The invocation has nothing left to do. The message is its exit reason."""
+    """The invocation has nothing left to do. The message is only for its report."""
+
+
+class RunComplete(WorkerExit):
+    """The run needs nothing more from this invocation, because its last round is done."""
+
+    def __init__(self) -> None:
+        super().__init__("the run is complete")
 
 
 class BudgetSpent(Exception):

@@ -23,7 +23,6 @@ from scatterfit.fleet.invoker import Event, LambdaLauncher
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
@@ -36,29 +35,29 @@ from scatterfit.worker.allocator import (
 from scatterfit.worker.prefetch import MAX_PENDING_COUNT
 from scatterfit.worker.rows import StoreRowSource
 from scatterfit.worker.runtime import RowSource
-from scatterfit.worker.worker import run_worker
+from scatterfit.worker.worker import WorkerResult, run_worker
 
 Result = TypeVar("Result")
 
 _invocation_indices = itertools.count()
 
 
-def handle_event(payload: dict[str, Any], context: Any) -> str:
-    """Run a worker, and return why it exited."""
+def handle_event(payload: dict[str, Any], context: Any) -> WorkerResult:
+    """Run a worker in this process. An error ends the process."""
     event = msgspec.convert(payload, Event)
     if next(_invocation_indices) > 0:
         release_previous_invocation()
     retain_freed_memory()
-    report = uvloop.run(serve_event(event, context))
-    if report.error:
+    result = uvloop.run(serve_event(event, context))
+    if result.report.error:
         # A thread may be stuck or hold a replica, so the platform must not reuse this process.
         # `sys.exit` would join that thread, and Lambda would bill the wait until the timeout.
-        print(report.error, file=sys.stderr, flush=True)
+        print(result.report.error, file=sys.stderr, flush=True)
         os._exit(1)
-    return report.exit_reason
+    return result
 
 
-async def serve_event(event: Event, context: Any) -> InvocationReport:
+async def serve_event(event: Event, context: Any) -> WorkerResult:
     """Run a worker. Afterwards no thread waits for this event loop, so none keeps a replica."""
     assert event.invocation is not None
     with ThreadBridge() as bridge:

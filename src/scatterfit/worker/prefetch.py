@@ -8,8 +8,10 @@ from typing import NamedTuple
 
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.rows import RowBatch
+from scatterfit.protocol.run import Run
 from scatterfit.worker.runtime import Chunk, RowSource
 
+PREFETCHED_ROUND_COUNT = 3
 MAX_PENDING_BYTES = 20 << 20
 MAX_PENDING_COUNT = 32
 
@@ -39,6 +41,17 @@ class Prefetcher:
         self._queues: dict[RowKey, _Queue] = {}
         self._consumed_key: RowKey | None = None
         self._pending_sizes: dict[asyncio.Task[RowBatch], int] = {}
+        self._has_staged_input = False
+
+    def set_staged_input(self, staged: Sequence[bytes]) -> None:
+        """Pass `Manifest.staged` to the source, which needs it before the first plan."""
+        self._source.set_staged(staged)
+        self._has_staged_input = True
+
+    async def load_staged_input(self, run: Run) -> None:
+        """Read the staged input from the manifest of version 0, unless it is already set."""
+        if not self._has_staged_input:
+            self.set_staged_input((await run.get_commit(0)).manifest.staged)
 
     def set_plan(self, plan: Sequence[RowKey]) -> None:
         """Replace the plan, and discard the rows that it no longer includes."""

@@ -10,6 +10,11 @@ from scatterfit.protocol.reports import Span
 
 SAMPLE_COUNT = 8
 MAX_SPAN_COUNT = 5000
+# The activities in `Durations` from which deadlines are derived.
+STARTUP = "startup"
+ROUND = "round"
+ROW_PHASE = "row phase"
+MERGE_PHASE = "merge phase"
 
 
 class Durations:

@@ -22,7 +22,11 @@ MAX_UNANSWERED_TAKEOVER_COUNT = 8
 
 
 class ClaimManager:
-    """A holder that is superseded finishes the current round and then releases the index."""
+    """Creates and watches the claims of one invocation.
+
+    The invocation holds its own worker index, and each index that it has taken over. When a newer
+    claim supersedes one of them, it finishes the current round and then releases the index.
+    """
 
     def __init__(
         self,
@@ -37,12 +41,14 @@ class ClaimManager:
         self.claims = ClaimLog(run, invocation.launch_epoch)
         self.own_index = invocation.worker_index
         self.has_joined = False
+        """Whether this invocation has ever claimed `own_index`."""
         self.held: dict[int, Claim] = {}
+        """This invocation's claim of each worker index that it serves in the open round."""
         self.on_takeover: Callable[[int], None] | None = None
         """Set while a round is serving the indices in `held`."""
         self._children = children
         self._claim_times: dict[int, float] = {}
-        self._superseded: set[int] = set()
+        self._superseded_indices: set[int] = set()
         self._is_handing_over = False
         self._runtime = runtime
         self._run = run
@@ -69,14 +75,17 @@ class ClaimManager:
                 raise WorkerExit(f"invocation {previous.invocation_id} has this worker index")
             if previous is not None and not is_ready:
                 return
-            self.has_joined = await self._claim(self.own_index, previous, kind)
+            self.has_joined = await self._create_claim(self.own_index, previous, kind)
 
     async def take_over(self, worker_index: int, previous: Claim | None) -> bool:
         """Try to serve `worker_index` until a replacement, which this starts, claims it."""
         # A claim that is written while the round ends must not be forgotten.
-        return await asyncio.shield(self._scope.start(self._adopt_index(worker_index, previous)))
+        return await asyncio.shield(
+            self._scope.start(self._claim_and_replace(worker_index, previous))
+        )
 
     async def take_over_failed_children(self, max_attempt_count: int) -> None:
+        """Take over the index of each child whose death the platform reports, with no timeout."""
         while True:
             index = await self._children.failed_indices.get()
             claim = await self.claims.find_latest(index)
@@ -100,17 +109,22 @@ class ClaimManager:
         """Learn which held indices have a newer claim."""
         await gather(self.refresh_index(index) for index in self.list_current_indices())
 
+    def list_taken_over_indices(self) -> list[int]:
+        return [index for index in self.held if index != self.own_index]
+
     def list_current_indices(self) -> list[int]:
-        return [index for index in self.held if index not in self._superseded]
+        """Return the held indices that are not known to have a newer claim."""
+        return [index for index in self.held if index not in self._superseded_indices]
 
     def release_superseded(self) -> None:
-        """Raise `WorkerExit` if no index remains."""
+        """Release the indices that have a newer claim, and raise `WorkerExit` if none remains."""
         self.held = {index: self.held[index] for index in self.list_current_indices()}
-        self._superseded.clear()
+        self._superseded_indices.clear()
         if self.has_joined and not self.held:
             raise WorkerExit("handed over" if self._is_handing_over else "superseded")
 
     async def write_heartbeats(self, heartbeat: Heartbeat) -> None:
+        """Write `heartbeat` for each held index, dated by the claim of that index."""
         now = get_monotonic_time()
         heartbeats = {
             index: replace(
@@ -129,19 +143,22 @@ class ClaimManager:
         return previous.round_attempt_count
 
     async def refresh_index(self, worker_index: int) -> bool:
-        """Return whether this invocation still has the last claim of `worker_index`."""
+        """Return whether this invocation still has the last claim of `worker_index`.
+
+        A takeover of its own index is spurious, since it is alive, so it claims that index again.
+        """
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
             if not is_spurious_takeover or self._is_handing_over:
-                self._superseded.add(worker_index)
+                self._superseded_indices.add(worker_index)
                 return False
-            await self._claim(worker_index, latest, "reclaim")
+            await self._create_claim(worker_index, latest, "reclaim")
             latest = await self.claims.find_latest(worker_index)
         return True
 
-    async def _adopt_index(self, worker_index: int, previous: Claim | None) -> bool:
-        if not await self._claim(worker_index, previous, "takeover"):
+    async def _claim_and_replace(self, worker_index: int, previous: Claim | None) -> bool:
+        if not await self._create_claim(worker_index, previous, "takeover"):
             return False
         invocation = replace(self._create_invocation(), worker_index=worker_index)
         claim = self.held[worker_index]
@@ -150,9 +167,13 @@ class ClaimManager:
             self.on_takeover(worker_index)
         return True
 
-    async def _claim(self, worker_index: int, previous: Claim | None, kind: ClaimKind) -> bool:
-        is_sound_handover = kind == "handover" and self._invocation.has_predecessor_progressed
-        is_first_attempt = kind == "reclaim" or is_sound_handover
+    async def _create_claim(
+        self, worker_index: int, previous: Claim | None, kind: ClaimKind
+    ) -> bool:
+        is_handover_after_progress = (
+            kind == "handover" and self._invocation.has_predecessor_progressed
+        )
+        is_first_attempt = kind == "reclaim" or is_handover_after_progress
         claim = Claim(
             worker_index=worker_index,
             attempt=0 if previous is None else previous.attempt + 1,
@@ -167,7 +188,7 @@ class ClaimManager:
         if has_won:
             self._claim_times[worker_index] = start_time
             self.held[worker_index] = claim
-            self._superseded.discard(worker_index)
+            self._superseded_indices.discard(worker_index)
         return has_won
 
     def _create_invocation(self) -> Invocation:
@@ -185,6 +206,7 @@ class ClaimManager:
     async def _invoke_until_superseded(
         self, invoke: Callable[[Invocation], Awaitable[None]], invocation: Invocation, claim: Claim
     ) -> None:
+        """Repeat `invocation` until a newer claim than `claim` shows that it has started."""
         index = claim.worker_index
         waited_seconds = 0.0
         for delay in REINVOCATION_DELAYS_SECONDS:
@@ -197,5 +219,5 @@ class ClaimManager:
                 delay = REINVOCATION_DELAYS_SECONDS[0]
             await asyncio.sleep(delay)
             waited_seconds += delay
-            if self.held.get(index) != claim or index in self._superseded:
+            if self.held.get(index) != claim or index in self._superseded_indices:
                 return

@@ -12,7 +12,7 @@ from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
 from scatterfit.protocol.run import Run
-from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
@@ -133,7 +133,7 @@ class Supervisor:
         if control.epoch > self.control.epoch:
             self.control = control
         if self.control.state == "succeeded":
-            raise WorkerExit("the run is complete")
+            raise RunComplete
         if self.control.state != "running":
             raise WorkerExit(f"the run is {self.control.state}")
         if self.control.launch_epoch != self._invocation.launch_epoch:

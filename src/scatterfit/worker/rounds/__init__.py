@@ -1,1 +1,1 @@
-"""The rounds of a run and their tasks."""
+"""The rounds of a run, as one worker sees them. Start with `TrainingRound.run_steps`."""

@@ -69,7 +69,8 @@ class Waiter:
         Unless polling is eager, the first attempt comes shortly before the last output usually
         appears. If that is far off, one output is polled until it appears, and then the others.
         """
-        start_time = ready_time = get_monotonic_time()
+        start_time = get_monotonic_time()
+        ready_time = start_time
         typical_seconds = self._durations.get_typical(activity, default=0.6)
         overdue_time = start_time + min(1.3 * typical_seconds + 0.2, MAX_OVERDUE_SECONDS)
         wait = Wait(self._random.sample(tasks, len(tasks)), overdue_time)
@@ -84,8 +85,7 @@ class Waiter:
                 await asyncio.sleep(self._get_poll_interval(start_time, poll_count))
             results[task] = result
             wait.pending.remove(task)
-            self.present.add(task)
-            self._progress.reset_idle_time()
+            self.record_input(task)
 
         self.waits.append(wait)
         try:
@@ -101,6 +101,11 @@ class Waiter:
         self._durations.add_sample(activity, get_monotonic_time() - start_time)
         self._durations.add_sample(f"{activity} delay", ready_time - start_time)
         return [results[task] for task in tasks]
+
+    def record_input(self, task: Task) -> None:
+        """Record that the output of `task` has appeared, which shows that the round advances."""
+        self.present.add(task)
+        self._progress.reset_idle_time()
 
     def _get_ready_seconds(self, activity: str) -> float:
         """Return how long after the start of `activity` its last input is expected."""

@@ -1,0 +1,20 @@
+"""When a worker starts its successor. The worker follows this rule, and the planner predicts it."""
+
+from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
+
+EXIT_MARGIN_SECONDS = 0.4
+"""A worker exits this long before the platform would kill it."""
+MAX_JOIN_SECONDS = 10.0
+"""A successor does not wait for the end of a longer round, but joins it."""
+
+
+def compute_handover_lead(
+    startup_seconds: float, round_seconds: float, parameter_count: int, lifetime_seconds: float
+) -> float:
+    """Return how long before the end of its lifetime a worker starts its successor.
+
+    The successor gets twice the time that it needs to start, load the model and join a round.
+    """
+    load_seconds = 4 * parameter_count / WORKER_BYTES_PER_SECOND
+    ready_seconds = 1 + startup_seconds + load_seconds + min(round_seconds, MAX_JOIN_SECONDS)
+    return min(2 * ready_seconds, lifetime_seconds / 2)

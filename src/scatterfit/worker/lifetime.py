@@ -1,0 +1,45 @@
+"""The end of an invocation's lifetime: the handover to its successor, and its exit."""
+
+import asyncio
+from typing import NoReturn
+
+from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, compute_handover_lead
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.timing import ROUND, STARTUP
+
+
+async def exit_before_lifetime(runtime: Runtime) -> NoReturn:
+    """Raise `WorkerExit` while there is still time to store the report."""
+    await asyncio.sleep(runtime.get_remaining_seconds() - EXIT_MARGIN_SECONDS)
+    raise WorkerExit("the lifetime ended")
+
+
+async def hand_over_in_time(worker: WorkerContext) -> None:
+    """Start the successor, or stall the run if successive lifetimes finish no task."""
+    await _wait_for_handover_time(worker)
+    invocation = worker.invocation
+    claim_manager = worker.claim_manager
+    has_progressed = worker.progress.is_advancing(invocation.has_predecessor_progressed)
+    attempt_count = claim_manager.get_attempt_count(claim_manager.held.get(claim_manager.own_index))
+    if not has_progressed and attempt_count >= worker.supervisor.control.limits.max_attempt_count:
+        await worker.supervisor.stall_run(
+            f"worker {claim_manager.own_index} finished no task within workers.lifetime_seconds = "
+            f"{invocation.fleet.lifetime_seconds} in {attempt_count} attempts"
+        )
+    await claim_manager.hand_over(has_progressed)
+
+
+async def _wait_for_handover_time(worker: WorkerContext) -> None:
+    while True:
+        lead_seconds = compute_handover_lead(
+            startup_seconds=worker.durations.get_typical(STARTUP, default=0.0),
+            round_seconds=worker.durations.get_typical(ROUND, default=1.0),
+            parameter_count=worker.run.spec.job.model.parameter_count or 0,
+            lifetime_seconds=worker.invocation.fleet.lifetime_seconds,
+        )
+        spare_seconds = worker.runtime.get_remaining_seconds() - lead_seconds
+        if spare_seconds <= 0 and worker.claim_manager.has_joined:
+            return
+        await asyncio.sleep(max(0.1, spare_seconds / 2))

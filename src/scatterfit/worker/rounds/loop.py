@@ -1,0 +1,76 @@
+"""The worker's main loop: one round after another, until the result is committed."""
+
+from collections import Counter
+from typing import NoReturn
+
+from scatterfit.errors import DamagedVersionError, VersionPrunedError
+from scatterfit.protocol.outcome import conclude_run
+from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.topology import RoundKind
+from scatterfit.protocol.versions import is_superseded
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import RoundCorrupted, RoundInterrupted, RunComplete
+from scatterfit.worker.rounds.evaluation import EvaluationRound
+from scatterfit.worker.rounds.round import Round
+from scatterfit.worker.rounds.staging import StagingRound
+from scatterfit.worker.rounds.training import TrainingRound
+
+MAX_GENERATIONS_PER_ROUND = 8
+ROUND_CLASSES: dict[RoundKind, type[Round]] = {
+    RoundKind.STAGING: StagingRound,
+    RoundKind.TRAINING: TrainingRound,
+    RoundKind.EVALUATION: EvaluationRound,
+}
+
+
+async def serve_rounds(worker: WorkerContext) -> NoReturn:
+    """Serve the open round until the invocation ends with a `WorkerExit` or an error."""
+    run = worker.run
+    runtime = worker.runtime
+    corruption_counts: Counter[int] = Counter()
+    while await _has_open_round(worker):
+        worker.claim_manager.release_superseded()
+        if run.get_open_round_kind() is not RoundKind.STAGING:
+            await worker.supervisor.expand_fleet()
+            await worker.prefetcher.load_staged_input(run)
+        worker.progress.reset_idle_time()
+        current = ROUND_CLASSES[run.get_open_round_kind()](worker)
+        try:
+            await current.run_until_commit()
+            continue
+        except RoundInterrupted:
+            pass
+        except VersionPrunedError:
+            await run.find_latest_commit()
+        except DamagedVersionError as error:
+            if not await is_superseded(run, error):
+                raise
+        except RoundCorrupted as error:
+            corruption_counts[current.outputs.round_index] += 1
+            corruption_count = corruption_counts[current.outputs.round_index]
+            await _abandon_generation(worker, current.outputs, corruption_count, str(error))
+        # The exception and its frames form a cycle, which may hold a slice.
+        del current
+        runtime.free_unreachable_objects()
+    if 0 in worker.claim_manager.held:
+        control = worker.supervisor.control
+        await conclude_run(run, control, runtime.launcher_id, runtime.get_wall_time())
+    raise RunComplete
+
+
+async def _has_open_round(worker: WorkerContext) -> bool:
+    run = worker.run
+    replay = worker.invocation.replay
+    if replay is not None and run.get_open_round_index() == replay.last_round_index + 1:
+        await run.find_latest_commit()  # The rounds after a replay may be committed already.
+    return not run.is_finished()
+
+
+async def _abandon_generation(
+    worker: WorkerContext, outputs: RoundOutputs, corruption_count: int, cause: str
+) -> None:
+    """Outputs are written once, so the fleet repeats a corrupt round under new keys."""
+    if corruption_count > MAX_GENERATIONS_PER_ROUND:
+        await worker.supervisor.stall_run(f"objects are corrupt in every generation: {cause}")
+    if await worker.run.read_commit(outputs.round_index) is None:
+        await worker.supervisor.start_next_generation(outputs.generation, cause)

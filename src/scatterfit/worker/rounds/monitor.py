@@ -1,0 +1,175 @@
+"""Finds the task that holds up a round, and takes over the worker index that owes it."""
+
+import asyncio
+import math
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time, map_concurrently
+from scatterfit.fleet.launch import has_descendants
+from scatterfit.protocol.claims import Claim, Heartbeat
+from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.topology import Task
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.liveness.takeover import Holder, MissingTask, Observer, compute_takeover_time
+from scatterfit.worker.rounds.waiting import Wait, Waiter
+from scatterfit.worker.timing import MERGE_PHASE, ROW_PHASE, STARTUP
+
+LATE_SEARCH_SECONDS = 5.0
+TICK_SECONDS = 0.1
+MAX_JITTER_SECONDS = 0.05
+MAX_SLEEP_SECONDS = 1.5
+"""If a takeover is further off, the monitor searches again: another task may be due first."""
+
+
+class TakeoverMonitor:
+    """Collects the inputs of `compute_takeover_time` with few requests, and acts on its result."""
+
+    def __init__(
+        self,
+        worker: WorkerContext,
+        outputs: RoundOutputs,
+        waiter: Waiter,
+        check_for_changes: Callable[[], Coroutine[Any, Any, None]],
+    ) -> None:
+        self._worker = worker
+        self._outputs = outputs
+        self._waiter = waiter
+        self._check_for_changes = check_for_changes
+        self._start_time = get_monotonic_time()
+        if not worker.claim_manager.has_joined and (parent := worker.run.latest) is not None:
+            # A successor that restarted every deadline could be too short-lived to reach one.
+            open_seconds = worker.runtime.get_wall_time() - parent.manifest.commit_time
+            self._start_time -= max(0.0, open_seconds)
+        self._first_seen_times: dict[Task | Claim | Heartbeat, float] = {}
+
+    async def watch_waits(self) -> None:
+        """Look for the cause of each overdue wait, until the round ends."""
+        worker = self._worker
+        random = worker.runtime.random
+        # A search reads many keys, so in a large fleet only a few workers per group search often.
+        stride = max(1, math.isqrt(worker.supervisor.control.launched_count) // 4)
+        delay_seconds = LATE_SEARCH_SECONDS if worker.claim_manager.own_index % stride else 0.0
+        while True:
+            await asyncio.sleep(TICK_SECONDS * random.uniform(0.5, 1.5))
+            now = get_monotonic_time() - delay_seconds
+            overdue = [wait for wait in self._waiter.waits if wait.overdue_time < now]
+            if not overdue:
+                continue
+            wait = random.choice(overdue)
+            blocker = await self._find_blocker(wait)
+            if blocker is None or not await self._try_takeover(*blocker):
+                pause_seconds = min(3.0, 0.3 * math.sqrt(now - wait.overdue_time))
+                await asyncio.sleep(pause_seconds + delay_seconds)
+
+    async def _find_blocker(self, wait: Wait) -> tuple[Task, int] | None:
+        """Return a missing task whose inputs exist, and its distance from `wait`."""
+        blocker = None
+        depth = -1
+        candidates = list(wait.pending)
+        while task := await self._find_missing(candidates):
+            blocker = task
+            depth += 1
+            candidates = self._worker.run.topology.list_inputs(task)
+        return None if blocker is None else (blocker, depth)
+
+    async def _find_missing(self, tasks: list[Task]) -> Task | None:
+        unknown = [task for task in tasks if task not in self._waiter.present]
+        self._worker.runtime.random.shuffle(unknown)
+        for batch in (unknown[:1], unknown[1:]):
+            exists = await map_concurrently(self._probe_output, batch)
+            if not all(exists):
+                return batch[exists.index(False)]
+        return None
+
+    async def _probe_output(self, task: Task) -> bool:
+        if exists := await self._outputs.has_output(task):
+            self._waiter.record_input(task)
+        return exists
+
+    async def _try_takeover(self, task: Task, depth: int) -> bool:
+        worker = self._worker
+        claim_manager = worker.claim_manager
+        index = worker.get_worker_index(task.shard_index)
+        if index in claim_manager.list_current_indices() or index == claim_manager.own_index:
+            return False
+        missing_task = self._describe_task(task, depth)
+        jitter_seconds = worker.runtime.random.uniform(0, MAX_JITTER_SECONDS)
+
+        def get_remaining_seconds(holder: Holder | None) -> float:
+            takeover_time = compute_takeover_time(missing_task, self._describe_observer(), holder)
+            return takeover_time + jitter_seconds - get_monotonic_time()
+
+        remaining_seconds = get_remaining_seconds(None)
+        if remaining_seconds > MAX_SLEEP_SECONDS:
+            return False
+        if remaining_seconds > 0:
+            await asyncio.sleep(remaining_seconds)
+        claim, holder = await self._read_holder(index)
+        if get_remaining_seconds(holder) > 0:
+            return False
+        # A collected output is missing too, so the round must still be open.
+        await gather([self._probe_output(task), self._check_for_changes()])
+        if task in self._waiter.present or worker.run.get_open_round_index() > task.round_index:
+            return False
+        max_attempt_count = worker.supervisor.control.limits.max_attempt_count
+        if claim_manager.get_attempt_count(claim) >= max_attempt_count:
+            await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
+            return False
+        return await claim_manager.take_over(index, claim)
+
+    def _describe_task(self, task: Task, depth: int) -> MissingTask:
+        worker = self._worker
+        reads_rows = task.step is worker.run.topology.get_first_step(task.round_index)
+        first_seen_time = self._first_seen_times.setdefault(task, get_monotonic_time())
+        index = worker.get_worker_index(task.shard_index)
+        return MissingTask(
+            reads_rows=reads_rows,
+            ready_time=self._start_time if reads_rows else first_seen_time,
+            depth=depth,
+            is_owner_launch_root=has_descendants(index, worker.supervisor.control.launched_count),
+        )
+
+    def _describe_observer(self) -> Observer:
+        worker = self._worker
+        return Observer(
+            launch_time=worker.supervisor.launch_time,
+            round_start_time=self._start_time,
+            last_outage_time=worker.run.client.last_outage_time,
+            startup_seconds=worker.durations.get_latest(STARTUP, default=0.0),
+            row_phase_seconds=worker.durations.get_latest(ROW_PHASE, default=math.inf),
+            merge_phase_seconds=worker.durations.get_typical(MERGE_PHASE, default=4.0),
+            worker_count=worker.supervisor.control.launched_count,
+            takeover_count=len(worker.claim_manager.list_taken_over_indices()),
+        )
+
+    async def _read_holder(self, worker_index: int) -> tuple[Claim | None, Holder]:
+        """Return the last claim of `worker_index`, and what it and the heartbeat say."""
+        worker = self._worker
+        claims = worker.claim_manager.claims
+        async with TaskScope() as scope:
+            heartbeat_read = scope.start(claims.read_heartbeat(worker_index))
+            claim = await claims.find_latest(worker_index)
+            heartbeat = await heartbeat_read
+        if claim is None:
+            return None, Holder()
+        holder = Holder(
+            claim_kind=claim.kind,
+            claim_time=self._get_write_time(claim),
+            claim_age_rounds=self._outputs.round_index - claim.round_index,
+            attempt_count=worker.claim_manager.get_attempt_count(claim),
+        )
+        if heartbeat is None:
+            return claim, holder
+        # A busy worker's idle time is about its own task.
+        if heartbeat not in self._first_seen_times and not worker.progress.busy_count:
+            worker.progress.reset_idle_time()
+        return claim, holder._replace(
+            heartbeat_time=self._get_write_time(heartbeat),
+            heartbeat_interval_seconds=heartbeat.interval_seconds,
+        )
+
+    def _get_write_time(self, record: Claim | Heartbeat) -> float:
+        """Return the monotonic time of a record. A clock that runs ahead cannot prolong it."""
+        age_seconds = max(0.0, self._worker.runtime.get_wall_time() - record.time)
+        return self._first_seen_times.setdefault(record, get_monotonic_time() - age_seconds)

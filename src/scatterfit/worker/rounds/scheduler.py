@@ -1,0 +1,130 @@
+"""Which shards a worker serves in a round, and which of their rows it prefetches."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from functools import partial
+from typing import Any
+
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.topology import RoundKind, Step, Task
+from scatterfit.worker.budget import STEP_CONCURRENCY
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
+from scatterfit.worker.timing import ROW_PHASE
+
+TaskFunction = Callable[[Task], Awaitable[None]]
+TaskRunner = Callable[[Step, TaskFunction], Awaitable[None]]
+"""Runs one shard's task of a step. It skips a step for which the topology gives the shard none."""
+ShardFunction = Callable[[TaskRunner], Coroutine[Any, Any, None]]
+
+
+class ShardScheduler:
+    """Serves the shards of the worker's own index, and of each index that it takes over."""
+
+    def __init__(self, worker: WorkerContext, outputs: RoundOutputs, scope: TaskScope) -> None:
+        self._worker = worker
+        self._outputs = outputs
+        self._scope = scope
+        self._topology = worker.run.topology
+        self._round_index = outputs.round_index
+        control = worker.supervisor.control
+        is_relaunched = control.launch_epoch > 0 and control.launch_round_index == self._round_index
+        self.is_repeat = is_relaunched or not worker.claim_manager.has_joined
+        """Whether another invocation may be doing the same tasks, or have done them."""
+        self._start_time = get_monotonic_time()
+        self.row_phase_end_time = self._start_time
+        """When the worker wrote the last contribution of its own shards."""
+        self._served_indices: set[int] = set()
+        self._unread_shards: list[int] = []
+        self._semaphores: dict[Step, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(STEP_CONCURRENCY)
+        )
+        self._semaphores[Step.SLICE] = asyncio.Semaphore(worker.budget.merge_count)
+
+    async def serve_shards(self, serve_shard: ShardFunction) -> None:
+        """Run `serve_shard` concurrently for each shard, and return when the worker's own are done.
+
+        The shards of an index that is taken over run in the background until the round ends.
+        """
+        claim_manager = self._worker.claim_manager
+        self._add_unread_shards(claim_manager.held)
+        claim_manager.on_takeover = partial(self._start_new_takeover, serve_shard)
+        for index in claim_manager.list_taken_over_indices():
+            self._scope.start(self._serve_earlier_takeover(serve_shard, index))
+        if claim_manager.own_index in claim_manager.held:
+            await self._serve_index(serve_shard, claim_manager.own_index, self.is_repeat)
+
+    def plan_prefetch(self) -> None:
+        """Prefetch the unread rows of this round, and then the rows of the following rounds."""
+        worker = self._worker
+        claim_manager = worker.claim_manager
+        round_index = self._round_index
+        if self._topology.get_round_kind(round_index) is RoundKind.STAGING:
+            return  # The locations of the rows are known only from this round's manifest.
+        own_index = claim_manager.own_index
+        indices = claim_manager.list_current_indices() if claim_manager.has_joined else [own_index]
+        last_index = min(round_index + PREFETCHED_ROUND_COUNT, self._topology.result_round_index)
+        plan = [RowKey(round_index, shard) for shard in self._unread_shards]
+        plan += (
+            RowKey(later_round_index, shard)
+            for later_round_index in range(round_index + 1, last_index + 1)
+            for index in indices
+            # A replacement soon claims an index that was taken over.
+            if index == own_index or later_round_index == round_index + 1
+            for shard in worker.get_shards(index)
+        )
+        worker.prefetcher.set_plan(plan)
+
+    def _start_new_takeover(self, serve_shard: ShardFunction, worker_index: int) -> None:
+        if worker_index not in self._served_indices:
+            self._add_unread_shards([worker_index])
+            self._scope.start(self._serve_index(serve_shard, worker_index, is_repeat=True))
+
+    async def _serve_earlier_takeover(self, serve_shard: ShardFunction, worker_index: int) -> None:
+        """Serve `worker_index`, unless its replacement has just claimed it."""
+        if await self._worker.claim_manager.refresh_index(worker_index):
+            await self._serve_index(serve_shard, worker_index, is_repeat=True)
+        else:
+            self._remove_unread_shards(self._worker.get_shards(worker_index))
+
+    async def _serve_index(
+        self, serve_shard: ShardFunction, worker_index: int, is_repeat: bool
+    ) -> None:
+        self._served_indices.add(worker_index)
+        shards = self._worker.get_shards(worker_index)
+        await gather(serve_shard(partial(self._run_task, shard, is_repeat)) for shard in shards)
+
+    async def _run_task(
+        self, shard_index: int, is_repeat: bool, step: Step, function: TaskFunction
+    ) -> None:
+        task = Task(self._round_index, step, shard_index)
+        if task not in self._topology.list_tasks(self._round_index, shard_index):
+            return
+        progress = self._worker.progress
+        async with self._semaphores[step]:
+            if not (is_repeat and await self._outputs.has_output(task)):
+                progress.has_started_task = True
+                await function(task)
+                progress.finished_task_count += 1
+        if step is self._topology.get_first_step(self._round_index):
+            self._remove_unread_shards([shard_index])
+        if step is Step.CONTRIBUTION and not is_repeat:
+            self._record_row_phase()
+
+    def _record_row_phase(self) -> None:
+        worker = self._worker
+        self.row_phase_end_time = get_monotonic_time()
+        own_shards = worker.get_shards(worker.claim_manager.own_index)
+        if not any(shard in own_shards for shard in self._unread_shards):
+            worker.durations.add_sample(ROW_PHASE, self.row_phase_end_time - self._start_time)
+
+    def _add_unread_shards(self, worker_indices: Iterable[int]) -> None:
+        for index in worker_indices:
+            self._unread_shards += self._worker.get_shards(index)
+        self.plan_prefetch()
+
+    def _remove_unread_shards(self, shards: Sequence[int]) -> None:
+        self._unread_shards = [shard for shard in self._unread_shards if shard not in shards]
+        self.plan_prefetch()

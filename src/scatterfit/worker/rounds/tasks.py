@@ -1,0 +1,150 @@
+"""The operations from which tasks are built. A task reads stored objects and creates one."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import Replica, Statistics
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.skipped_rows import SkippedRowCounter
+from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.errors import CorruptObjectError
+from scatterfit.protocol.coverage import check_complete, create_coverage, sum_coverage
+from scatterfit.protocol.garbage import collect_garbage
+from scatterfit.protocol.manifest import Manifest
+from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.sections import (
+    Coverage,
+    Header,
+    Payloads,
+    PayloadSizes,
+    Section,
+    encode_object,
+)
+from scatterfit.protocol.topology import Task
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import RoundCorrupted
+from scatterfit.worker.prefetch import RowKey
+from scatterfit.worker.rounds.waiting import Waiter
+
+Result = TypeVar("Result")
+
+
+@contextmanager
+def translate_corruption() -> Iterator[None]:
+    """Mark a check of uncommitted objects, whose failure a new generation repairs."""
+    try:
+        yield
+    except CorruptObjectError as error:
+        raise RoundCorrupted(str(error)) from None
+
+
+def get_max_size(buffers: Sequence[Buffer]) -> int:
+    return max(memoryview(buffer).nbytes for buffer in buffers)
+
+
+class TaskOperations:
+    """Reads, computes and writes for the tasks of `outputs`, and records each in the timeline."""
+
+    def __init__(self, worker: WorkerContext, outputs: RoundOutputs, waiter: Waiter) -> None:
+        self._worker = worker
+        self._outputs = outputs
+        self._waiter = waiter
+
+    async def consume_rows(
+        self, task: Task, function: Callable[[Replica, Iterable[RowBatch]], Result]
+    ) -> tuple[Result, SkippedRowCounter]:
+        """Return `function` of the parent version and the shard's rows."""
+        skipped = SkippedRowCounter()
+        worker = self._worker
+        key = RowKey(task.round_index, task.shard_index)
+
+        def count_batches(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
+            for batch in skipped.observe_batches(batches):
+                worker.progress.reset_idle_time()
+                yield batch
+
+        with worker.progress.mark_busy():
+            async with worker.row_lock:
+                replica = await worker.replica.get_replica(task.round_index - 1)
+                try:
+                    with self.record_work(f"compute {task.step}"):
+                        result = await worker.runtime.run_on_rows(
+                            lambda batches: function(replica, count_batches(batches)),
+                            worker.prefetcher.iterate_batches(key),
+                        )
+                finally:
+                    worker.prefetcher.release(key)
+        return result, skipped
+
+    async def read_inputs(self, task: Task) -> tuple[list[Header], list[Buffer]]:
+        """Wait for the sections that `task` reads, and return them in summation order."""
+        topology = self._worker.run.topology
+        section_index = topology.get_input_section_index(task)
+
+        async def read_section(source: Task) -> Section | None:
+            return await self._outputs.read_section(source, section_index)
+
+        activity = f"read for {task.step}"
+        with self._worker.timeline.record_span(task.round_index, activity), translate_corruption():
+            inputs = topology.list_inputs(task)
+            sections = await self._waiter.read_all(activity, inputs, read_section)
+        return [section.header for section in sections], [section.payload for section in sections]
+
+    def sum_complete_coverage(self, headers: list[Header]) -> Coverage:
+        """Return the sum of the coverages in `headers`, which must count each shard once."""
+        with translate_corruption():
+            return check_complete(sum_coverage(headers), self._worker.run.spec.shard_count)
+
+    async def compute_in_thread(self, task: Task, function: Callable[[], Result]) -> Result:
+        with self.record_work(f"compute {task.step}"):
+            return await self._worker.runtime.run_blocking(function)
+
+    async def write_shard_output(
+        self, task: Task, sections: Sequence[Buffer], statistics: Statistics
+    ) -> None:
+        """Create an output that covers only the shard of `task`."""
+        payloads = Payloads(sections)
+        coverage = create_coverage(task.shard_index, payloads.digest, statistics)
+        await self.write_output(task, payloads, coverage, PayloadSizes(get_max_size(sections)))
+
+    async def write_output(
+        self, task: Task, payloads: Payloads, coverage: Coverage, sizes: PayloadSizes
+    ) -> None:
+        """Create the output. If another attempt was first, this result is simply not used."""
+        outputs = self._outputs
+        with self.record_work(f"write {task.step}"):
+            identity = outputs.get_identity(task)
+            slot_sizes = outputs.get_slot_sizes(task)
+            data = encode_object(identity, coverage, sizes, payloads, slot_sizes)
+            await self._worker.run.client.create(outputs.get_location(task), data)
+        self._waiter.present.add(task)
+
+    async def write_manifest(self, skipped_row_count: int, **fields: Any) -> None:
+        """Commit the round with the `Manifest` fields of its kind.
+
+        Raises `InvalidInputError` instead if `skipped_row_count` exceeds the job's limit.
+        """
+        worker = self._worker
+        check_skipped_row_count(skipped_row_count, worker.run.spec.job.data)
+        manifest = Manifest(
+            run_id=worker.run.spec.run_id,
+            round_index=self._outputs.round_index,
+            parent_digest=self._outputs.parent_digest,
+            commit_time=worker.runtime.get_wall_time(),
+            generation=self._outputs.generation,
+            **fields,
+        )
+        with self.record_work("write manifest"):
+            # Seeing the manifest interrupts the round, which must not cancel the backup.
+            commit = await asyncio.shield(worker.scope.start(worker.run.commit(manifest)))
+        worker.scope.start(collect_garbage(worker.run, commit))
+
+    @contextmanager
+    def record_work(self, activity: str) -> Iterator[None]:
+        worker = self._worker
+        round_index = self._outputs.round_index
+        with worker.progress.mark_busy(), worker.timeline.record_span(round_index, activity):
+            yield

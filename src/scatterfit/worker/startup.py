@@ -1,0 +1,140 @@
+"""The start of an invocation, in which downloads overlap with loading the kernels."""
+
+from dataclasses import dataclass
+
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.core.model import Model
+from scatterfit.fleet.children import Children
+from scatterfit.fleet.diagnosis import store_failures
+from scatterfit.fleet.invocation import Invocation
+from scatterfit.fleet.launch import invoke_workers
+from scatterfit.protocol.claims import get_worker_shards
+from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.outcome import conclude_run
+from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.replay import apply_replay
+from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.topology import RoundKind
+from scatterfit.storage.client import StoreClient
+from scatterfit.worker.budget import plan_memory_budget
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import RunComplete
+from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
+from scatterfit.worker.liveness.supervisor import Supervisor
+from scatterfit.worker.prefetch import Prefetcher, RowKey
+from scatterfit.worker.replica import ReplicaLoader
+from scatterfit.worker.runtime import RowSource, Runtime
+from scatterfit.worker.timing import STARTUP, Durations, Progress, Timeline
+
+
+@dataclass
+class Startup:
+    """Builds the `WorkerContext`. Its background tasks run in `scope` until the invocation ends."""
+
+    runtime: Runtime
+    invocation: Invocation
+    client: StoreClient
+    scope: TaskScope
+    timeline: Timeline
+    progress: Progress
+    children: Children
+    run: Run | None = None
+    """Set once the spec is read, so that a later error can be recorded in the control log."""
+    prefetcher: Prefetcher | None = None
+
+    async def create_context(self) -> WorkerContext:
+        """Return when the model is loaded, or raise `WorkerExit` if the worker is not needed."""
+        fleet = self.invocation.fleet
+        self.scope.start(self._invoke_descendants())
+        run = await self._read_run()
+        self.run = run
+        model = self.scope.start(self._load_model(run))
+        spec = run.spec
+        worker_index = self.invocation.worker_index
+        shards = get_worker_shards(worker_index, spec.shard_count, fleet.worker_count)
+        budget = plan_memory_budget(spec.job, len(shards), fleet.memory_mb)
+        rows = self.scope.start(self._open_rows(run, shards, budget.prefetch_bytes))
+        durations = Durations(self.invocation.durations)
+        supervisor, claim_manager = await self._join_run(run, durations)
+        source, prefetcher = await rows
+        replica = ReplicaLoader(self.runtime, run, model, self.scope, self.timeline)
+        if not run.is_finished() and run.get_open_round_kind() is not RoundKind.STAGING:
+            replica.start_advance(run.get_open_round_index() - 1)
+            await prefetcher.load_staged_input(run)
+            prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
+        await model
+        # An outage of the store says nothing about how long other workers take to start.
+        start_time = max(self.timeline.start_time, self.client.last_outage_time)
+        durations.add_sample(STARTUP, get_monotonic_time() - start_time)
+        return WorkerContext(
+            runtime=self.runtime,
+            invocation=self.invocation,
+            run=run,
+            scope=self.scope,
+            timeline=self.timeline,
+            progress=self.progress,
+            durations=durations,
+            supervisor=supervisor,
+            claim_manager=claim_manager,
+            budget=budget,
+            model=model.result(),
+            source=source,
+            prefetcher=prefetcher,
+            replica=replica,
+        )
+
+    async def _invoke_descendants(self) -> None:
+        first_index = self.invocation.worker_index + 1
+        indices = range(first_index, first_index + self.invocation.descendant_count)
+        await invoke_workers(self.children.invoke, self.invocation, indices)
+
+    async def _read_run(self) -> Run:
+        client = self.client
+        run_id = self.invocation.run_id
+        run = await wait_until_visible(
+            client, lambda: read_run(client, self.runtime.buckets, run_id), "the spec"
+        )
+        run.is_worker = True
+        return apply_replay(run, self.invocation.replay)
+
+    async def _load_model(self, run: Run) -> Model:
+        with self.progress.mark_busy(), self.timeline.record_span(0, "load kernels"):
+            return await self.runtime.load_model(run)
+
+    async def _open_rows(
+        self, run: Run, shards: range, prefetch_bytes: int
+    ) -> tuple[RowSource, Prefetcher]:
+        """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
+        source = await self.runtime.open_rows(run)
+        self.prefetcher = Prefetcher(source, prefetch_bytes)
+        if self.invocation.is_first_launch and not run.spec.needs_staging:
+            self.prefetcher.set_staged_input(())
+            self.prefetcher.set_plan([RowKey(1, shard) for shard in shards])
+        return source, self.prefetcher
+
+    async def _join_run(self, run: Run, durations: Durations) -> tuple[Supervisor, ClaimManager]:
+        """Claim the worker index if it is free, and start the tasks that keep the run live."""
+        runtime = self.runtime
+        invocation = self.invocation
+        async with TaskScope() as scope:
+            commit_search = scope.start(run.find_latest_commit())
+            control = await find_latest_control(run, min_epoch=invocation.launch_epoch)
+            await commit_search
+        if run.is_finished():
+            if invocation.worker_index == 0:
+                await conclude_run(run, control, runtime.launcher_id, runtime.get_wall_time())
+            raise RunComplete
+        supervisor = Supervisor(runtime, run, invocation, control, self.progress)
+        claim_manager = ClaimManager(
+            runtime, run, invocation, self.scope, self.timeline, durations, self.children
+        )
+        await claim_manager.join(is_ready=False)
+        self.scope.start(supervisor.enforce_idle_timeouts())
+        if supervisor.is_core_worker:
+            self.scope.start(supervisor.record_stalls())
+        self.scope.start(store_failures(run, self.children))
+        heartbeats = HeartbeatWriter(runtime, run, supervisor, claim_manager, self.progress)
+        self.scope.start(heartbeats.write_task_heartbeats())
+        self.scope.start(heartbeats.write_round_heartbeats())
+        return supervisor, claim_manager
