@@ -23,8 +23,8 @@ from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.run import Run
-from scatterfit.service.defaults import resolve_computation
-from scatterfit.service.inputs import ClientStorage, inspect_inputs
+from scatterfit.service.preparation.defaults import resolve_computation
+from scatterfit.service.preparation.inputs import ClientStorage, inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore

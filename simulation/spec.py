@@ -13,7 +13,7 @@ from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.config.section import extend_section
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.service import submission
+from scatterfit.service.preparation import submission
 
 if TYPE_CHECKING:
     from simulation.world import World

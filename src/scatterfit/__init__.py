@@ -12,17 +12,11 @@ if TYPE_CHECKING:
     from scatterfit.errors import InvalidJobError as InvalidJobError
     from scatterfit.errors import ScatterfitError as ScatterfitError
     from scatterfit.models.export import load_model as load_model
-    from scatterfit.nightly.operations import export_promoted as export_promoted
-    from scatterfit.nightly.operations import list_models as list_models
-    from scatterfit.nightly.operations import list_schedules as list_schedules
-    from scatterfit.nightly.operations import schedule as schedule
-    from scatterfit.nightly.operations import unschedule as unschedule
     from scatterfit.planner.plans import Plan as Plan
-    from scatterfit.platforms.aws.operations import deploy as deploy
     from scatterfit.platforms.aws.operations import remove_deployment as remove_deployment
     from scatterfit.platforms.aws.settings import Deployment as Deployment
     from scatterfit.platforms.interface import Platform as Platform
-    from scatterfit.service.lifecycle import RunChanges as RunChanges
+    from scatterfit.service.deployment import deploy as deploy
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
     from scatterfit.service.operations import get_logs as get_logs
@@ -34,6 +28,12 @@ if TYPE_CHECKING:
     from scatterfit.service.operations import verify as verify
     from scatterfit.service.planning import plan as plan
     from scatterfit.service.report.page import write_report as write_report
+    from scatterfit.service.runs.lifecycle import RunChanges as RunChanges
+    from scatterfit.service.scheduling.operations import export_promoted as export_promoted
+    from scatterfit.service.scheduling.operations import list_models as list_models
+    from scatterfit.service.scheduling.operations import list_schedules as list_schedules
+    from scatterfit.service.scheduling.operations import schedule as schedule
+    from scatterfit.service.scheduling.operations import unschedule as unschedule
     from scatterfit.service.status import RunResult as RunResult
     from scatterfit.service.training import resume as resume
     from scatterfit.service.training import submit as submit
@@ -47,11 +47,12 @@ _NAMES_BY_MODULE = {
     "data.synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.export": ["load_model"],
-    "platforms.aws.operations": ["deploy", "remove_deployment"],
+    "platforms.aws.operations": ["remove_deployment"],
+    "service.deployment": ["deploy"],
     "platforms.aws.settings": ["Deployment"],
     "platforms.interface": ["Platform"],
-    "service.lifecycle": ["RunChanges"],
-    "nightly.operations": [
+    "service.runs.lifecycle": ["RunChanges"],
+    "service.scheduling.operations": [
         "export_promoted",
         "list_models",
         "list_schedules",

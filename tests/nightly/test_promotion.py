@@ -15,11 +15,11 @@ from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.nightly.warm_start import resolve_warm_start
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import record_success
-from scatterfit.service.pruning import prune_run
+from scatterfit.service.runs.pruning import prune_run
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from tests.service.damage import DAMAGE_ACTIONS, damage_object
-from tests.service.runs import (
+from tests.service.idle_runs import (
     InterleavingStore,
     RecordingLauncher,
     commit_result,

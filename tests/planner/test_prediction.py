@@ -20,7 +20,7 @@ from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.sizes import estimate_payloads
 from scatterfit.platforms.selection import describe_environment
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.service.defaults import resolve_computation
+from scatterfit.service.preparation.defaults import resolve_computation
 from tests.planner.datasets import describe_logs, describe_parquet, plan_logs
 
 LOGS = describe_logs(40_000_000)

@@ -6,8 +6,8 @@ import datetime
 import pytest
 
 import scatterfit
-from scatterfit.nightly.submission import submit_scheduled_job
 from scatterfit.service.connection import Connection
+from scatterfit.service.scheduling.submission import submit_scheduled_job
 from tests.released.archive import EXPECTED, extract_export, open_released_store
 
 RUNS = EXPECTED["runs"]

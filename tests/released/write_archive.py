@@ -2,6 +2,7 @@
 
     python tests/released/write_archive.py tests/released/release-0.1.0.tar.xz
 
+Its imports are those of that release, so they do not follow this tree's modules.
 The archive has `store/BUCKET/KEY`, `exports/TYPE/`, `holdout.tsv`
 and `expected.json`, which has what the release computed.
 """
@@ -18,14 +19,14 @@ from pathlib import Path
 from unittest import mock
 
 from msgspec.structs import replace
+from scatterfit.data.interface import InputFile
+from scatterfit.service.nightly.submission import submit_scheduled_job
 
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.faults import FaultRule
-from scatterfit.core.input_files import InputFile
-from scatterfit.data.synthetic.logs import generate_text
+from scatterfit.data.synthetic import generate_text
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.nightly.submission import submit_scheduled_job
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
 
@@ -119,7 +120,7 @@ def write_cancelled_runs(platform):
 
     runs = {"cancelled_staged": write_cancelled_run(platform, "staged")}
     with (
-        mock.patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0),
+        mock.patch("scatterfit.data.dataset.SMALL_INPUT_SIZE", 0),
         mock.patch("scatterfit.service.inputs.InputFile", create_file_without_etag),
     ):
         return runs | {"cancelled_direct": write_cancelled_run(platform, "direct")}

@@ -8,7 +8,7 @@ from scatterfit.data import input_index
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.protocol import inputs, outputs, replay, run, sections
-from scatterfit.service import lifecycle
+from scatterfit.service.runs import lifecycle
 from scatterfit.storage.client import StoreClient
 from simulation.chaos import SECTION_READ_SIZE, SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE
 from simulation.checker import check_history

@@ -17,12 +17,12 @@ from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
 from scatterfit.service.follow import follow_replay, follow_run
-from scatterfit.service.lifecycle import cancel_run, resume_run
-from scatterfit.service.pruning import prune_run
+from scatterfit.service.preparation.submission import start_run
 from scatterfit.service.reader import read_version
+from scatterfit.service.runs.lifecycle import cancel_run, resume_run
+from scatterfit.service.runs.pruning import prune_run
+from scatterfit.service.runs.verification import verify_run
 from scatterfit.service.status import read_status
-from scatterfit.service.submission import start_run
-from scatterfit.service.verification import verify_run
 from simulation.faults import Fault
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload

@@ -1,1 +1,1 @@
-"""Training night after night: schedules, warm starts, the promotion gate and the registry."""
+"""The records and decisions of nightly training: schedules, warm starts, gate and registry."""

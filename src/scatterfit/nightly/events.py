@@ -50,12 +50,12 @@ class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
 async def handle_action(connection: Connection, action: Promote | Submit | None) -> str:
     """Return a description of the outcome. Any action may be delivered more than once."""
     if isinstance(action, Submit):
-        from scatterfit.nightly.submission import submit_scheduled_job
+        from scatterfit.service.scheduling.submission import submit_scheduled_job
 
         run_id = await submit_scheduled_job(connection, action.name, action.date)
         return f"the run of {action.name} for {action.date} is {run_id}"
     if isinstance(action, Promote):
-        from scatterfit.nightly.comparison import compare_runs
+        from scatterfit.service.runs.comparison import compare_runs
 
         run = await connection.open_run(action.run_id)
         run.client = connection.create_billed_client(action.run_id)

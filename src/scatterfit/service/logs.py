@@ -11,7 +11,7 @@ from scatterfit.protocol.control import Control, find_latest_control, read_contr
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
-from scatterfit.service.claims import StoredClaims, read_claims
+from scatterfit.service.runs.claims import StoredClaims, read_claims
 
 
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -14,14 +14,14 @@ from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.lifecycle import cancel_run
-from scatterfit.service.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.logs import LogEntry, read_logs
-from scatterfit.service.orphans import prune_orphans
-from scatterfit.service.pruning import PruneResult, describe_skipped_run, prune_run
 from scatterfit.service.reader import ModelVersion, list_version_numbers, wait_for_version
+from scatterfit.service.runs.lifecycle import cancel_run
+from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
+from scatterfit.service.runs.orphans import prune_orphans
+from scatterfit.service.runs.pruning import PruneResult, describe_skipped_run, prune_run
+from scatterfit.service.runs.verification import Verification, verify_run
 from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
-from scatterfit.service.verification import Verification, verify_run
 from scatterfit.storage.interface import Location
 
 Result = TypeVar("Result")
@@ -147,7 +147,7 @@ def export(
     run_id: str, output_directory: str | os.PathLike[str], *, platform: PlatformSource = None
 ) -> None:
     """Write the model of a run that has succeeded."""
-    from scatterfit.service.export import export_run  # The other operations need no kernel.
+    from scatterfit.service.runs.export import export_run  # The other operations need no kernel.
 
     operate_on_run(run_id, platform, lambda _, run: export_run(run, Path(output_directory)))
 

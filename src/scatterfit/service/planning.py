@@ -9,8 +9,8 @@ from scatterfit.planner.environment import Environment
 from scatterfit.planner.plans import Plan, create_plan
 from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.defaults import resolve_job
-from scatterfit.service.inputs import has_store_input, inspect_inputs
+from scatterfit.service.preparation.defaults import resolve_job
+from scatterfit.service.preparation.inputs import has_store_input, inspect_inputs
 
 
 def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:

@@ -33,9 +33,9 @@ class ModelVersion:
 
     def compute_digest(self) -> str:
         """Return the digest of the parameter values. For the last version it is `model_digest`."""
-        from scatterfit.service.export import create_replica  # Reading needs no kernel.
+        from scatterfit.service.runs.replicas import create_replica  # Reading needs no kernel.
 
-        return create_replica(self).compute_digest()
+        return create_replica(self.run, self.slices).compute_digest()
 
 
 async def read_version(run: Run, number: int) -> ModelVersion:

@@ -14,7 +14,6 @@ from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.models.export import check_export_directory
-from scatterfit.nightly.comparison import compare_runs
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
 from scatterfit.planner.limits import list_refusals
@@ -25,18 +24,23 @@ from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.reference import run_reference
-from scatterfit.service.compilation import start_compilation, wait_for_compilation
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.defaults import log_unused_workers, resolve_computation, resolve_job
-from scatterfit.service.export import export_run, write_export
 from scatterfit.service.follow import ProgressCallback, follow_replay, follow_run
-from scatterfit.service.inputs import ClientStorage, has_store_input, inspect_inputs
-from scatterfit.service.lifecycle import NO_CHANGES, RunChanges, resume_run
-from scatterfit.service.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.operations import operate_on_run, read_billed_status
+from scatterfit.service.preparation.compilation import start_compilation, wait_for_compilation
+from scatterfit.service.preparation.defaults import (
+    log_unused_workers,
+    resolve_computation,
+    resolve_job,
+)
+from scatterfit.service.preparation.inputs import ClientStorage, has_store_input, inspect_inputs
+from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
+from scatterfit.service.preparation.uploads import upload_inputs
+from scatterfit.service.runs.comparison import compare_runs
+from scatterfit.service.runs.export import export_run, write_export
+from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
+from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.status import RunResult, add_bill, summarize_history
-from scatterfit.service.submission import create_run_id, create_spec, start_run
-from scatterfit.service.uploads import upload_inputs
 from scatterfit.warmup import compile_kernels
 
 OutputDirectory = str | os.PathLike[str] | None

@@ -68,7 +68,9 @@ def test_deploy_writes_the_platform_file_and_schedules_jobs(
     stubber, tmp_path, monkeypatch, state, change_set_type, final_state
 ):
     scheduled = []
-    monkeypatch.setattr(operations, "schedule", lambda job, platform: scheduled.append(job))
+    monkeypatch.setattr(
+        "scatterfit.service.deployment.schedule", lambda job, platform: scheduled.append(job)
+    )
     expect_states(stubber, state)
     expect_change_set(stubber, change_set_type)
     expect_states(stubber, f"{change_set_type}_IN_PROGRESS", final_state)

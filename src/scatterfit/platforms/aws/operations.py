@@ -1,7 +1,7 @@
-"""The Python API that sets up and removes a platform on AWS."""
+"""Sets up and removes a platform on AWS."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -11,38 +11,24 @@ import msgspec
 import tomli_w
 from botocore.exceptions import BotoCoreError, ClientError
 
-from scatterfit.config.job import Job, JobSource, convert_table, list_patterns, load_job_template
+from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.platform import PlatformConfig, check_function_exists
 from scatterfit.errors import DeploymentError, InvalidJobError
-from scatterfit.nightly.operations import schedule
 from scatterfit.platforms.aws.settings import DEFAULT_NAME, Deployment
 from scatterfit.platforms.aws.stack import Stack
 from scatterfit.platforms.aws.template import create_template
 
-DEFAULT_PLATFORM_PATH = Path("platform.toml")
 
-
-def deploy(
-    deployment: Deployment,
-    platform_path: str | os.PathLike[str] = DEFAULT_PLATFORM_PATH,
-    jobs: Sequence[JobSource] = (),
+def apply_deployment(
+    deployment: Deployment, platform_path: str | os.PathLike[str]
 ) -> PlatformConfig:
-    """Create or update the stack, write the platform file, and schedule `jobs`.
-
-    Invalid settings, and a job that the stack could not run, are refused before any request.
-    """
-    deployment = convert_table(msgspec.to_builtins(deployment), Deployment, "deploy")
+    """Create or update the stack, and write its platform file."""
     platform = deployment.get_platform()
-    loaded_jobs = [load_job_template(job) for job in jobs]
-    for job in loaded_jobs:
-        _check_job(deployment, job)
     if Path(platform_path).is_dir() or not os.access(Path(platform_path).parent, os.W_OK):
         raise InvalidJobError(f"{platform_path}: the platform file cannot be written there")
     with _open_stack(deployment.name, platform.store.region) as stack:
         stack.apply_template(create_template(deployment))
     Path(platform_path).write_text(_format_platform(platform), encoding="utf-8")
-    for job in loaded_jobs:
-        schedule(job, platform=platform)
     return platform
 
 
@@ -65,7 +51,8 @@ def _open_stack(name: str, region: str | None) -> Iterator[Stack]:
         raise DeploymentError(f"stack {name}: " + str(error).partition("\n")[0]) from None
 
 
-def _check_job(deployment: Deployment, job: Job) -> None:
+def check_scheduled_job(deployment: Deployment, job: Job) -> None:
+    """Raise `InvalidJobError` unless the stack of `deployment` can run `job` on a schedule."""
     if job.schedule is None or job.date is not None:
         raise InvalidJobError(f"job {job.name} needs a [schedule] table and no `date` key")
     platform = deployment.get_platform()

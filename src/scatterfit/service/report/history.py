@@ -10,9 +10,9 @@ from scatterfit.protocol.control import Control, find_latest_control, read_contr
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
-from scatterfit.service.claims import read_claims
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import read_billed_status
+from scatterfit.service.runs.claims import read_claims
 from scatterfit.service.status import RunResult
 
 

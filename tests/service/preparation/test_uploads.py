@@ -15,11 +15,12 @@ from scatterfit.emulator.store import INSTANT_SETTINGS, start_store_server
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.prediction import predict_run
 from scatterfit.platforms.selection import describe_environment
-from scatterfit.service import orphans, uploads
 from scatterfit.service.connection import Connection
-from scatterfit.service.defaults import resolve_job
-from scatterfit.service.inputs import inspect_inputs
-from scatterfit.service.orphans import prune_orphans
+from scatterfit.service.preparation import uploads
+from scatterfit.service.preparation.defaults import resolve_job
+from scatterfit.service.preparation.inputs import inspect_inputs
+from scatterfit.service.runs import orphans
+from scatterfit.service.runs.orphans import prune_orphans
 from scatterfit.service.training import prepare_spec
 from scatterfit.storage import multipart
 from scatterfit.storage.interface import Location

@@ -9,7 +9,7 @@ from scatterfit.protocol.replay import Replay, plan_replay
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.versions import open_version
-from scatterfit.service.verification import find_last_round_index, verify_version
+from scatterfit.service.runs.verification import find_last_round_index, verify_version
 
 
 async def prepare_repair(run: Run, control: Control) -> Replay | None:

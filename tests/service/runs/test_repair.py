@@ -7,8 +7,8 @@ from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import RepairError
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.service import submission
 from scatterfit.service.operations import operate_on_run
+from scatterfit.service.preparation import submission
 from tests.jobs import INSTANT_EMULATOR, write_job
 from tests.service.damage import damage_object
 

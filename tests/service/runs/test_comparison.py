@@ -14,12 +14,12 @@ import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError, ModelError
-from scatterfit.nightly.comparison import compare_runs
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol import spec
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.connection import Connection
+from scatterfit.service.runs.comparison import compare_runs
 from tests.jobs import INSTANT_EMULATOR
 from tests.released.archive import EXPECTED, open_released_store
 from tests.service.damage import damage_object
@@ -131,7 +131,9 @@ def test_new_kernel_version_keeps_the_chain_and_new_layout_version_is_refused(
                 monkeypatch.setattr(module, "KERNEL_VERSION", 1000)
         assert scatterfit.train_reference(job, platform=platform).model_digest == night.model_digest
         # The staged holdout of a promoted run is deleted, so the comparison must parse the logs.
-        monkeypatch.setattr("scatterfit.nightly.comparison._has_same_features", lambda *_: False)
+        monkeypatch.setattr(
+            "scatterfit.service.runs.comparison._has_same_features", lambda *_: False
+        )
         comparison = asyncio.run(compare_with_released_model(platform, night.run_id))
         assert comparison.candidate.log_loss == pytest.approx(night.metrics.log_loss)
         assert comparison.candidate.log_loss != comparison.incumbent.log_loss

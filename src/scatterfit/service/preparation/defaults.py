@@ -18,7 +18,7 @@ from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
 from scatterfit.planner.skew import measure_skew
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.service.inputs import ClientStorage
+from scatterfit.service.preparation.inputs import ClientStorage
 from scatterfit.storage.client import StoreClient
 
 _logger = logging.getLogger(__name__)

@@ -22,7 +22,7 @@ from scatterfit.errors import (
 )
 from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
-from scatterfit.service.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
+from scatterfit.service.preparation.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
 
 if TYPE_CHECKING:

@@ -17,7 +17,8 @@ from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.warm_start import FEATURE_KEYS, list_feature_differences
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.run import Run
-from scatterfit.service.export import create_run_model, load_final_replica
+from scatterfit.service.runs.export import load_final_replica
+from scatterfit.service.runs.replicas import create_run_model
 from scatterfit.worker.rows import StoreRowSource
 
 MAX_SAMPLE_BYTES = 256 << 20

@@ -2,35 +2,16 @@
 
 from pathlib import Path
 
-import msgspec
-
 from scatterfit.config.job import Job
-from scatterfit.core.model import Metrics, Model, Replica
+from scatterfit.core.model import Metrics, Replica
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
 from scatterfit.models.export import export_model
-from scatterfit.models.factory import create_model
-from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
-from scatterfit.service.reader import ModelVersion, read_version
-
-
-def get_input_summary(run: Run) -> InputSummary:
-    return msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary
-
-
-def create_run_model(run: Run) -> Model:
-    job = run.spec.job
-    return create_model(job.model, job.training, get_input_summary(run), run.topology.grid)
-
-
-def create_replica(version: ModelVersion) -> Replica:
-    replica = create_run_model(version.run).create_replica()
-    for index, parameters in enumerate(version.slices):
-        replica.load_slice(index, parameters)
-    return replica
+from scatterfit.service.reader import read_version
+from scatterfit.service.runs.replicas import create_replica, get_input_summary
 
 
 async def export_run(run: Run, directory: Path) -> None:
@@ -51,7 +32,8 @@ async def load_final_replica(run: Run) -> Replica:
     """Return the model of a run that has a result. It has the digest that the workers computed."""
     if conflict := describe_layout_conflict(run.spec):
         raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
-    replica = create_replica(await read_version(run, run.spec.round_count))
+    version = await read_version(run, run.spec.round_count)
+    replica = create_replica(run, version.slices)
     if replica.compute_digest() != (await read_evaluation(run)).model_digest:
         raise CorruptObjectError(f"the slices of run {run.spec.run_id} do not match model_digest")
     return replica

@@ -12,7 +12,7 @@ import pytest
 import scatterfit
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.errors import InvalidInputError, InvalidJobError, StoreError
-from scatterfit.service.inputs import inspect_inputs
+from scatterfit.service.preparation.inputs import inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore

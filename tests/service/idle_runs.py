@@ -13,7 +13,7 @@ from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes, encode_object
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.service.submission import start_run
+from scatterfit.service.preparation.submission import start_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
 

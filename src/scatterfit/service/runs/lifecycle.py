@@ -15,7 +15,7 @@ from scatterfit.protocol.control import Control, Fleet, append_control, find_lat
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
-from scatterfit.service.repair import prepare_repair
+from scatterfit.service.runs.repair import prepare_repair
 
 ACTIVITY_POLL_COUNT = 12
 

@@ -8,7 +8,7 @@ import psutil
 
 START = """
 from scatterfit.config.model import ModelConfig
-from scatterfit.service import compilation
+from scatterfit.service.preparation import compilation
 
 model = ModelConfig(type="linear")
 compilation.start_compilation(model)

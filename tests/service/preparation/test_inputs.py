@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.service.inputs import inspect_inputs
+from scatterfit.service.preparation.inputs import inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
@@ -103,7 +103,7 @@ def test_prefetched_headers_change_no_result(job, tmp_path, monkeypatch, pattern
         asyncio.run(client.put(Location("logs", path.name), path.read_bytes()))
     job["data"] |= {"train": pattern, "holdout": (), "max_skipped_row_count": 30}
     expected = asyncio.run(inspect_inputs(scatterfit.load_job(job), client))
-    monkeypatch.setattr("scatterfit.service.inputs.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.service.preparation.inputs.SMALL_INPUT_SIZE", 0)
     assert asyncio.run(inspect_inputs(scatterfit.load_job(job), client)) == expected
 
 

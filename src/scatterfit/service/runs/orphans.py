@@ -8,14 +8,14 @@ from collections import defaultdict
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.service.connection import Connection
-from scatterfit.service.pruning import PruneResult
-from scatterfit.service.uploads import (
+from scatterfit.service.preparation.uploads import (
     COMPLETION_NAME,
     HEARTBEAT_INTERVAL_SECONDS,
     HEARTBEAT_NAME,
     LEASE_NAME,
     list_incomplete_uploads,
 )
+from scatterfit.service.runs.pruning import PruneResult
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, ObjectInfo
 from scatterfit.storage.multipart import IncompleteUpload

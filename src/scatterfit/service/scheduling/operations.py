@@ -106,7 +106,7 @@ def export_promoted(
     platform: PlatformSource = None,
 ) -> RegistryEntry:
     """Write a promoted model of the job `name`, by default the latest, and return its entry."""
-    from scatterfit.service.export import export_final_version  # Only this needs kernels.
+    from scatterfit.service.runs.export import export_final_version  # Only this needs kernels.
 
     async def export_entry(connection: Connection) -> RegistryEntry:
         registry = _open_registry(connection, name)

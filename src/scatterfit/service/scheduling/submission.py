@@ -22,7 +22,7 @@ from scatterfit.protocol.records import (
 )
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
-from scatterfit.service.submission import activate_run, store_run
+from scatterfit.service.preparation.submission import activate_run, store_run
 from scatterfit.service.training import prepare_spec
 
 

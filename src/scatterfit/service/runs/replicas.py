@@ -1,0 +1,28 @@
+"""Builds the model of a run in the client. Unlike the modules that read a run, it loads kernels."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import Model, Replica
+from scatterfit.core.rows import InputSummary
+from scatterfit.models.factory import create_model
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.run import Run
+
+
+def get_input_summary(run: Run) -> InputSummary:
+    return msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary
+
+
+def create_run_model(run: Run) -> Model:
+    job = run.spec.job
+    return create_model(job.model, job.training, get_input_summary(run), run.topology.grid)
+
+
+def create_replica(run: Run, slices: Sequence[Buffer]) -> Replica:
+    replica = create_run_model(run).create_replica()
+    for index, parameters in enumerate(slices):
+        replica.load_slice(index, parameters)
+    return replica

@@ -1,0 +1,1 @@
+"""Stores schedules, submits their dates and reports the outcomes. `nightly` has the records."""
