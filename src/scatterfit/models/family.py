@@ -29,7 +29,7 @@ class Predictor(Protocol):
 
 
 class ModelFamily(ModelType, ABC):
-    """A model type. Only `resolve_defaults` and the methods before it get unresolved tables."""
+    """A model type. The methods after `resolve_defaults` get the tables that it returned."""
 
     values_per_shard_second = 10_000_000
     """The hashed values that the default shard count gives a shard per second of the deadline.

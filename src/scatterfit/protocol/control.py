@@ -118,7 +118,6 @@ async def _derive_lost_control(run: Run, epoch: int, reason: str) -> Control:
 
 def create_first_control(run: Run, author: str, time: float) -> Control:
     workers = run.spec.job.workers
-    assert workers.count and workers.memory_mb
     fleet = Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds)
     limits = run.spec.job.limits
     return Control(

@@ -10,7 +10,8 @@ from scatterfit.config.job import convert_table
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.defaults import resolve_parameter_count
-from scatterfit.models.pytorch.family import LayerSizes, NetworkFamily, NetworkSettings
+from scatterfit.models.pytorch.family import NetworkFamily
+from scatterfit.models.pytorch.type_settings import LayerSizes, NetworkSettings
 from scatterfit.models.pytorch.user_code import ModuleSource
 
 MIN_DEFAULT_PARAMETER_COUNT = 100_000

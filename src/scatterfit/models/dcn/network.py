@@ -8,7 +8,7 @@ from torch import Tensor, nn
 
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.fm.initialization import compute_bias
-from scatterfit.models.pytorch.family import LayerSizes
+from scatterfit.models.pytorch.type_settings import LayerSizes
 
 MAX_INITIAL_EMBEDDING = 0.01
 INITIAL_LINEAR_WEIGHT = 0.4

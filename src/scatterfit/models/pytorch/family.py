@@ -5,20 +5,17 @@ import math
 from abc import abstractmethod
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Any
 
-import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, resolve_training
-from scatterfit.config.model_types import TypeSettings
-from scatterfit.config.section import ConfigSection
 from scatterfit.core.grid import Grid
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.errors import InvalidJobError
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.family import ModelFamily, Predictor, Tensors
+from scatterfit.models.pytorch.type_settings import LayerSizes, NetworkSettings, TorchSettings
 from scatterfit.models.pytorch.user_code import ModuleSource, check_torch_installed, import_builder
 from scatterfit.models.sizes import MB, ModelProfile, ModelSizes
 
@@ -39,30 +36,6 @@ TORCH_SECONDS_PER_MULTIPLY_ADD = 0.11e-9
 """Forward and backward."""
 TORCH_SECONDS_PER_FIELD = 80e-9
 TORCH_RELOAD_SECONDS_PER_PARAMETER = 1e-9
-
-Width = Annotated[int, msgspec.Meta(ge=1, le=4096)]
-
-
-class LayerSizes(ConfigSection, frozen=True, kw_only=True):
-    """`model.arguments` of type `dcn`. The defaults also stand in for an unknown module."""
-
-    embedding_width: Annotated[int, msgspec.Meta(ge=1, le=128)] = 8
-    cross_layer_count: Annotated[int, msgspec.Meta(ge=1, le=16)] = 1
-    cross_rank: Width = 16
-    hidden_widths: Annotated[tuple[Width, ...], msgspec.Meta(max_length=16)] = (64, 32)
-
-
-class NetworkSettings(TypeSettings, frozen=True):
-    batch_size: int
-    dense_learning_rate: float
-    embedding_learning_rate: float
-
-
-class TorchSettings(NetworkSettings, frozen=True):
-    builder: str
-    arguments: dict[str, Any]
-    task: str
-    import_directory: str
 
 
 class NetworkFamily(ModelFamily):

@@ -18,7 +18,6 @@ from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.pytorch.batches import iterate_minibatches
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
-from scatterfit.models.pytorch.family import NetworkSettings
 from scatterfit.models.pytorch.network import (
     Network,
     configure_torch,
@@ -33,6 +32,7 @@ from scatterfit.models.pytorch.tensor_groups import (
     read_tensors,
     write_tensors,
 )
+from scatterfit.models.pytorch.type_settings import NetworkSettings
 from scatterfit.models.pytorch.user_code import translate_errors
 
 MAX_SCALED_LOSS_SUM = 2**62
@@ -45,10 +45,10 @@ class TorchSpec:
     training: ResolvedTraining
     settings: NetworkSettings
     draws_random_numbers: bool
-    layout: TensorGroups
+    tensor_groups: TensorGroups
     tables: Sequence[EmbeddingExchange]
     vectors: Sequence[DenseExchange]
-    """Adam's second moments, then one per entry of `layout.list_dense_groups()`."""
+    """Adam's second moments, then one per entry of `tensor_groups.list_dense_groups()`."""
 
 
 class TorchLearner:
@@ -58,10 +58,10 @@ class TorchLearner:
         self._spec = spec
         self._network = network
         module = network.module
-        if prepare_module(module) != spec.layout:
+        if prepare_module(module) != spec.tensor_groups:
             raise ModelError("two calls of model.builder returned modules with different tensors")
-        self._embeddings = [get_tensor(module, name) for name in spec.layout.tables]
-        self._parameters = [get_tensor(module, name) for name in spec.layout.parameters]
+        self._embeddings = [get_tensor(module, name) for name in spec.tensor_groups.tables]
+        self._parameters = [get_tensor(module, name) for name in spec.tensor_groups.parameters]
         self._table_optimizers = [TableOptimizer(parameter) for parameter in self._embeddings]
         self._tables = [allocate_rows(*exchange.shape) for exchange in spec.tables]
         for table, exchange in zip(self._tables, spec.tables, strict=True):
@@ -85,7 +85,9 @@ class TorchLearner:
             )
         ]
         with translate_errors("reading the module's tensors"):
-            vectors = [read_tensors(module, names) for _, names in spec.layout.list_dense_groups()]
+            vectors = [
+                read_tensors(module, names) for _, names in spec.tensor_groups.list_dense_groups()
+            ]
             for exchange, old_values, new_values in zip(
                 spec.vectors, self._vectors, [optimizer.second_moments, *vectors], strict=True
             ):
@@ -112,7 +114,7 @@ class TorchLearner:
         configure_torch()
         for optimizer, table in zip(self._table_optimizers, self._tables, strict=True):
             optimizer.load_table(table)
-        groups = self._spec.layout.list_dense_groups()
+        groups = self._spec.tensor_groups.list_dense_groups()
         with translate_errors("writing the module's tensors"):
             for (_, names), values in zip(groups, self._vectors[1:], strict=True):
                 write_tensors(self._network.module, names, values)

@@ -10,12 +10,12 @@ from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.models.composite import CompositeModel
 from scatterfit.models.metrics import compute_reliability
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
-from scatterfit.models.pytorch.family import NetworkSettings
 from scatterfit.models.pytorch.learner import TorchLearner, TorchSpec
 from scatterfit.models.pytorch.network import create_network_factory
 from scatterfit.models.pytorch.settings import derive_embedding_settings, derive_outer_step
 from scatterfit.models.pytorch.tasks import TASKS
 from scatterfit.models.pytorch.tensor_groups import get_tensor, prepare_module, read_tensors
+from scatterfit.models.pytorch.type_settings import NetworkSettings
 from scatterfit.models.pytorch.user_code import ModuleSource, translate_errors
 
 
@@ -26,13 +26,15 @@ def create_torch_model(
     summary: InputSummary,
     grid: Grid,
 ) -> CompositeModel:
-    """Build the module once for its layout and version 0. Each replica builds it again."""
+    """Build the module once for its tensor groups and version 0. Each replica builds it again."""
     build_network = create_network_factory(source, model, summary, training.seed)
     module = build_network().module
     with translate_errors("reading the module's tensors"):
-        layout = prepare_module(module)
-        weights = [get_tensor(module, name).detach().numpy() for name in layout.tables]
-        groups = [(name, read_tensors(module, names)) for name, names in layout.list_dense_groups()]
+        tensor_groups = prepare_module(module)
+        weights = [get_tensor(module, name).detach().numpy() for name in tensor_groups.tables]
+        groups = [
+            (name, read_tensors(module, names)) for name, names in tensor_groups.list_dense_groups()
+        ]
     encoding = EncodingSettings(training.is_quantized)
     settings = derive_embedding_settings(training)
     tables = [
@@ -50,7 +52,7 @@ def create_torch_model(
         training,
         NetworkSettings.read(training),
         source.draws_random_numbers,
-        layout,
+        tensor_groups,
         tables,
         vectors,
     )

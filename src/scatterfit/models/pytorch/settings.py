@@ -3,7 +3,7 @@
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.exchange.dense import OuterStep
 from scatterfit.models.pytorch.embedding_rule import EmbeddingSettings
-from scatterfit.models.pytorch.family import NetworkSettings
+from scatterfit.models.pytorch.type_settings import NetworkSettings
 
 EMBEDDING_MOMENTUM = 0.75
 DENSE_MOMENTUM = 0.6

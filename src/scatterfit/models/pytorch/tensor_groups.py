@@ -32,31 +32,31 @@ class TensorGroups:
 
 
 def prepare_module(module: nn.Module) -> TensorGroups:
-    """Return the layout of `module`, and select sparse gradients for exactly its tables."""
+    """Return the tensor groups of `module`, and select sparse gradients for exactly its tables."""
     owners = defaultdict(list)
     for submodule in module.modules():
         for parameter in submodule.parameters(recurse=False):
             owners[id(parameter)].append(submodule)
-    layout = TensorGroups([], [], defaultdict(list))
+    tensor_groups = TensorGroups([], [], defaultdict(list))
     for name, parameter in module.named_parameters():
         if not parameter.requires_grad:
-            layout.groups[f"the frozen {parameter.dtype} parameters"].append(name)
+            tensor_groups.groups[f"the frozen {parameter.dtype} parameters"].append(name)
             continue
         if parameter.dtype != torch.float32:
             raise ModelError(f"parameter {name} is {parameter.dtype}, expected torch.float32")
         parameter.data = parameter.data.contiguous()
         is_table = all(_has_sparse_gradient(owner, parameter) for owner in owners[id(parameter)])
-        (layout.tables if is_table else layout.parameters).append(name)
+        (tensor_groups.tables if is_table else tensor_groups.parameters).append(name)
         for owner in owners[id(parameter)]:
             if isinstance(owner, EMBEDDING_TYPES):
                 owner.sparse = is_table
     for name, buffer in module.named_buffers():
         if buffer.is_complex():
             raise ModelError(f"buffer {name} is {buffer.dtype}, expected a real dtype")
-        layout.groups[f"the {buffer.dtype} buffers"].append(name)
-    if not layout.tables and not layout.parameters:
+        tensor_groups.groups[f"the {buffer.dtype} buffers"].append(name)
+    if not tensor_groups.tables and not tensor_groups.parameters:
         raise ModelError("the module has no trainable parameter")
-    return layout
+    return tensor_groups
 
 
 def get_tensor(module: nn.Module, name: str) -> Tensor:
