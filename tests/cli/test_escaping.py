@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import pytest
 
-from scatterfit.cli.escaping import escape_stream
+from scatterfit.cli.escaping import escape_message, escape_stream
 from tests.jobs import COMMAND, run_command, write_job
 
 NAME = "a\x1b]0;title\x07\x9b31m\u202eb"
@@ -22,6 +22,21 @@ def test_input_file_name_in_an_error_is_escaped(tmp_path, command):
     (tmp_path / "logs" / NAME).write_text("not a log\n")
     job = write_job(tmp_path, data={"train": "logs"})
     assert ESCAPED_NAME in run_command(tmp_path, command, job, exit_status=2).stderr
+
+
+@pytest.mark.parametrize("command", ["train", "reference"])
+def test_input_file_name_cannot_forge_a_line(tmp_path, command):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "a\nstate\tsucceeded").write_text("not a log\n")
+    job = write_job(tmp_path, data={"train": "logs"})
+    error = run_command(tmp_path, command, job, exit_status=2).stderr
+    assert r"a\u000astate\u0009succeeded" in error
+    assert "\nstate" not in error
+
+
+def test_traceback_in_a_message_keeps_its_lines_and_is_indented():
+    message = "a\nb raised KeyError\nTraceback\nKeyError: 1"
+    assert escape_message(message) == "a\\u000ab raised KeyError\n    Traceback\n    KeyError: 1"
 
 
 def test_standard_output_is_escaped(tmp_path):
@@ -46,7 +61,7 @@ from scatterfit.cli.display import display_progress
 @app.command("warn")
 def log_warning():
     with display_progress():
-        logging.getLogger("scatterfit").warning({NAME!r})
+        logging.getLogger("scatterfit").warning({NAME!r} + "\\nforged")
 
 main()
 """
@@ -59,5 +74,5 @@ main()
         with suppress(OSError):  # Linux reports the end of a terminal's output as EIO.
             while chunk := stream.read(4096):
                 output += chunk
-    assert ESCAPED_NAME.encode() in output
+    assert rf"{ESCAPED_NAME}\u000aforged".encode() in output
     assert b"\x1b[?25l" in output, "the bar did not hide the cursor"

@@ -1,14 +1,17 @@
 """The `scatterfit` command."""
 
+import logging
 import sys
 
-from scatterfit.cli.escaping import escape_stream
+from scatterfit.cli.escaping import EscapingFormatter, escape_stream, print_error
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS, ScatterfitError
 
 
 def main() -> None:
     sys.stdout = escape_stream(sys.stdout)
     sys.stderr = escape_stream(sys.stderr)
+    assert logging.lastResort  # It prints the notes, since the command configures no handler.
+    logging.lastResort.setFormatter(EscapingFormatter())
     try:
         from scatterfit.cli.commands import app  # Slow, so Ctrl-C often arrives here.
 
@@ -16,7 +19,8 @@ def main() -> None:
     except KeyboardInterrupt:
         sys.exit(INTERRUPTED_EXIT_STATUS)
     except ScatterfitError as error:
-        print(f"error: {error}", file=sys.stderr)
+        print_error(error)
         sys.exit(error.exit_status)
     except OSError as error:  # Such as a full disk behind standard output.
-        sys.exit(f"error: {error}")
+        print_error(error)
+        sys.exit(1)

@@ -13,7 +13,7 @@ import typer
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
-from scatterfit.cli.escaping import escape_stream
+from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
@@ -118,12 +118,12 @@ def print_output_path(run_id: str, path: Path, is_json: bool) -> None:
     if is_json:
         print_json({"run_id": run_id, "path": str(path)})
     else:
-        print(path)
+        print(escape_message(path))
 
 
 def print_table(rows: Sequence[Sequence[object]]) -> None:
     """Print left-aligned columns. None is shown as a dash."""
-    cells = [["-" if value is None else str(value) for value in row] for row in rows]
+    cells = [["-" if value is None else escape_message(value) for value in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     for row in cells:
         print("  ".join(map(str.ljust, row, widths)).rstrip())
@@ -166,7 +166,9 @@ def format_result(result: RunResult) -> str:
             ("requests", format_requests(result.requests)),
             ("bill", format_bill(result.cost_usd)),
         ]
-    return "\n".join(f"{name:<20}{value}" for name, value in rows if value is not None)
+    return "\n".join(
+        f"{name:<20}{escape_message(value)}" for name, value in rows if value is not None
+    )
 
 
 def print_result(result: RunResult, is_json: bool) -> None:
@@ -176,7 +178,7 @@ def print_result(result: RunResult, is_json: bool) -> None:
 def exit_with_result(result: RunResult, is_json: bool) -> NoReturn:
     print_result(result, is_json)
     if result.reason is not None:
-        print(f"error: the run is {result.state}: {result.reason}", file=sys.stderr)
+        print_error(f"the run is {result.state}: {result.reason}")
     raise typer.Exit(result.exit_status)
 
 

@@ -1,5 +1,9 @@
 """Keeps control characters in file names, rows and stored records away from the terminal."""
 
+import logging
+import re
+import sys
+import textwrap
 from itertools import chain
 from typing import Any, TextIO, cast
 
@@ -13,6 +17,9 @@ _CONTROL_CODES = chain(
 )
 # In this notation, the output of `--json` decodes to the original text.
 _ESCAPES = {code: f"\\u{code:04x}" for code in _CONTROL_CODES}
+_LINE_ESCAPES = {ord(character): f"\\u{ord(character):04x}" for character in "\t\n"}
+_TRACEBACK_START = re.compile(r" raised \w+(\n)")
+"""Where the traceback of a user's PyTorch code begins in an error message."""
 
 
 class _EscapingStream:
@@ -30,3 +37,21 @@ class _EscapingStream:
 def escape_stream(stream: TextIO) -> TextIO:
     """Return a view of `stream` whose `write` escapes all control characters but tab and LF."""
     return stream and cast(TextIO, _EscapingStream(stream))  # A closed descriptor gives None.
+
+
+def escape_message(message: object) -> str:
+    """Return `message` on one line, followed by its traceback, if any, which is indented."""
+    text = str(message)
+    if (match := _TRACEBACK_START.search(text)) is None:
+        return text.translate(_LINE_ESCAPES)
+    lines = text[match.end() :].replace("\t", _LINE_ESCAPES[ord("\t")])
+    return f"{escape_message(text[: match.start(1)])}\n{textwrap.indent(lines, '    ')}"
+
+
+def print_error(message: object) -> None:
+    print(f"error: {escape_message(message)}", file=sys.stderr)
+
+
+class EscapingFormatter(logging.Formatter):
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        return escape_message(super().formatMessage(record))

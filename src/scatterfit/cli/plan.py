@@ -1,12 +1,11 @@
 """The command that predicts a run."""
 
-import sys
-
 import typer
 
 import scatterfit
 from scatterfit.cli.application import DateOption, JobArgument, JsonOption, PlatformOption, app
 from scatterfit.cli.display import format_bill, format_requests, print_json, print_table
+from scatterfit.cli.escaping import print_error
 from scatterfit.errors import InvalidJobError
 
 SHOWN_STEP_COUNT = 4
@@ -27,7 +26,7 @@ def plan_job(
     else:
         print_table(_list_rows(plan))
     for refusal in plan.refusals:
-        print(f"error: {refusal}", file=sys.stderr)
+        print_error(refusal)
     raise typer.Exit(InvalidJobError.exit_status if plan.refusals else 0)
 
 

@@ -18,6 +18,7 @@ from scatterfit.cli.display import (
     print_result,
     print_table,
 )
+from scatterfit.cli.escaping import escape_message, print_error
 from scatterfit.errors import InvalidJobError
 from scatterfit.service.logs import LogEntry
 from scatterfit.service.status import RunResult
@@ -77,7 +78,7 @@ def _print_log_entry(entry: LogEntry) -> None:
     worker = ""
     if entry.invocation_id is not None:
         worker = f"worker {entry.worker_index} ({entry.invocation_id[:8]}): "
-    print(f"{time}  {entry.kind:<9}  {worker}{entry.message}")
+    print(f"{time}  {entry.kind:<9}  {worker}{escape_message(entry.message)}")
     if entry.traceback:
         print(textwrap.indent(entry.traceback.rstrip(), "    "))
 
@@ -96,7 +97,7 @@ def verify_run(
             f"{len(result.verified_versions)} intact versions, {len(result.pruned_versions)} pruned"
         )
     for problem in result.problems:
-        print(f"error: {problem}", file=sys.stderr)
+        print_error(problem)
     raise typer.Exit(0 if result.is_valid else 1)
 
 

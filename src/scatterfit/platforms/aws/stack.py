@@ -95,7 +95,7 @@ class Stack:
         if state not in expected_states:
             events = self._client.describe_stack_events(StackName=self._name)["StackEvents"]
             causes = (
-                f"\n{event['LogicalResourceId']}: {event.get('ResourceStatusReason')}"
+                f"; {event['LogicalResourceId']}: {event.get('ResourceStatusReason')}"
                 for event in reversed(events)
                 if event.get("ClientRequestToken") == token and "FAILED" in event["ResourceStatus"]
             )
