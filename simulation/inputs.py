@@ -13,6 +13,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.errors import ModelError
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.storage.interface import Location
 
 if TYPE_CHECKING:
@@ -56,7 +57,7 @@ class InputFiles:
 
     def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
         workload = self._workload
-        is_training = round_index <= self._scenario.round_count
+        is_training = get_round_kind(round_index, self._scenario.round_count) is RoundKind.TRAINING
         size = workload.input_bytes if is_training else workload.holdout_bytes
         count = math.ceil(size / workload.chunk_bytes)
         labels = ((round_index, shard_index, index) for index in range(count))

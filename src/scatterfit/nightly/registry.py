@@ -16,7 +16,7 @@ from scatterfit.core.model import Metrics
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy, restore_copies
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
-from scatterfit.protocol.records import read_record
+from scatterfit.protocol.records import list_record_indices, read_record
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -117,12 +117,7 @@ class Registry:
         )
 
     async def _list_numbers(self, prefix: Location) -> set[int]:
-        names = (
-            info.key.removeprefix(prefix.key) for info in await self._client.list_objects(prefix)
-        )
-        return {
-            int(match[1]) for name in names if (match := re.fullmatch(r"([0-9]{6})\.json", name))
-        }
+        return await list_record_indices(self._client, prefix, digit_count=6)
 
     async def _list_reported_numbers(self) -> list[int]:
         """Return the numbers in the readable promotion outcomes of the job's runs."""

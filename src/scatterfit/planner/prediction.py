@@ -10,6 +10,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
 from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
 from scatterfit.planner.environment import Environment
@@ -20,7 +21,6 @@ from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
-from scatterfit.worker.worker import EXIT_MARGIN_SECONDS
 
 MAX_MODELED_ROUND_COUNT = 12
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
@@ -196,8 +196,14 @@ class _RunModel:
         lifetime_seconds = self._limits.lifetime_seconds
         round_seconds = self._sum_seconds() / sum(count for count, _ in self._rounds)
         start_seconds = sum_seconds([self._launch, self._creation, self._load])
-        overlap_seconds = min(start_seconds + min(round_seconds, 10) / 2, lifetime_seconds / 2)
-        lead_seconds = min(2 * overlap_seconds + 2, lifetime_seconds / 2)
+        join_seconds = min(round_seconds, MAX_JOIN_SECONDS) / 2
+        overlap_seconds = min(start_seconds + join_seconds, lifetime_seconds / 2)
+        lead_seconds = compute_handover_lead(
+            startup_seconds=sum_seconds([self._launch]),
+            round_seconds=round_seconds,
+            parameter_count=self._job.model.parameter_count or 0,
+            lifetime_seconds=lifetime_seconds,
+        )
         count = math.floor(self._sum_seconds() / (lifetime_seconds - lead_seconds))
         slice_bytes = self._max_payloads.version_bytes / fleet.shard_count
         slices = fleet.estimate_read("handover", fleet.shard_count, 1, slice_bytes)

@@ -12,8 +12,7 @@ from scatterfit.planner.steps import (
     Step,
     sum_seconds,
 )
-from scatterfit.worker.prefetch import MAX_PENDING_BYTES
-from scatterfit.worker.rounds.round import PREFETCHED_ROUND_COUNT
+from scatterfit.worker.prefetch import MAX_PENDING_BYTES, PREFETCHED_ROUND_COUNT
 from scatterfit.worker.rounds.waiting import POLL_INTERVAL_FACTOR
 
 MAX_THREAD_COUNT = 4

@@ -9,8 +9,7 @@ from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
 from scatterfit.worker.budget import MemoryBudget
-from scatterfit.worker.prefetch import MAX_PENDING_BYTES
-from scatterfit.worker.rounds.round import PREFETCHED_ROUND_COUNT
+from scatterfit.worker.prefetch import MAX_PENDING_BYTES, PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""

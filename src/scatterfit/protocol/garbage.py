@@ -12,7 +12,7 @@ from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.topology import RoundKind, Step, Task
 from scatterfit.protocol.versions import list_replayed_generations
 from scatterfit.storage.interface import Location
 
@@ -25,7 +25,7 @@ async def collect_garbage(run: Run, commit: Commit) -> None:
     Bundles stay until the run ends: they are the fastest way for a cold worker to catch up.
     """
     round_index = commit.round_index - RETAINED_ROUND_COUNT
-    if round_index < 1:
+    if round_index < 0 or run.topology.get_round_kind(round_index) is not RoundKind.TRAINING:
         return
     generation = (await run.get_commit(round_index)).manifest.generation
     await run.client.delete(

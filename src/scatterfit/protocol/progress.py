@@ -15,6 +15,7 @@ from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import read_record, wait_until_visible
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import RoundKind
 from scatterfit.storage.interface import Location, ObjectInfo
 
 RETRY_GRACE_SECONDS = 8.0
@@ -48,7 +49,7 @@ async def read_output_time(run: Run) -> float:
     """Return the time of the latest stored output of the open round, or minus infinity."""
     round_index = run.get_open_round_index()
     directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
-    if round_index == 0:
+    if run.get_open_round_kind() is RoundKind.STAGING:
         directories.append("staged")
     prefixes = (prefix for name in directories for prefix in run.keys.list_striped_prefixes(name))
     listings = await map_concurrently(run.client.list_objects, prefixes)

@@ -98,6 +98,16 @@ async def create_record(client: StoreClient, location: Location, record: Record)
     )
 
 
+async def list_record_indices(client: StoreClient, prefix: Location, digit_count: int) -> set[int]:
+    """Return the indices of the keys `INDEX.json` under `prefix`, padded to `digit_count` digits.
+
+    A listing costs more than `find_last_record`, but it sees past a deleted record.
+    """
+    keys = {info.key.removeprefix(prefix.key) for info in await client.list_objects(prefix)}
+    indices = (int(stem) for key in keys if (stem := key.removesuffix(".json")).isdecimal())
+    return {index for index in indices if f"{index:0{digit_count}}.json" in keys}
+
+
 async def find_last_record(
     read: Callable[[int], Awaitable[Result | None]], first_index: int
 ) -> Result | None:

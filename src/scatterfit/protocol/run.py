@@ -13,7 +13,12 @@ from scatterfit.protocol.backups import (
 )
 from scatterfit.protocol.keys import KeyLayout, RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
-from scatterfit.protocol.records import encode_record, find_last_record, wait_until_visible
+from scatterfit.protocol.records import (
+    encode_record,
+    find_last_record,
+    list_record_indices,
+    wait_until_visible,
+)
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import RoundKind, Topology
 from scatterfit.storage.client import StoreClient
@@ -125,10 +130,8 @@ class Run:
 
 
 async def list_last_index(client: StoreClient, prefix: Location) -> int:
-    """Return the highest index among the keys `INDEX.json` under `prefix`, or -1."""
-    listing = await client.list_objects(prefix)
-    names = (info.key.removeprefix(prefix.key).removesuffix(".json") for info in listing)
-    return max((int(name) for name in names if name.isdecimal()), default=-1)
+    """Return the highest index of a run's manifests or control records under `prefix`, or -1."""
+    return max(await list_record_indices(client, prefix, digit_count=4), default=-1)
 
 
 async def read_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run | None:

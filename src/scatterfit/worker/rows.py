@@ -18,6 +18,7 @@ from scatterfit.data.input_index import InputIndex, build_input_index, list_chun
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import RoundKind
 from scatterfit.worker.runtime import Chunk
 
 Result = TypeVar("Result")
@@ -67,7 +68,7 @@ class StoreRowSource:
 
     def list_chunks(self, round_index: int, shard_index: int) -> Sequence[Chunk]:
         spec = self._run.spec
-        if round_index <= spec.round_count:
+        if self._run.topology.get_round_kind(round_index) is RoundKind.TRAINING:
             intervals = list_shard_intervals(spec.job.training, round_index, shard_index)
             return [
                 chunk for part in intervals for chunk in list_chunks(self._input_indices[0], *part)
@@ -86,7 +87,8 @@ class StoreRowSource:
         if isinstance(chunk, _CheckChunk):
             batch = await self.read_chunk(self._run.spec.round_count, chunk.training_chunk)
             return batch.mark_divergence_check()
-        input_index = self._input_indices[round_index > self._run.spec.round_count]
+        is_holdout = self._run.topology.get_round_kind(round_index) is RoundKind.EVALUATION
+        input_index = self._input_indices[1 if is_holdout else 0]
         with ThreadBridge() as bridge:
 
             def read_rows(storage: StoreInputStorage) -> RowBatch:

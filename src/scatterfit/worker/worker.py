@@ -17,7 +17,6 @@ from scatterfit.errors import (
     WorkerImageError,
 )
 from scatterfit.fleet.children import Children
-from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS as EXIT_MARGIN_SECONDS
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.meter import describe_cost_limit
 from scatterfit.protocol.control import find_latest_control

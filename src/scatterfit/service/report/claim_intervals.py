@@ -1,9 +1,11 @@
 """Which invocation served each worker index when, and which invocations died."""
 
 import itertools
+from collections import defaultdict
 from typing import NamedTuple
 
 from scatterfit.protocol.claims import Claim
+from scatterfit.protocol.reports import InvocationReport
 from scatterfit.service.report.history import RunHistory
 
 
@@ -24,35 +26,46 @@ def list_claim_intervals(history: RunHistory) -> list[ClaimInterval]:
     one claims its index, or with its launch.
     """
     reports = {report.invocation_id: report for report in history.reports}
-    claims = sorted(history.claims, key=lambda c: (c[0], c[1].worker_index, c[1].attempt))
-    own_claims = {claim.invocation_id: claim for _, claim in claims if claim.kind != "takeover"}
-    claim_intervals = []
-    for (epoch, _), group in itertools.groupby(claims, lambda c: (c[0], c[1].worker_index)):
-        launch_end_time = _find_launch_end_time(history, epoch)
-        chain = [claim for _, claim in group]
+    chains: dict[tuple[int, int], list[Claim]] = defaultdict(list)
+    for launch_epoch, claim in history.claims:
+        chains[launch_epoch, claim.worker_index].append(claim)
+    intervals = []
+    for (launch_epoch, _), chain in sorted(chains.items()):
+        chain.sort(key=lambda claim: claim.attempt)
+        launch_end_time = _find_launch_end_time(history, launch_epoch)
+        # An invocation's failure belongs to the last claim of its own index.
+        own_claims = {claim.invocation_id: claim for claim in chain if claim.kind != "takeover"}
         for claim, successor in itertools.zip_longest(chain, chain[1:]):
-            start_time = claim.time
             report = reports.get(claim.invocation_id)
+            start_time = report.start_time if report and claim.kind == "launch" else claim.time
             end_time = successor.time if successor else launch_end_time or history.get_end_time()
             if report is not None:
                 exit_time = report.start_time + report.duration_seconds
                 end_time = min(end_time, exit_time) if successor else exit_time
-                start_time = report.start_time if claim.kind == "launch" else start_time
-                failure = report.error and report.error.strip().splitlines()[-1]
-                if successor and successor.kind == "takeover" and exit_time <= successor.time:
-                    failure = failure or f"exited without a successor: {report.exit_reason}"
-            else:
-                is_dead = launch_end_time or (successor and successor.kind == "takeover")
-                failure = "no report: killed, or cut off from the store" if is_dead else None
-            is_own = own_claims.get(claim.invocation_id) is claim
-            end_time = max(start_time, end_time)
-            claim_intervals.append(
-                ClaimInterval(claim, start_time, end_time, failure if is_own else None)
-            )
-    return claim_intervals
+            failure = None
+            if own_claims.get(claim.invocation_id) is claim:
+                failure = _describe_failure(report, successor, launch_end_time is not None)
+            intervals.append(ClaimInterval(claim, start_time, max(start_time, end_time), failure))
+    return intervals
+
+
+def _describe_failure(
+    report: InvocationReport | None, successor: Claim | None, has_launch_ended: bool
+) -> str | None:
+    """Return why the invocation of `report` died, given the claim that followed its own."""
+    takeover = successor if successor and successor.kind == "takeover" else None
+    if report is None:
+        is_dead = has_launch_ended or takeover is not None
+        return "no report: killed, or cut off from the store" if is_dead else None
+    if report.error:
+        return report.error.strip().splitlines()[-1]
+    if takeover and report.start_time + report.duration_seconds <= takeover.time:
+        return f"exited without a successor: {report.exit_reason}"
+    return None
 
 
 def _find_launch_end_time(history: RunHistory, launch_epoch: int) -> float | None:
+    """Return when the workers of a launch had to exit, or None if they may still run."""
     for control in history.controls[launch_epoch:]:
         if control.launch_epoch != launch_epoch or control.state != "running":
             return control.time

@@ -12,6 +12,7 @@ from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import RoundKind
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
@@ -84,7 +85,8 @@ class Supervisor:
 
     async def expand_fleet(self) -> None:
         """Replace the workers of a long staging pass by the whole fleet."""
-        if self.control.launch_round_index > 0 or not self._run.spec.staging_worker_count:
+        launch_kind = self._run.topology.get_round_kind(self.control.launch_round_index)
+        if launch_kind is not RoundKind.STAGING or not self._run.spec.staging_worker_count:
             return  # Only the cost limit can have reduced `launched_count`.
         while self.control.launched_count < self.control.fleet.worker_count:
             await self._relaunch(self._run, "staging is complete")

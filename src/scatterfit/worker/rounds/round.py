@@ -10,7 +10,6 @@ from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundInterrupted
-from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT as PREFETCHED_ROUND_COUNT
 from scatterfit.worker.rounds.monitor import TakeoverMonitor
 from scatterfit.worker.rounds.scheduler import ShardScheduler
 from scatterfit.worker.rounds.tasks import TaskOperations
