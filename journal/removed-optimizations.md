@@ -19,7 +19,7 @@ The shares of the main job are projected from these and from the journal entries
 | --- | --- | --- | --- |
 | A cache format without bitcode, unused environments and a compiled runtime | The layout of Numba's pickles, `_nrt_python`, a replaced method of each library | 0.21 s here and 0.15 s in `cold-start.md`: $0.002 to $0.003, or 0.4%. Also 31 MB | Removed |
 | Page faults of the table during the imports | A global reservation with a lock and four threads, inside every `map_pages` | Only for replacements and warm starts. None on backed memory. Otherwise 0.8 s less for the table and up to 0.6 s more for the kernels (`cold-start.md`) | Removed |
-| No garbage collection during the imports, then `gc.freeze` | The collector's global switch, set from two threads | 0.16 s: $0.002, or 0.3% | Meets the rule, and is not yet removed |
+| No garbage collection during the imports, then `gc.freeze` | The collector's global switch, set from two threads | 0.16 s: $0.002, or 0.3% | Removed |
 | Loading a kernel without Numba's compiler registries | Two lines that call `_load_overload`, in the subclass that correct invalidation needs anyway | 0.5 s and 23 MB: 1%, and twice the time at 1,024 MB | Stays, narrowly |
 | One `malloc` arena that keeps freed memory | Three calls of `mallopt` | System time fell from 60.5 to 19.3 s in a job of 8 workers and 34 s (`worker-memory.md`) | Stays |
 | The cache of Parquet footers | A global dictionary, which a repeated read empties | Nothing on text. On Parquet see below | Stays |
@@ -36,4 +36,4 @@ I expected the footer cache to go, since a footer is small. But every chunk woul
 | With every optimization | 1.06, 0.84, 0.72 | 1.68, 1.30, 1.19 | 12.6, 13.4, 12.1 |
 | Without the cache format and the early page faults | 0.77, 0.93, 0.91 | 1.36, 1.53, 1.37 | 12.0, 13.1, 12.8 |
 
-The last pair shows the 0.2 s of the single process. These jobs have no replacement and no warm start, so they do not measure the early page faults.
+The last pair shows the 0.2 s of the single process. Garbage collection was still paused in all of these jobs. These jobs have no replacement and no warm start, so they do not measure the early page faults.

@@ -6,7 +6,8 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, cast
 
-from scatterfit.core.billing import MEMORY_MB_PER_VCPU, WORKER_BYTES_PER_SECOND
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
 from scatterfit.fleet.invocation import Invocation

@@ -144,11 +144,11 @@ def _create_reader(
 
     def read_intervals(intervals: Iterable[Interval]) -> Iterator[RowBatch]:
         for start, end in intervals:
-            for chunk in list_chunks(layout, start, end):
-                yield read_chunk(layout, chunk, storage)
+            for chunk in list_chunks(input_index, start, end):
+                yield read_chunk(input_index, chunk, storage)
 
     shards = range(grid.shard_count if dataset.needs_staging else 0)
-    layout = build_input_index(dataset, list(executor.map(stage_input, shards)))
+    input_index = build_input_index(dataset, list(executor.map(stage_input, shards)))
     return read_intervals
 
 

@@ -104,7 +104,6 @@ def test_only_a_warm_process_releases_an_invocation(monkeypatch):
 def test_a_root_creates_its_client_before_it_imports_numba(monkeypatch, has_descendants):
     calls = Mock()
     monkeypatch.setattr(handler, "S3Store", Mock())
-    monkeypatch.setattr(handler, "pause_garbage_collection", lambda: lambda function: function)
     monkeypatch.setattr(handler, "import_module", calls.import_kernels)
     monkeypatch.setattr(handler.LambdaRuntime, "_get_client", calls.get_client)
     runtime = handler.LambdaRuntime(Mock(), context=None, bridge=None)

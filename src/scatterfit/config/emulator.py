@@ -5,8 +5,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from scatterfit.config.faults import FaultRule
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.config.section import ConfigSection, PositiveFloat, PositiveInt, Seed
-from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
 
 _Limit = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 

@@ -7,6 +7,9 @@ import msgspec
 from scatterfit.config.section import ConfigSection
 from scatterfit.errors import InvalidJobError
 
+WORKER_BYTES_PER_SECOND = 78e6
+"""The bandwidth of a function to the store, in each direction."""
+
 
 class StoreConfig(ConfigSection, frozen=True, kw_only=True):
     """The object store."""

@@ -8,7 +8,6 @@ USD_PER_GB_DAY = 0.023 / 30
 USD_PER_GB_SECOND = 0.0000166667
 USD_PER_INVOCATION = 0.20 / 1_000_000
 MEMORY_MB_PER_VCPU = 1769
-WORKER_BYTES_PER_SECOND = 78e6
 
 
 class Prices(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,6 +1,6 @@
 """When a worker starts its successor. The worker follows this rule, and the planner predicts it."""
 
-from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 
 EXIT_MARGIN_SECONDS = 0.4
 """A worker exits this long before the platform would kill it."""

@@ -3,13 +3,10 @@
 import time
 from typing import Any
 
-from scatterfit.worker.allocator import pause_garbage_collection
+import msgspec
+import uvloop
 
-with pause_garbage_collection():
-    import msgspec
-    import uvloop
-
-    from scatterfit.worker import handler
+from scatterfit.worker import handler
 
 
 def handle_event(payload: dict[str, Any], context: Any) -> str:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.errors import StoreUnavailableError
 
 Result = TypeVar("Result")

@@ -4,8 +4,6 @@ import ctypes
 import gc
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
@@ -29,20 +27,6 @@ def retain_freed_memory() -> None:
         set_option(M_TRIM_THRESHOLD, MAX_RETAINED_SIZE)
 
 
-@contextmanager
-def pause_garbage_collection() -> Iterator[None]:
-    """Skip the collections that an import triggers, which find almost nothing to free.
-
-    Later collections also skip every object that exists afterwards, until the next invocation.
-    """
-    gc.disable()
-    try:
-        yield
-    finally:
-        gc.freeze()
-        gc.enable()
-
-
 def release_previous_invocation() -> None:
     """Free the replica, the sockets and the heap pages that a warm process still holds.
 
@@ -52,7 +36,6 @@ def release_previous_invocation() -> None:
     for thread in threading.enumerate():
         if thread.name.startswith(THREAD_NAME_PREFIX):
             thread.join(max(0.0, deadline - time.monotonic()))
-    gc.unfreeze()
     gc.collect()
     if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim_heap(0)

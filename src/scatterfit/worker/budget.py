@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from scatterfit.config.job import ResolvedJob
-from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.grid import create_grid
 from scatterfit.models.family import load_family
 from scatterfit.worker.prefetch import MAX_PENDING_BYTES

@@ -28,7 +28,6 @@ from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
 from scatterfit.worker.allocator import (
     THREAD_NAME_PREFIX,
-    pause_garbage_collection,
     release_previous_invocation,
     retain_freed_memory,
 )
@@ -95,8 +94,8 @@ class LambdaRuntime(LambdaLauncher):
     def start_imports(self, has_descendants: bool) -> None:
         """Import Numba while the spec is being read. `load_model` reports a failure."""
         if has_descendants:  # Their invocations must not share the GIL with Numba's import.
-            self._serial_executor.submit(pause_garbage_collection()(self.create_watching_client))
-        self._serial_executor.submit(pause_garbage_collection()(import_module), "scatterfit.warmup")
+            self._serial_executor.submit(self.create_watching_client)
+        self._serial_executor.submit(import_module, "scatterfit.warmup")
 
     async def load_model(self, run: Run) -> Model:
         inputs = self._decode_inputs(run)
@@ -140,7 +139,6 @@ class LambdaRuntime(LambdaLauncher):
         return self._inputs
 
 
-@pause_garbage_collection()
 def _create_model(run: Run, summary: InputSummary) -> Model:
     """Load the parser. Each of the model's kernels is loaded by its first call."""
     from scatterfit.data.warmup import compile_kernels

@@ -3,8 +3,8 @@
 from typing import Literal
 
 from scatterfit.config.faults import FaultRule
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.config.section import ConfigSection, PositiveFloat, Seed
-from scatterfit.core.billing import WORKER_BYTES_PER_SECOND
 
 
 class StoreSettings(ConfigSection, frozen=True, kw_only=True):

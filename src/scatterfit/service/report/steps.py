@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple
 
-from scatterfit.core.billing import AWS_PRICES, WORKER_BYTES_PER_SECOND, Prices
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
+from scatterfit.core.billing import AWS_PRICES, Prices
 from scatterfit.protocol.reports import InvocationReport, Span
 
 UNATTRIBUTED = "between steps"
