@@ -17,11 +17,11 @@ from scatterfit.errors import (
     VersionPrunedError,
 )
 from scatterfit.protocol.run import Run, open_run
-from scatterfit.service.follow import follow_replay, follow_run
 from scatterfit.service.preparation.submission import start_run
-from scatterfit.service.reader import wait_for_version
+from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
+from scatterfit.service.runs.reader import wait_for_version
 from scatterfit.service.runs.verification import verify_run
 from scatterfit.service.status import RunResult, read_status
 from simulation.faults import OBJECT_FAULTS

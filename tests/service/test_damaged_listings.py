@@ -12,11 +12,11 @@ import pytest
 import scatterfit
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly import events
-from scatterfit.nightly.history import describe_schedule
 from scatterfit.nightly.registry import DamagedEntry
 from scatterfit.nightly.schedules import get_schedule_location, read_schedule
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.service.connection import Connection
+from scatterfit.service.scheduling.history import describe_schedule
 from scatterfit.storage.interface import Location
 from tests.jobs import run_command
 from tests.released.archive import EXPECTED, open_released_store

@@ -8,7 +8,7 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.protocol.run import open_run
-from scatterfit.service.reader import wait_for_version
+from scatterfit.service.runs.reader import wait_for_version
 from simulation.faults import Fault
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload

@@ -9,7 +9,7 @@ from scatterfit.errors import ObjectNotFoundError, StoreThrottledError
 from scatterfit.protocol import sections, versions
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Step, Topology
-from scatterfit.service import reader
+from scatterfit.service.runs import reader
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.rounds.training import TrainingRound

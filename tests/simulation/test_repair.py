@@ -16,11 +16,11 @@ from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
-from scatterfit.service.follow import follow_replay, follow_run
 from scatterfit.service.preparation.submission import start_run
-from scatterfit.service.reader import read_version
+from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
+from scatterfit.service.runs.reader import read_version
 from scatterfit.service.runs.verification import verify_run
 from scatterfit.service.status import read_status
 from simulation.faults import Fault

@@ -17,7 +17,7 @@ from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
-from scatterfit.service.follow import ProgressCallback
+from scatterfit.service.runs.follow import ProgressCallback
 from scatterfit.service.status import RunResult
 
 DISK_USAGE_NOTE_BYTES = 10**9

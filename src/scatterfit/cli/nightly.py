@@ -15,8 +15,8 @@ from scatterfit.cli.application import (
     create_date_option,
 )
 from scatterfit.cli.display import print_json, print_table
-from scatterfit.nightly.history import DateStatus, ScheduleStatus
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
+from scatterfit.service.scheduling.history import DateStatus, ScheduleStatus
 
 NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The `name` of the job.")]
 

@@ -14,12 +14,12 @@ from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.logs import LogEntry, read_logs
-from scatterfit.service.reader import ModelVersion, list_version_numbers, wait_for_version
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
+from scatterfit.service.runs.logs import LogEntry, read_logs
 from scatterfit.service.runs.orphans import prune_orphans
 from scatterfit.service.runs.pruning import PruneResult, describe_skipped_run, prune_run
+from scatterfit.service.runs.reader import ModelVersion, list_version_numbers, wait_for_version
 from scatterfit.service.runs.verification import Verification, verify_run
 from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
 from scatterfit.storage.interface import Location

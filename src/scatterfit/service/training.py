@@ -25,7 +25,6 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.reference import run_reference
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.operations import operate_on_run, read_billed_status
 from scatterfit.service.preparation.compilation import start_compilation, wait_for_compilation
 from scatterfit.service.preparation.defaults import (
@@ -38,6 +37,7 @@ from scatterfit.service.preparation.submission import create_run_id, create_spec
 from scatterfit.service.preparation.uploads import upload_inputs
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.export import export_run, write_export
+from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.status import RunResult, add_bill, summarize_history

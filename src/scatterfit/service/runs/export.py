@@ -10,7 +10,7 @@ from scatterfit.models.export import export_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
-from scatterfit.service.reader import read_version
+from scatterfit.service.runs.reader import read_version
 from scatterfit.service.runs.replicas import create_replica, get_input_summary
 
 

@@ -10,7 +10,6 @@ from pathlib import Path
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.errors import CorruptObjectError, InvalidJobError
-from scatterfit.nightly.history import ScheduleStatus, describe_schedule
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.schedules import (
     Schedule,
@@ -21,6 +20,7 @@ from scatterfit.nightly.schedules import (
 )
 from scatterfit.platforms.selection import PlatformSource, find_platform
 from scatterfit.service.connection import Connection, open_connection
+from scatterfit.service.scheduling.history import ScheduleStatus, describe_schedule
 
 _logger = logging.getLogger(__name__)
 
