@@ -17,14 +17,16 @@ INTRODUCTION = """
 The API mirrors the [commands](cli.md). Import every name from `scatterfit`, except
 `TrainedModel`, which `load_model` returns.
 """
+# The methods of the other classes are internal.
+CLASSES_WITH_METHODS = (scatterfit.Platform, TrainedModel)
 SHARED_ARGUMENTS = [
     ("`job`", "The path of a [job file](job-file.md), a `dict` of the same tables, or a `Job`"),
     ("`run_id`", "The `run_id` of a `RunResult`"),
     ("`output_directory`", "The directory that the model is exported to"),
     (
         "`platform`",
-        "The path of a [platform file](../guides/operations.md#select-a-platform), or its "
-        "settings. The default is `$SCATTERFIT_PLATFORM`, or else the local emulator",
+        "The path of a [platform file](../guides/operations.md#select-a-platform), its "
+        "settings, or a `Platform`. The default is `$SCATTERFIT_PLATFORM`, else the emulator",
     ),
     ("`on_progress`", "A function that is called with the current `RunResult` during the run"),
 ]
@@ -38,8 +40,9 @@ def format_function(name, function):
     definition = parse_definition(function)
     for argument in definition.args.args + definition.args.kwonlyargs:
         argument.annotation = None
-    arguments = ast.unparse(definition.args).removeprefix("self, ")
-    signature = f"`{name}({arguments}) -> {ast.unparse(definition.returns)}`"
+    arguments = ast.unparse(definition.args).removeprefix("self").removeprefix(", ")
+    prefix = "async " if inspect.iscoroutinefunction(function) else ""
+    signature = f"`{prefix}{name}({arguments}) -> {ast.unparse(definition.returns)}`"
     return join_blocks([f"### {name}", signature, inspect.getdoc(function)])
 
 
@@ -69,7 +72,14 @@ def format_class(name, class_type):
     fields = format_fields(class_type)
     if class_type is scatterfit.Job:
         fields = "Its fields are the keys and tables of the [job file](job-file.md)."
-    return join_blocks([f"### {name}", inspect.getdoc(class_type), fields])
+    methods = [
+        format_function(f"{name}.{method_name}", method)
+        for method_name, method in vars(class_type).items()
+        if class_type in CLASSES_WITH_METHODS
+        and inspect.isfunction(method)
+        and not method_name.startswith("_")
+    ]
+    return join_blocks([f"### {name}", inspect.getdoc(class_type), fields, *methods])
 
 
 def format_page():
@@ -87,9 +97,5 @@ def format_page():
             "## Classes",
             *(format_class(name, class_type) for name, class_type in classes.items()),
             format_class("TrainedModel", TrainedModel),
-            *(
-                format_function(f"TrainedModel.{method.__name__}", method)
-                for method in (TrainedModel.predict, TrainedModel.iterate_predictions)
-            ),
         ]
     )

@@ -27,6 +27,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
 
     run_id: str | None = None
     state: State
+    """`running`, `succeeded`, `stalled`, `cancelled`, `failed` or `damaged`."""
     reason: str | None = None
     """Why the run stalled, failed or was cancelled."""
     version: int
@@ -35,24 +36,31 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """True if the store stopped answering: `version` and the counts are the last that were read."""
     round_count: int
     model_digest: str | None = None
+    """The hash of the final model. Equal digests mean identical models."""
     row_count: int
     """The rows that the committed rounds trained on. Each counts once, whatever the epochs."""
     positive_count: int
+    """The rows among `row_count` that have a positive label."""
     skipped_row_count: int = 0
     """The malformed training rows that the committed rounds left out."""
     holdout_skipped_row_count: int = 0
     metrics: Metrics | None = None
+    """The quality of the final model on the holdout."""
     progressive_losses: tuple[float | None, ...] = ()
     """For each round, the mean loss of its rows before they were trained on."""
     wall_seconds: float | None = None
     invocation_count: int | None = None
     requests: RequestCounts | None = None
+    """The number of store requests of each kind."""
     cost_usd: Cost | None = None
+    """The bill at list prices, by cause and as `total`."""
     date: datetime.date | None = None
     warm_start_run: str | None = None
+    """The id of the run whose model this run continued from."""
     promotion: Promotion | None = None
     """The outcome of the gate, for a job with a registry, once it is decided."""
     exit_status: int
+    """The exit status of the command for this result."""
 
     def get_fields(self) -> dict[str, object]:
         """Return the fields that apply to this run."""
