@@ -1,11 +1,23 @@
-"""The refusal of binary training labels that have only one class. Imports no kernel."""
+"""The refusal of training labels that have only one class. Imports no kernel."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import count_rounds, sum_first_epoch
 from scatterfit.errors import InvalidInputError
+
+LABEL_BIT_COUNT = 24
+"""Labels are float32, which represents integers of this many bits exactly."""
+LABEL_MASK = (1 << LABEL_BIT_COUNT) - 1
+
+
+def compute_label_bits(labels: Iterable[int]) -> int:
+    """Return the bits that are 1 in any label, and above them those that are 0 in any label."""
+    label_bits = 0
+    for label in labels:
+        label_bits |= (label & LABEL_MASK) | (~label & LABEL_MASK) << LABEL_BIT_COUNT
+    return label_bits
 
 
 def check_label_counts(model: ModelConfig, row_count: int, positive_count: float) -> None:
@@ -20,10 +32,20 @@ def check_label_counts(model: ModelConfig, row_count: int, positive_count: float
 def check_trained_labels(
     model: ModelConfig, training: ResolvedTraining, history: Sequence[Statistics]
 ) -> None:
-    """Apply `check_label_counts` once `history` covers the first epoch.
+    """Raise `InvalidInputError` if `history` covers the first epoch and shows only one class.
 
     A sample cannot decide earlier: it may miss rare clicks, or those at the end of sorted input.
     """
-    if len(history) >= count_rounds(training, 1):
-        totals = sum_first_epoch(history, training)
-        check_label_counts(model, totals.row_count, totals.positive_count)
+    epoch_round_count = count_rounds(training, 1)
+    if len(history) < epoch_round_count:
+        return
+    totals = sum_first_epoch(history, training)
+    check_label_counts(model, totals.row_count, totals.positive_count)
+    # Rounds of other tasks, and those that release 0.1.0 committed, have no `label_bits`.
+    has_all_bits = all(part.label_bits for part in history[:epoch_round_count] if part.row_count)
+    label = totals.label_bits & LABEL_MASK
+    if has_all_bits and totals.label_bits == compute_label_bits([label]):
+        raise InvalidInputError(
+            f"all {totals.row_count} training rows have the label {label}, but a multiclass model "
+            "needs at least two classes; check data.label and data.train"
+        )

@@ -4,6 +4,8 @@ The protocol moves opaque bytes. A model has `grid.shard_count` slices. Round `r
 turns version `r - 1` into version `r`. Version 0 is a function of the seed and is not stored.
 """
 
+import functools
+import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol, runtime_checkable
@@ -22,7 +24,7 @@ LOSS_SCALE = 2**24
 
 
 class Statistics(msgspec.Struct, frozen=True):
-    """Integer sums over the training rows of some shards in one round."""
+    """Integer totals over the training rows of some shards in one round."""
 
     row_count: int = 0
     positive_count: int = 0
@@ -32,11 +34,16 @@ class Statistics(msgspec.Struct, frozen=True):
     """Malformed rows that the job tolerates. The caller of `train_shard` fills this in."""
     scaled_prediction_sum: int = 0
     """For types `fm` and `linear`: each row's predicted probability, times `LOSS_SCALE`."""
+    label_bits: int = 0
+    """For task `multiclass`: the result of `compute_label_bits`. Parts combine by bitwise OR."""
 
 
 def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
-    """Return the field-wise sum of `parts`."""
-    return Statistics(*map(sum, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+    """Return the statistics of all rows of `parts`."""
+    parts = list(parts)
+    sums = Statistics(*map(sum, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+    label_bits = functools.reduce(operator.or_, (part.label_bits for part in parts), 0)
+    return msgspec.structs.replace(sums, label_bits=label_bits)
 
 
 class Metrics(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.label_counts import compute_label_bits
 from scatterfit.core.model import LOSS_SCALE, Statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
@@ -128,6 +129,7 @@ class TorchLearner:
         learning_rate = settings.dense_learning_rate * decay
         row_count = 0
         positive_count = 0
+        label_bits = 0
         loss_sum = 0.0
         with translate_errors("training the module"):
             self._network.module.train()
@@ -136,9 +138,11 @@ class TorchLearner:
                 loss_sum += len(batch.labels) * self._take_step(batch, optimizer, learning_rate)
             row_count += len(batch.labels)
             positive_count += int(np.count_nonzero(batch.labels > 0))
+            if self._network.config.task == "multiclass":
+                label_bits |= compute_label_bits(map(int, np.unique(batch.labels)))
         limit = MAX_SCALED_LOSS_SUM // (training.shard_count * training.round_count)
         scaled_loss_sum = min(max(round(loss_sum * LOSS_SCALE), -limit), limit)
-        return Statistics(row_count, positive_count, scaled_loss_sum)
+        return Statistics(row_count, positive_count, scaled_loss_sum, label_bits=label_bits)
 
     def _take_step(self, batch: RowBatch, optimizer: DenseOptimizer, learning_rate: float) -> float:
         """Return the mean loss before the step."""
