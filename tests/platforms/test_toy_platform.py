@@ -12,9 +12,9 @@ from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.core.billing import Prices
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.fleet.invoker import Event
-from scatterfit.nightly.events import handle_action
 from scatterfit.platforms.interface import FleetReport
 from scatterfit.service.connection import Connection
+from scatterfit.service.events import handle_action
 from scatterfit.storage.memory import MemoryStore
 from scatterfit.worker.handler import LambdaRuntime
 from scatterfit.worker.worker import run_worker

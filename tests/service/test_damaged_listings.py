@@ -11,10 +11,10 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import CorruptObjectError
-from scatterfit.nightly import events
 from scatterfit.nightly.registry import DamagedEntry
 from scatterfit.nightly.schedules import get_schedule_location, read_schedule
 from scatterfit.protocol.keys import KeyLayout
+from scatterfit.service import events
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.history import describe_schedule
 from scatterfit.storage.interface import Location

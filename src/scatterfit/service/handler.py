@@ -13,14 +13,14 @@ def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, the watchdog, a scheduled submission or a promotion, and describe the exit."""
     invocation = payload.get("invocation")
     if invocation is None:
-        from scatterfit.nightly.events import ServiceEvent, handle_action
+        from scatterfit.service.events import ServiceEvent, handle_action
 
         event = msgspec.convert(payload, ServiceEvent)
         return uvloop.run(handle_action(event.open_connection(), event.action))
     result = handler.handle_event(payload, context)
     if invocation["worker_index"] == 0 and result.is_run_complete:
         # The watchdog would request the promotion too, but only at its next period.
-        from scatterfit.nightly.events import ServiceEvent, request_promotion
+        from scatterfit.service.events import ServiceEvent, request_promotion
 
         connection = msgspec.convert(payload, ServiceEvent).open_connection()
         uvloop.run(request_promotion(connection, invocation["run_id"], time.time()))

@@ -23,6 +23,7 @@ from scatterfit.fleet.invoker import Event, LambdaLauncher
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
@@ -32,7 +33,6 @@ from scatterfit.worker.allocator import (
     retain_freed_memory,
 )
 from scatterfit.worker.prefetch import MAX_PENDING_COUNT
-from scatterfit.worker.rows import StoreRowSource
 from scatterfit.worker.runtime import RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
 

@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.rows import RowBatch
+from scatterfit.protocol.rows import Chunk
 from scatterfit.protocol.run import Run
-from scatterfit.worker.runtime import Chunk, RowSource
+from scatterfit.worker.runtime import RowSource
 
 PREFETCHED_ROUND_COUNT = 3
 MAX_PENDING_BYTES = 20 << 20

@@ -7,16 +7,11 @@ from typing import Protocol, TypeVar
 from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
 from scatterfit.fleet.invocation import WorkerLauncher
+from scatterfit.protocol.rows import Chunk
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 
 Result = TypeVar("Result")
-
-
-class Chunk(Protocol):
-    @property
-    def size(self) -> int:
-        """The number of bytes to download."""
 
 
 class RowSource(Protocol):

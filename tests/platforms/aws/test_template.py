@@ -7,9 +7,9 @@ import cfnlint.api
 import msgspec
 import pytest
 
-from scatterfit.nightly.events import ServiceEvent
 from scatterfit.platforms.aws.settings import Deployment
 from scatterfit.platforms.aws.template import create_template
+from scatterfit.service.events import ServiceEvent
 from tests.jobs import run_command
 
 IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"

@@ -16,10 +16,10 @@ from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.warm_start import FEATURE_KEYS, list_feature_differences
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
+from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.replicas import create_run_model
-from scatterfit.worker.rows import StoreRowSource
 
 MAX_SAMPLE_BYTES = 256 << 20
 """About a million Criteo rows. A larger holdout is sampled in evenly spaced chunks."""

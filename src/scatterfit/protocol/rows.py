@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -19,9 +19,14 @@ from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
-from scatterfit.worker.runtime import Chunk
 
 Result = TypeVar("Result")
+
+
+class Chunk(Protocol):
+    @property
+    def size(self) -> int:
+        """The number of bytes to download."""
 
 
 class _CheckChunk(NamedTuple):
