@@ -256,3 +256,66 @@ upload's buffers only when it applies the request.
 - `simulate_faults` never reads a section in ranges. Only scripted tests lower `MAX_READ_SIZE`.
 - The emulator receives a late write before it holds it, so only the simulation sends overwritten
   bytes.
+
+## Audit of repair, limits and row order (532ffdb)
+
+### Method
+
+A recording proxy that shares no code with the product stood between all processes and MinIO. It
+returned 503, returned 500 after applying a request, dropped requests and responses, delayed writes
+by up to 12 s, and inverted bits in uploads, downloads and listings. Meanwhile workers were killed
+and paused, records and slices were damaged at rest, and `cancel`, `resume` and `prune` ran from the
+command line. A status poller and a version reader used the API. Five cores carried up to 13 such
+scripts at once. Reading the new mechanisms suggested the scripted races. All figures are measured.
+
+The first version of the random scenario was too weak: its run was nearly over before the first
+blocking command returned, so it replayed nothing. Commands now run in threads, and seeds 7 to 13
+also damage up to two versions at their commit.
+
+| Promise | Check | Outcome |
+| --- | --- | --- |
+| 1, 5: the reference digest | Result and export of 13 seeds, with 117,000 requests, about 4,400 faults and 65 replayed rounds | Held |
+| 2: a commit is never lost | Each of 836 status reads lies between the commits before its start and before its end. `verify` passes after `resume` and `prune` | Held, but see defects 2 and 3 |
+| 3: whole versions in order | 350 version reads equal those of a fault-free run | Held |
+| 4: stale writers change nothing | Every record ends with the bytes that were first stored | Held |
+| Success and cancellation are one decision | A delayed `succeeded` record reuses the deleted key of a cancellation | Held, and nothing was promoted before `resume` |
+| A replay survives `cancel` and `prune` | Both in the middle of a replay from version 0 | Held, but see defect 4 |
+| `prune --all` spares a live upload and finds a dead one | One slow and one suspended submission | Held, but see defect 5 |
+| The bill is 0.8 to 1.2 times the limit | Kills and a replay from version 0 | 0.98 and 0.88. In the second run the bill had 13% less for requests than the proxy counted |
+| A stall is reported within the timeout plus 30 s | Every upload of one slice is altered, timeout 15 s | 24 s and 41 s, with the key. See defect 7 |
+| Sorted logs lose under 1% or keep 90% of the gain, and drift loses nothing | 17 generated layouts of 200,000 rows, and 3 of Criteo | 16 held. Defects 1 and 6 |
+
+### Defects at that commit
+
+| | Defect | Evidence |
+| --- | --- | --- |
+| 1 | An input that is only partly sorted by the label keeps file order with no note, because only the total number of label changes is tested | 20% of the clicks in a last file: log loss +39%, worse than the base rate. Last 15% of the rows sorted: +10%. Last 40%: reported as divergence |
+| 2 | A `prune` that read the control log before a repair began deletes the slices of its replay | `resume` exits with 0, and `export` finds the version damaged |
+| 3 | `prune` treats a listed replay record that gives 404 as absent | It deletes the only intact copy of the final version |
+| 4 | `cancel` does not stop the repair of a run that has succeeded | It exits with 0, and all 8 rounds are replayed and billed |
+| 5 | A client that dies between its spec and its index marker leaves its uploaded logs for good | Neither `list` nor `prune --all` finds them with the clock 30 days ahead |
+| 6 | A feature that alternates in blocks makes drifting rows shuffle, even with a later holdout | Two values in blocks of 5,000 rows: log loss +7.2% against file order |
+| 7 | A shuffled task that outlasts the lifetime stalls, and the reason suggests memory | 5 epochs of 400,000 rows on loaded cores, 15 s lifetime: version 0 after 9 invocations. File order took 22 s and $0.0008, and shuffled with 900 s took 90 s and $0.012, at list prices |
+| 8 | `test_the_cost_limit_stops_a_run_that_commits_during_the_diagnosis` injects nothing | It delays listings of `reports/`, and the meter now lists `usage/`. In the other 50 scripted tests that were run, every kind of fault fires |
+
+### The tests that changed between d092141 and 2c9eede
+
+| Test | The old one | The new one |
+| --- | --- | --- |
+| A result after a cancellation | Wrong: it accepted success after `cancel` | Stricter: it requires `resumed`, then `succeeded` |
+| Changed input | Outdated: it required `failed` | Stricter: the stall's reason, then the reference digest |
+| `test_503_read_as_absent` | Outdated: backups and listings mask a bug in one GET | The same assertion on a wider planted bug. The narrow bug is left to `test_an_unavailable_store_is_never_an_absent_object` |
+| Multipart upload, failed upload | Outdated: `upload_file` is gone | Stricter on bytes and retries, and also on MinIO. The assertion that the emulator bills 4 PUTs for it has no successor |
+| Conformance read after a refused write | Plausibly wrong, since one call has no retry. It passed 3 of 3 times here | The same assertions. Reuse of that connection is no longer checked for any store |
+| `test_resume_applies_new_settings` | Outdated: the submission now has a cost | As strict: `spent_usd` is unchanged, and the run is under its limit after 10^6 idle seconds |
+| Zeroed labels at night | Outdated: such training rows are refused earlier | As strict |
+| `checked_run` | Outdated: it had no damage at rest | As strict: it resumes before `verify` only after damage |
+| Checker: a record created again | Outdated | Excused only after damage to that key, and reads are checked against the first bytes |
+| Checker: replays | Outdated | Replayed slices must have the committed bytes. Loose: damage to any version excuses a replay of any rounds, at any later time. A finished run is repaired only after the faults end, which hid defects 2 to 4 |
+| All others | Renamed faults, moved helpers, reserved ports, added cases | As strict. Seeds that need PyTorch are skipped without it |
+
+| Narrowed draw | Verdict |
+| --- | --- |
+| One epoch and 900 s for 400,000 rows | It hides defect 7 |
+| No `max_attempt_count = 3` behind a quota | It hides no wrong result. With a quota of 1 and a 10 s lifetime, 9 workers stall at 3 attempts, and 24 stall with default limits. Both name the quota and succeed after `resume` (simulated) |
+| The write probe is not deleted | It hides nothing: refusing the bucket is the safe result |
