@@ -85,6 +85,10 @@ class StoreError(ScatterfitError):
     """The object store rejected a request, and a retry cannot succeed."""
 
 
+class BucketNotFoundError(StoreError):
+    """The store answered NoSuchBucket."""
+
+
 class ObjectNotFoundError(StoreError):
     """The store answered 404."""
 

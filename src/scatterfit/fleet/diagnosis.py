@@ -11,7 +11,6 @@ from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Task
 
-LAST_ERROR_LABEL = "last error: "
 MAX_LISTED_SHARD_COUNT = 20
 FAILURE_INTERVAL_SECONDS = 4.0
 
@@ -29,7 +28,7 @@ async def describe_stall(run: Run, control: Control, cause: str) -> str:
         missing[MAX_LISTED_SHARD_COUNT:] = [f"and {len(missing) - MAX_LISTED_SHARD_COUNT} more"]
     return (
         f"round {round_index}: {cause}; missing shards: {', '.join(missing) or 'none'}; "
-        f"{LAST_ERROR_LABEL}{await _describe_failures(run, control)}"
+        f"last error: {await _describe_failures(run, control)}"
     )
 
 

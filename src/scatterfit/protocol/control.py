@@ -15,6 +15,7 @@ from scatterfit.protocol.backups import create_both_copies, prefer_backup, read_
 from scatterfit.protocol.records import find_last_record, wait_until_visible
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run, list_last_index
+from scatterfit.protocol.topology import RoundKind
 
 REPAIRABLE_FAILURE = re.compile(
     r"(?!abandoned while )("
@@ -143,7 +144,7 @@ def get_launched_count(run: Run, fleet: Fleet, remaining_usd: float) -> int:
     launch_usd = MAX_FAILED_LAUNCH_FRACTION * remaining_usd
     stoppable_count = max(1.0, launch_usd / fleet.estimate_failed_start_cost())
     worker_count = int(min(fleet.worker_count, stoppable_count))
-    if run.get_open_round_index() == 0 and run.spec.staging_worker_count:
+    if run.get_open_round_kind() is RoundKind.STAGING and run.spec.staging_worker_count:
         return min(worker_count, run.spec.staging_worker_count)
     return worker_count
 

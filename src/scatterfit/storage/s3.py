@@ -61,9 +61,9 @@ class _RangeOutsideObjectError(errors.StoreError):
 
 
 def _classify_error(error: Exception) -> type[errors.StoreError]:
+    if "<Code>NoSuchBucket</Code>" in str(error):
+        return errors.BucketNotFoundError
     if not isinstance(error, exceptions.GenericError):
-        if "<Code>NoSuchBucket</Code>" in str(error):
-            return errors.StoreError
         return _ERROR_TYPES.get(type(error), errors.StoreError)
     if _PERMANENT_FAILURE.search(str(error)):
         return errors.StoreError

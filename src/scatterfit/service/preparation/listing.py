@@ -7,7 +7,12 @@ from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.listing import get_listing_prefix, list_local_files, select_keys
 from scatterfit.data.files.table_formats import check_outside_tables, list_marker_directories
-from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
+from scatterfit.errors import (
+    BucketNotFoundError,
+    InvalidInputError,
+    StoreError,
+    StoreUnavailableError,
+)
 from scatterfit.platforms.selection import PLATFORM_VARIABLE
 from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient
 from scatterfit.storage.interface import Location
@@ -114,7 +119,7 @@ def _translate_store_errors(url: str) -> Iterator[None]:
     except StoreUnavailableError:
         raise
     except StoreError as error:
-        if "NoSuchBucket" in str(error):
+        if isinstance(error, BucketNotFoundError):
             raise InvalidInputError(
                 f"{url}: the job's store has no bucket {_split_url(url).bucket}. Without "
                 f"--platform, {PLATFORM_VARIABLE} or a [store] table, that store is the local "

@@ -5,7 +5,6 @@ import asyncio
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import get_monotonic_time
-from scatterfit.fleet.diagnosis import LAST_ERROR_LABEL
 from scatterfit.platforms.interface import FleetReport, Platform
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.failures import list_latest_messages
@@ -34,7 +33,7 @@ async def add_platform_failures(
 ) -> RunResult:
     """Complete the diagnosis of a stall with the failures that only the platform has seen."""
     reason = result.reason or ""
-    if fleet is None or LAST_ERROR_LABEL not in reason:
+    if fleet is None or result.state != "stalled":
         return result
     start_time = await read_round_start_time(run, await find_latest_control(run))
     messages = list_latest_messages(fleet.failures, start_time)

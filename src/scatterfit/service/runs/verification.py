@@ -15,6 +15,7 @@ from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run, list_last_index
 from scatterfit.protocol.sections import Payloads, Section
 from scatterfit.protocol.spec import RunSpec
+from scatterfit.protocol.topology import RoundKind
 from scatterfit.protocol.versions import Version
 
 SLICE_CONCURRENCY = 16
@@ -40,12 +41,13 @@ async def verify_run(run: Run) -> Verification:
     parent: Commit | None = None
     for round_index in range(await find_last_round_index(run) + 1):
         commit = None
+        kind = run.topology.get_round_kind(round_index)
         try:
             commit = await _read_commit(run, round_index, result.problems)
             result.manifest_count += 1
-            if parent is not None or round_index == 0:
+            if parent is not None or kind is RoundKind.STAGING:
                 _check_manifest(run, round_index, parent, commit.manifest)
-            if parent is not None and round_index <= run.spec.round_count:
+            if parent is not None and kind is RoundKind.TRAINING:
                 problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
                 result.verified_versions += [] if problems else [round_index]
@@ -104,7 +106,7 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
     expected = (run.spec.run_id, round_index, parent.digest if parent else run.spec_digest)
     if (manifest.run_id, manifest.round_index, manifest.parent_digest) != expected:
         raise CorruptObjectError("the manifest does not chain to its parent")
-    is_version = 1 <= round_index <= run.spec.round_count
+    is_version = run.topology.get_round_kind(round_index) is RoundKind.TRAINING
     earlier_history = manifest.history[:-1] if is_version else manifest.history
     if earlier_history != (parent.manifest.history if parent else ()):
         raise CorruptObjectError("the manifest's history differs from that of its parent")
