@@ -17,6 +17,7 @@ from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
+from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
 from scatterfit.service.status import RunResult
 
@@ -42,7 +43,8 @@ def display_progress() -> Iterator[ProgressCallback]:
             text = "no rows" if loss is None else f"progressive loss {loss:.5f}"
             console.print(f"round {version}/{status.round_count}: {text}")
         printed_version = status.version
-        description = "training" if status.version < status.round_count else "evaluating"
+        kind = get_round_kind(status.version + 1, status.round_count)
+        description = "evaluating" if kind is RoundKind.EVALUATION else "training"
         bar.update(
             task, description=description, completed=status.version, total=status.round_count
         )
