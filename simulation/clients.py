@@ -6,6 +6,7 @@ import asyncio
 import traceback
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 import xxhash
@@ -86,7 +87,7 @@ class Clients:
         await start_run(agent, client, create_spec(self._world, agent.get_wall_time()))
         self._start_concurrent_clients()
         for remaining_count in reversed(range(scenario.max_resume_count + 1)):
-            status = await self._run_operation(self._wait_for_end)
+            status = await self._run_operation(partial(self._wait_for_end, self._loop.now))
             history.final_reason = status.reason
             is_final = status.state in ("succeeded", "failed")
             if is_final or not remaining_count or self._world.limits.is_stopped_for_cost():
@@ -128,8 +129,12 @@ class Clients:
         if scenario.reader_count:
             self._start_client(self._poll_status())
 
-    async def _wait_for_end(self, agent: SimulatedRuntime, run: Run) -> RunResult:
-        if self._scenario.is_client_attached:
+    async def _wait_for_end(
+        self, launch_time: float, agent: SimulatedRuntime, run: Run
+    ) -> RunResult:
+        # A command that cannot open its run exits with the store's error. No command attaches
+        # again without `resume`, so its user polls `status`.
+        if self._scenario.is_client_attached and agent.start_time == launch_time:
             start_time = self._loop.now
             limits = self._world.limits
             limits.billed_clients.add(agent.name)

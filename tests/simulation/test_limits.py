@@ -137,6 +137,43 @@ def test_a_task_that_advances_for_many_stall_timeouts_is_no_stall(kill_times, is
     assert world.history.final_state == "succeeded", world.history.final_reason
 
 
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize(("import_seconds", "state"), [(28, "succeeded"), (55, "stalled")])
+def test_a_silent_computation_postpones_a_stall_within_the_bound(
+    import_seconds, state, is_attached
+):
+    scenario = Scenario(
+        workload=Workload(import_seconds=import_seconds),
+        limits=LimitsConfig(stall_timeout_seconds=15),
+        is_client_attached=is_attached,
+        max_resume_count=0,
+    )
+    history = simulate(scenario).history
+    assert (history.final_state, history.limit_violations) == (state, [])
+    assert state == "succeeded" or "such as loading the kernels" in history.final_reason
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall(seed):
+    faults = (
+        Fault("pause", "contribution-0000", ("create",), seconds=30),
+        Fault("drop", "contribution-0000", ("create",), max_count=math.inf),
+        Fault("kill", "heartbeat.json", ("put",), timing="after"),
+        Fault("kill", methods=("start",), max_count=math.inf, skip_count=1),
+    )
+    scenario = Scenario(
+        seed=seed,
+        shard_count=1,
+        limits=LimitsConfig(stall_timeout_seconds=20),
+        faults=faults,
+        is_client_attached=False,
+        max_resume_count=0,
+    )
+    history = simulate(scenario).history
+    assert any(r.key.endswith("heartbeat.json") and r.time > 30 for r in history.requests)
+    assert (history.final_state, history.limit_violations) == ("stalled", [])
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_heartbeat_that_arrives_late_does_not_postpone_the_stall(seed):
     """The seed decides when the watchdog runs, whose first restart postpones a stall too."""

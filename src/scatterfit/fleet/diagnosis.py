@@ -1,6 +1,7 @@
 """The reason of a stalled run: the round, the missing shards and the failures behind them."""
 
 import asyncio
+from collections.abc import Callable
 
 from scatterfit.core.concurrency import gather
 from scatterfit.fleet.children import Children
@@ -32,7 +33,9 @@ async def describe_stall(run: Run, control: Control, cause: str) -> str:
     )
 
 
-async def store_failures(run: Run, children: Children) -> None:
+async def store_failures(
+    run: Run, children: Children, find_own_failure: Callable[[], Failure | None]
+) -> None:
     """Store what this worker knows about failures while a round is slow, once for each kind."""
     round_index = None
     while True:
@@ -44,8 +47,8 @@ async def store_failures(run: Run, children: Children) -> None:
             continue
         failures = {failure.kind: failure for failure in children.failures}
         children.failures.clear()
-        if error := run.client.get_retried_error():
-            failures["worker"] = Failure("worker", error)
+        if own_failure := find_own_failure():
+            failures[own_failure.kind] = own_failure
         new_failures = [failures[kind] for kind in sorted(failures.keys() - stored_kinds)]
         stored_kinds.update(failures)
         await gather(write_failure(run.client, run.keys, failure) for failure in new_failures)

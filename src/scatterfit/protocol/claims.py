@@ -34,7 +34,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     time: float
     interval_seconds: float
     idle_seconds: float | None = 0.0
-    """The time since the writer's work last advanced. None if its tasks keep failing."""
+    """The time since the writer's work last advanced. None if it has not, or keeps failing."""
     is_retry: bool = False
     """Whether the writer repeats a task whose first attempt failed."""
     is_computing: bool = False

@@ -15,9 +15,10 @@ MAX_MESSAGE_LENGTH = 600
 
 
 class Failure(msgspec.Struct, frozen=True):
-    kind: Literal["worker", "invocation", "quota"]
+    kind: Literal["worker", "invocation", "quota", "computation"]
     """`worker`: an exception, or a request that is being retried. `invocation`: the platform ended
-    or rejected an invocation. `quota`: an invocation had to wait for the concurrency quota."""
+    or rejected an invocation. `quota`: an invocation had to wait for the concurrency quota.
+    `computation`: a busy worker showed no progress for half the stall timeout."""
     message: str
 
 

@@ -1,11 +1,13 @@
 """When a run last made progress. All times are on the store's clock.
 
 Progress is a commit, a stored task output, or work in a task's first attempt. Claims, restarts and
-retried requests are signs of life, but not progress. A retry of a task, or a computation that has
-nothing to show yet, postpones a stall only while its worker is alive.
+retried requests are signs of life, but not progress. A retry of a task that advances postpones a
+stall only while its worker is alive. So does a computation that has nothing to show yet, for up to
+`MAX_COMPUTATION_GRACE_SECONDS` after the timeout.
 """
 
 import math
+from typing import NamedTuple
 
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.errors import CorruptObjectError
@@ -20,6 +22,24 @@ from scatterfit.storage.interface import Location, ObjectInfo
 
 RETRY_GRACE_SECONDS = 8.0
 """How long a stall is postponed by the first restart, or beyond a heartbeat's interval."""
+MAX_COMPUTATION_GRACE_SECONDS = 20.0
+"""This leaves 10 s to record a stall within 30 s after the timeout."""
+
+
+class _TimedHeartbeat(NamedTuple):
+    send_time: float
+    heartbeat: Heartbeat
+
+    def get_alive_time(self) -> float:
+        """Return the time until which the writer counts as alive."""
+        return self.send_time + self.heartbeat.interval_seconds + RETRY_GRACE_SECONDS
+
+    def get_stall_time(self, timeout_seconds: float) -> float:
+        """Return the time until which the writer's own work rules out a stall."""
+        if self.heartbeat.idle_seconds is None:
+            return -math.inf
+        stall_time = self.send_time - self.heartbeat.idle_seconds + timeout_seconds
+        return min(stall_time, self.get_alive_time()) if self.heartbeat.is_retry else stall_time
 
 
 async def read_store_time(run: Run) -> float:
@@ -66,10 +86,15 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
         run = await read_replay_view(run, control.replay)
     timeout_seconds = control.limits.stall_timeout_seconds + margin_seconds
     stall_time = await read_round_start_time(run, control) + timeout_seconds
-    if stall_time <= now:
-        stall_time = max(stall_time, await _search_heartbeats(run, now, timeout_seconds))
+    if stall_time > now:
+        return stall_time
+    heartbeats = await _read_heartbeats(run, now - timeout_seconds - RETRY_GRACE_SECONDS)
+    stall_time = max([stall_time, *(item.get_stall_time(timeout_seconds) for item in heartbeats)])
     if stall_time <= now:
         stall_time = max(stall_time, await read_output_time(run) + timeout_seconds)
+    if alive_times := [item.get_alive_time() for item in heartbeats if item.heartbeat.is_computing]:
+        grace_end_time = stall_time - margin_seconds + MAX_COMPUTATION_GRACE_SECONDS
+        stall_time = max(stall_time, min(max(alive_times), grace_end_time))
     if stall_time <= now and control.get_restart_count(run.get_open_round_index()) == 1:
         launch = await run.client.head(run.keys.get_control(control.launch_epoch))
         launch_time = now if launch is None else launch.modified_time
@@ -86,30 +111,24 @@ def _get_send_time(
     return min(info.modified_time, claim_time + heartbeat.claim_age_seconds)
 
 
-async def _search_heartbeats(run: Run, now: float, timeout_seconds: float) -> float:
-    """Return the latest stall time that follows from the heartbeats that can still matter."""
+async def _read_heartbeats(run: Run, min_time: float) -> list[_TimedHeartbeat]:
+    """Return the readable heartbeats that arrived after `min_time`."""
     prefix = run.keys.liveness_prefix
-    min_time = now - timeout_seconds - RETRY_GRACE_SECONDS
     listing = await run.client.list_objects(prefix)
     modified_times = {info.key: info.modified_time for info in listing}
 
-    async def read_heartbeat_stall_time(info: ObjectInfo) -> float:
+    async def read_heartbeat(info: ObjectInfo) -> _TimedHeartbeat | None:
         try:
             heartbeat = await read_record(run.client, Location(prefix.bucket, info.key), Heartbeat)
         except CorruptObjectError:
-            return -math.inf
-        if heartbeat is None or heartbeat.idle_seconds is None:
-            return -math.inf
-        send_time = _get_send_time(info, heartbeat, modified_times)
-        progress_stall_time = send_time - heartbeat.idle_seconds + timeout_seconds
-        alive_time = send_time + heartbeat.interval_seconds + RETRY_GRACE_SECONDS
-        if heartbeat.is_computing:
-            progress_stall_time = max(progress_stall_time, alive_time)
-        return min(progress_stall_time, alive_time) if heartbeat.is_retry else progress_stall_time
+            return None
+        if heartbeat is None:
+            return None
+        return _TimedHeartbeat(_get_send_time(info, heartbeat, modified_times), heartbeat)
 
     infos = [
         info
         for info in listing
         if info.key.endswith("/heartbeat.json") and info.modified_time > min_time
     ]
-    return max(await map_concurrently(read_heartbeat_stall_time, infos), default=-math.inf)
+    return [item for item in await map_concurrently(read_heartbeat, infos) if item is not None]

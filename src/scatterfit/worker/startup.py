@@ -133,7 +133,7 @@ class Startup:
         self.scope.start(supervisor.enforce_idle_timeouts())
         if supervisor.is_core_worker:
             self.scope.start(supervisor.record_stalls())
-        self.scope.start(store_failures(run, self.children))
+        self.scope.start(store_failures(run, self.children, supervisor.find_own_failure))
         heartbeats = HeartbeatWriter(runtime, run, supervisor, claim_manager, self.progress)
         self.scope.start(heartbeats.write_task_heartbeats())
         self.scope.start(heartbeats.write_round_heartbeats())

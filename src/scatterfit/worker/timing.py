@@ -72,6 +72,8 @@ class Progress:
 
     def __init__(self) -> None:
         self.idle_seconds = 0.0
+        """Counts ticks, which excludes pauses of this process. Any worker's progress resets it."""
+        self._advance_time: float | None = None
         self.busy_count = 0
         self.busy_start_time = 0.0
         self.finished_task_count = 0
@@ -90,8 +92,17 @@ class Progress:
     def get_busy_seconds(self) -> float:
         return get_monotonic_time() - self.busy_start_time if self.busy_count else 0.0
 
+    def get_seconds_since_advance(self) -> float | None:
+        """Return the clock time since the last `record_advance`, or None before the first."""
+        return None if self._advance_time is None else get_monotonic_time() - self._advance_time
+
     def reset_idle_time(self) -> None:
         self.idle_seconds = 0.0
+
+    def record_advance(self) -> None:
+        """Note that this worker's own work has advanced, which counts as progress of the run."""
+        self._advance_time = get_monotonic_time()
+        self.reset_idle_time()
 
     @contextmanager
     def mark_busy(self) -> Iterator[None]:
@@ -101,6 +112,8 @@ class Progress:
         self.busy_count += 1
         try:
             yield
+            if self.has_started_task:  # Loading the kernels is no progress of the run.
+                self.record_advance()
         finally:
             self.busy_count -= 1
             self.reset_idle_time()

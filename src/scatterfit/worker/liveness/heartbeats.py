@@ -5,7 +5,7 @@ import asyncio
 from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
-from scatterfit.worker.liveness.supervisor import MIN_BUSY_TIMEOUT_SECONDS, Supervisor
+from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
@@ -71,8 +71,8 @@ class HeartbeatWriter:
         heartbeat = Heartbeat(
             self._runtime.get_wall_time(),
             interval_seconds,
-            idle_seconds=progress.idle_seconds if is_advancing else None,
+            idle_seconds=progress.get_seconds_since_advance() if is_advancing else None,
             is_retry=is_retry,
-            is_computing=not is_blocked and progress.idle_seconds < MIN_BUSY_TIMEOUT_SECONDS,
+            is_computing=is_advancing and not is_blocked,
         )
         await claim_manager.write_heartbeats(heartbeat)

@@ -10,6 +10,7 @@ from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
@@ -99,6 +100,19 @@ class Supervisor:
             await wait_for_stall(self._run, lambda: self.control, margin_seconds)
             await self.stall_run(describe_timeout(self.control))
 
+    def find_own_failure(self) -> Failure | None:
+        """Return what keeps this worker from advancing, unless it only waits for others."""
+        if error := self._run.client.get_retried_error():
+            return Failure("worker", error)
+        max_idle_seconds = self.control.limits.stall_timeout_seconds / 2
+        if not self._progress.busy_count or self._progress.idle_seconds < max_idle_seconds:
+            return None
+        return Failure(
+            "computation",
+            "a computation, such as loading the kernels, is too slow: raise the timeout, or "
+            f"workers.memory_mb = {self.control.fleet.memory_mb}, which also sets the CPU share",
+        )
+
     async def enforce_idle_timeouts(self) -> None:
         """End the invocation if its task hangs, or if it waits for long and is no core worker.
 
@@ -113,7 +127,7 @@ class Supervisor:
             progress.idle_seconds += TICK_SECONDS
             if progress.busy_count:
                 if usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES:
-                    progress.reset_idle_time()
+                    progress.record_advance()
                 if progress.idle_seconds > max(stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS):
                     message = f"a task made no progress for {progress.idle_seconds} s"
                     cause = self._run.client.get_retried_error()

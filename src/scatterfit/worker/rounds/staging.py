@@ -24,7 +24,7 @@ class StagingRound(Round):
 
         def record_checkpoint() -> None:
             worker.progress.finished_task_count += 1
-            worker.progress.reset_idle_time()
+            worker.progress.record_advance()
 
         async with worker.row_lock:
             with self._operations.record_work("stage"):

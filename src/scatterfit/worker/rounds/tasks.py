@@ -63,7 +63,7 @@ class TaskOperations:
 
         def count_batches(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
             for batch in skipped.observe_batches(batches):
-                worker.progress.reset_idle_time()
+                worker.progress.record_advance()
                 yield batch
 
         with worker.progress.mark_busy():
