@@ -37,3 +37,12 @@ I expected the footer cache to go, since a footer is small. But every chunk woul
 | Without the cache format and the early page faults | 0.77, 0.93, 0.91 | 1.36, 1.53, 1.37 | 12.0, 13.1, 12.8 |
 
 The last pair shows the 0.2 s of the single process. Garbage collection was still paused in all of these jobs. These jobs have no replacement and no warm start, so they do not measure the early page faults.
+
+After all three removals, in three alternating jobs of the same kind:
+
+| Variant | First row | Contribution | Job |
+| --- | --- | --- | --- |
+| Before | 1.00, 1.05, 0.95 | 1.59, 1.54, 1.55 | 12.4, 12.5, 12.1 |
+| After | 1.38, 1.37, 0.94 | 1.99, 2.00, 1.49 | 12.5, 12.6, 12.7 |
+
+Together they cost about 0.4 s a cold start: a projected 0.7% of the main job's time, and $0.005. Workers of 1,024 MB were not measured, and lose a projected 0.6 s.
