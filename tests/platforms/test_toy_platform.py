@@ -27,7 +27,6 @@ class ToyLauncher:
     def __init__(self, platform):
         self.launcher_id = uuid.uuid4().hex
         self.platform = platform
-        self.prices = platform.prices
 
     def get_wall_time(self):
         return time.time()

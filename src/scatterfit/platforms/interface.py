@@ -58,6 +58,7 @@ class Platform(ABC):
     function: FunctionConfig = FunctionConfig()
     """The memory sizes and lifetimes that a job may choose from. The default allows any."""
     prices: Prices = AWS_PRICES
+    """For the plan, the bill and the report. A running run meters its cost limit at AWS prices."""
     is_metered: bool = False
     """Whether `read_usage` includes process start-up and the invocations without a report."""
     shares_client_disk: bool = False
