@@ -2,8 +2,8 @@
 
 ## The problem
 
-One `Round` class served staging, training and evaluation, and asked which of them it was in seven
-places. One `Steps` class held all seven tasks behind a dictionary, and built three different
+One `Round` class served staging, training and evaluation, and asked which of them it was
+throughout. One `Steps` class held all seven tasks behind a dictionary, and built three different
 manifests in one function. No function showed the order of a round's steps: it followed from
 `Topology.list_tasks`. The row source, the verifier and the protocol each compared the round index
 with 0 or with `round_count`. Whether a worker wrote its final usage, and whether it requested the
@@ -33,7 +33,7 @@ that `liveness.md` records. Fewer constants were not tried. One behavior differs
 evaluated again after the claim is read, so an outage or a takeover during the wait counts.
 
 These are simulated means over the same seeds, from the scenario of `benchmarks/simulate_job.py`
-with 8 rounds. Dollars are computed at list prices.
+with 8 rounds, or 12 at 300 workers. Dollars are computed at list prices.
 
 | Fleet and fault | Seeds | Before: s, $, GET | After |
 | --- | --- | --- | --- |
@@ -44,6 +44,11 @@ with 8 rounds. Dollars are computed at list prices.
 | The same, 30% killed | 12 | 73.01, 0.0444, 31,023 | Identical |
 | The same, one paused for 60 s | 6 | 66.38, 0.0448, 29,166 | 66.38, 0.0448, 29,180 |
 | The same, 25 s lifetime | 4 | 61.40, 0.0540, 41,001 | Identical |
+| 300 workers, no fault | 1 | 29.98, 0.633, 326,515 | Identical |
+| 300 workers, 5% killed | 1 | 38.59, 0.783, 386,180 | Identical |
+| 300 workers, one paused for 60 s | 1 | 36.11, 0.735, 354,255 | Identical |
+
+None of 1,000 simulated histories with random faults has a violation.
 
 ## The handover lead
 
