@@ -1,5 +1,6 @@
 """What a worker has observed about durations, and the timeline that it reports."""
 
+import asyncio
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -73,6 +74,7 @@ class Progress:
     def __init__(self) -> None:
         self.idle_seconds = 0.0
         """Counts ticks, which excludes pauses of this process. Any worker's progress resets it."""
+        self._loop = asyncio.get_running_loop()
         self._advance_time: float | None = None
         self.busy_count = 0
         self.busy_start_time = 0.0
@@ -101,7 +103,7 @@ class Progress:
 
     def record_advance(self) -> None:
         """Note that this worker's own work has advanced, which counts as progress of the run."""
-        self._advance_time = get_monotonic_time()
+        self._advance_time = self._loop.time()  # Tasks call this from threads without a loop.
         self.reset_idle_time()
 
     @contextmanager
