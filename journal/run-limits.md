@@ -54,6 +54,30 @@ responses, which are free.
 Measured: 1.03 where the old rule reached 7, 0.95 at a limit of 81% of the plan, 0.96 and 0.97 under
 `chaos`. Across three outages of 38 s, a run finished at 0.88.
 
+## Cost: small limits
+
+A trace of the run at 2.36 showed three launches of 12 invocations each, of which 25 started during
+an outage. Each was billed 2.3 to 4.6 s and recorded nothing. Four changes were made together, so
+their separate gains are not known:
+
+- A launch risks at most 15% of the remaining budget, at 3 s per invocation. Launches thus shrink
+  geometrically, which bounds the sum of their errors.
+- A restart charges 3 s for each index whose own invocation never claimed it. Before, one claim in
+  the whole fleet cancelled that charge.
+- A worker that exits because of an outage no longer waits 2 s for its report.
+- The stop reserves eight writes, and no fleet starts that could only exit.
+
+| Simulated, highest bill | Before | After |
+| --- | --- | --- |
+| Quota of 2, limit worth 15 s of 12 workers | 1.27 | 1.07 |
+| Quota of 2, limit worth 5 s | 2.36 | 1.07 |
+| One worker, limit worth 30 s ($0.0006) | 1.38 | 1.14 |
+| One worker, limit worth 15 s ($0.0003) | not run | 1.51 |
+
+The last limit is the price of 60 writes, so the requests of one restart exceed the tolerance.
+Charging the unclaimed indices on `resume` too was rejected on paper: after a cancellation they are
+still queued and will record their own cost.
+
 ## Stalls
 
 Progress is now read from the store, on the store's clock: the commit, the round's outputs, and the
@@ -74,6 +98,14 @@ it works, and only up to the third attempt or the first restart.
 
 At 128 MB a worker has 0.07 vCPU, and loads its kernels for most of that time before it is killed.
 An earlier report would have had no cause to name.
+
+Fifty-one seconds are outside the bound. A silent computation now postpones the report until 20 s
+after the timeout at most, and its worker stores it as the cause. Loading the kernels is no progress.
+
+A heartbeat used to state idle time in ticks, which leave out a pause of the process. A worker that
+woke after 29 s thus looked as if it had just advanced: 63 s at a timeout of 20. Heartbeats now state
+clock time. The first version of this read the event loop's clock from the training thread, which
+failed in every real worker and in no simulated one, because the simulation has no threads.
 
 The simulation found that an outage which begins late in a stall restarted the client's retry
 timeout: 178 s with a timeout of 120. The client now refreshes its view of progress four times per
