@@ -2,7 +2,7 @@
 
 ## Problem
 
-The client knew its two platforms by a flag. `is_emulated` was tested in six places of the client and the planner, and six modules outside the emulator imported it. A third platform would have needed an edit in each of them. The import graph showed three more problems: the client imported the worker to name an invocation, `service/` and `nightly/` imported each other, and the AWS deployment imported the schedules above it.
+The client knew its two platforms by a flag. `is_emulated` was tested in seven places of the client and the planner, and six modules outside the emulator imported it. A third platform would have needed an edit in each of them. The import graph showed three more problems: the client imported the worker to name an invocation, `service/` and `nightly/` imported each other, and the AWS deployment imported the schedules above it.
 
 ## The interface
 
