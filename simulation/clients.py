@@ -23,8 +23,8 @@ from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
 from scatterfit.service.runs.reader import wait_for_version
+from scatterfit.service.runs.status import RunResult, read_status
 from scatterfit.service.runs.verification import verify_run
-from scatterfit.service.status import RunResult, read_status
 from simulation.faults import OBJECT_FAULTS
 from simulation.history import StatusRead, VersionRead
 from simulation.runtime import SimulatedRuntime

@@ -29,12 +29,12 @@ if TYPE_CHECKING:
     from scatterfit.service.planning import plan as plan
     from scatterfit.service.report.page import write_report as write_report
     from scatterfit.service.runs.lifecycle import RunChanges as RunChanges
+    from scatterfit.service.runs.status import RunResult as RunResult
     from scatterfit.service.scheduling.operations import export_promoted as export_promoted
     from scatterfit.service.scheduling.operations import list_models as list_models
     from scatterfit.service.scheduling.operations import list_schedules as list_schedules
     from scatterfit.service.scheduling.operations import schedule as schedule
     from scatterfit.service.scheduling.operations import unschedule as unschedule
-    from scatterfit.service.status import RunResult as RunResult
     from scatterfit.service.training import resume as resume
     from scatterfit.service.training import submit as submit
     from scatterfit.service.training import train as train
@@ -73,7 +73,7 @@ _NAMES_BY_MODULE = {
     "service.planning": ["plan"],
     "planner.plans": ["Plan"],
     "service.report.page": ["write_report"],
-    "service.status": ["RunResult"],
+    "service.runs.status": ["RunResult"],
     "service.training": ["resume", "submit", "train", "train_reference"],
 }
 

@@ -21,8 +21,8 @@ from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
 from scatterfit.service.runs.reader import read_version
+from scatterfit.service.runs.status import read_status
 from scatterfit.service.runs.verification import verify_run
-from scatterfit.service.status import read_status
 from simulation.faults import Fault
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload

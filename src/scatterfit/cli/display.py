@@ -19,7 +19,7 @@ from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
 from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
-from scatterfit.service.status import RunResult
+from scatterfit.service.runs.status import RunResult
 
 DISK_USAGE_NOTE_BYTES = 10**9
 

@@ -20,8 +20,8 @@ from scatterfit.service.runs.logs import LogEntry, read_logs
 from scatterfit.service.runs.orphans import prune_orphans
 from scatterfit.service.runs.pruning import PruneResult, describe_skipped_run, prune_run
 from scatterfit.service.runs.reader import ModelVersion, list_version_numbers, wait_for_version
+from scatterfit.service.runs.status import RunResult, add_bill, describe_damaged_run, read_status
 from scatterfit.service.runs.verification import Verification, verify_run
-from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
 from scatterfit.storage.interface import Location
 
 Result = TypeVar("Result")

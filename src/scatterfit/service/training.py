@@ -40,7 +40,7 @@ from scatterfit.service.runs.export import export_run, write_export
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
-from scatterfit.service.status import RunResult, add_bill, summarize_history
+from scatterfit.service.runs.status import RunResult, add_bill, summarize_history
 from scatterfit.warmup import compile_kernels
 
 OutputDirectory = str | os.PathLike[str] | None

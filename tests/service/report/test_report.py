@@ -21,7 +21,7 @@ from scatterfit.service.report.claim_intervals import list_claim_intervals
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.page import render_page
 from scatterfit.service.report.steps import Cause, compute_step_table, format_step_table
-from scatterfit.service.status import RunResult, add_bill
+from scatterfit.service.runs.status import RunResult, add_bill
 from tests.jobs import run_command, run_json_command, write_job
 
 ACTIVITIES = ["compute contribution", "write contribution", "read for slice", "read deltas"]

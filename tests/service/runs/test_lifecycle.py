@@ -11,7 +11,7 @@ from scatterfit.protocol.garbage import remove_active_markers
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from scatterfit.service.runs.pruning import STALE_WORKER_SECONDS, prune_run
-from scatterfit.service.status import read_status
+from scatterfit.service.runs.status import read_status
 from tests.service.idle_runs import RecordingLauncher, start_idle_run
 
 

@@ -14,7 +14,7 @@ from scatterfit.protocol.records import encode_record
 from scatterfit.service.runs.export import export_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
-from scatterfit.service.status import read_status
+from scatterfit.service.runs.status import read_status
 from tests.service.idle_runs import (
     InterleavingStore,
     RecordingLauncher,

@@ -18,7 +18,12 @@ from scatterfit.protocol.control import Control, append_control, find_latest_con
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
-from scatterfit.service.status import RunResult, correct_wall_seconds, derive_stall, describe_run
+from scatterfit.service.runs.status import (
+    RunResult,
+    correct_wall_seconds,
+    derive_stall,
+    describe_run,
+)
 
 POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0
