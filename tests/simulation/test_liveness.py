@@ -111,10 +111,11 @@ def test_restarts_without_new_outputs_stall_the_run():
 
 
 def test_the_cost_limit_stops_a_run_that_commits_during_the_diagnosis():
-    slow_listings = Fault("late_write", "reports/", ("list",), seconds=3, max_count=math.inf)
+    slow_listings = Fault("late_write", "usage/", ("list",), seconds=3, max_count=math.inf)
     limits = LimitsConfig(max_cost_usd=0.001)
     scenario = replace(WITHOUT_RESUME, round_count=60, limits=limits, faults=(slow_listings,))
     world = simulate(scenario)
+    assert world.faults.counts["late_write"]
     assert world.history.final_state == "stalled"
     assert b"max_cost_usd" in list_writes(world, "control/0001")[0].body
 

@@ -13,6 +13,7 @@ from scatterfit.errors import (
     WorkerImageError,
 )
 from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.garbage import prune_versions
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
@@ -219,6 +220,47 @@ def test_resume_repairs_the_final_version_of_a_run_that_has_succeeded(scenario, 
     run.operate(prune_run)
     assert run.list_problems() == []
     assert run.list_locations("rounds/") == run.list_locations("active/") == []
+
+
+def damage_final_version():
+    """Return a run that has succeeded, and whose repair must start at version 0."""
+    run = SimulatedRun(ONE_LEVEL)
+    run.follow()
+    run.operate(prune_run)
+    run.damage("corrupt", "versions/0008/0/slice-0001")
+    return run
+
+
+def test_prune_that_began_before_a_repair_keeps_what_the_repair_writes():
+    run = damage_final_version()
+    control = run.operate(lambda _, opened: find_latest_control(opened))
+    run.operate(resume_run)
+    for version in (3, 8):
+        run.wait_for_key(f"versions/000{version}/1/slice-0001")
+        locations = run.list_locations("/1/slice-")
+        run.operate(lambda _, opened: prune_versions(opened, control, kept_count=1))
+        assert set(locations) <= set(run.objects)
+    run.assert_reference_result(run.resume())
+
+
+def test_prune_keeps_a_repaired_version_while_its_replay_records_are_missing():
+    run = damage_final_version()
+    run.resume()
+    records = run.damage("delete", "replays/")
+    run.operate(prune_run)
+    run.objects.update(records)
+    assert run.list_problems() == []
+
+
+def test_cancel_stops_the_repair_of_a_run_that_has_succeeded():
+    run = damage_final_version()
+    run.operate(resume_run)
+    run.wait_for_key("replays/0002/")
+    run.operate(cancel_run)
+    run.wait_until(run.world.functions.is_idle)
+    assert run.list_locations("replays/0008/") == []
+    assert run.get_status().state == "succeeded"
+    run.assert_reference_result(run.resume())
 
 
 def test_failed_repair_of_a_run_that_has_succeeded_names_the_missing_input():

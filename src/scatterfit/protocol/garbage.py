@@ -12,8 +12,7 @@ from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import RoundKind, Step, Task
-from scatterfit.protocol.versions import list_replayed_generations
+from scatterfit.protocol.topology import RoundKind, Step
 from scatterfit.storage.interface import Location
 
 RETAINED_ROUND_COUNT = 2
@@ -74,10 +73,11 @@ async def remove_active_markers(run: Run, control: Control | None = None) -> Non
     )
 
 
-async def prune_versions(run: Run, kept_count: int) -> list[int]:
-    """Delete all versions but the last `kept_count`, and the slices that no record names.
+async def prune_versions(run: Run, control: Control, kept_count: int) -> list[int]:
+    """Delete all versions but the last `kept_count`, and the slices of restarted rounds.
 
-    Returns the versions that this call pruned. The latest version is never pruned.
+    Returns the versions that this call pruned. The latest version is never pruned, and neither is
+    what a replay writes that starts after the record `control`.
     """
     await run.find_latest_commit()
     latest_version = min(run.get_open_round_index() - 1, run.spec.round_count)
@@ -90,17 +90,17 @@ async def prune_versions(run: Run, kept_count: int) -> list[int]:
     # A reader that finds a slice missing must find the marker, or it reports damage.
     for marker in map(run.keys.get_prune_marker, pruned_versions):
         await wait_until_visible(run.client, partial(run.client.head, marker), marker.key)
-    kept_keys: set[Location] = set()
-    for version in range(first_kept_version, latest_version + 1):
-        manifest = (await run.get_commit(version)).manifest
-        for generation in (manifest.generation, *await list_replayed_generations(run, version)):
-            tasks = (Task(version, Step.SLICE, index) for index in run.topology.shards)
-            kept_keys.update(run.keys.get_output(task, generation) for task in tasks)
-    version_offset = len(f"{run.keys.prefix}versions/")
-    await run.client.delete(
-        location
-        for location in await list_directory(run, "versions")
-        if location not in kept_keys
-        and int(location.key[version_offset:].partition("/")[0]) <= latest_version
-    )
+    kept_generations = {
+        version: (await run.get_commit(version)).manifest.generation
+        for version in range(first_kept_version, latest_version + 1)
+    }
+
+    def is_garbage(location: Location) -> bool:
+        _, version, generation, _ = location.key.removeprefix(run.keys.prefix).split("/")
+        if int(version) in kept_generations:
+            # A later generation may be a replay's, and then the only intact copy.
+            return int(generation) < kept_generations[int(version)]
+        return int(version) < first_kept_version and int(generation) <= control.generation
+
+    await run.client.delete(filter(is_garbage, await list_directory(run, "versions")))
     return pruned_versions

@@ -146,6 +146,17 @@ def test_submission_without_a_revocable_lease_is_pruned_after_a_day(bucket, monk
     assert bucket.list_keys() == []
 
 
+def test_submission_that_ends_after_its_spec_is_pruned_or_listed(bucket, monkeypatch):
+    records = ("spec.json", "backups/run", "manifests/0000.json")
+    bucket.write_objects(*(f"runs/a/{key}" for key in ("inputs/train-0", *records)), "index/a")
+    kept_keys = ["runs/b/control/0000.json", "runs/b/inputs/train-0", "runs/scheduled/spec.json"]
+    bucket.write_objects(*kept_keys)
+    assert asyncio.run(prune_orphans(bucket.connection)) == []
+    monkeypatch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
+    assert [result.run_id for result in asyncio.run(prune_orphans(bucket.connection))] == ["a"]
+    assert bucket.list_keys() == ["index/b", *kept_keys]
+
+
 @pytest.mark.parametrize("is_suspended", [False, True])
 def test_submission_in_progress_survives_prune(tmp_path, bucket, monkeypatch, is_suspended):
     if is_suspended:

@@ -48,10 +48,15 @@ NO_CHANGES = RunChanges()
 
 
 async def cancel_run(launcher: WorkerLauncher, run: Run) -> Control:
-    """Cancel a running or stalled run, and return the last record. Others stay as they are."""
+    """Cancel a running or stalled run, and return the last record. Others stay as they are.
+
+    The repair of a run that has succeeded is cancelled too, and that run stays succeeded.
+    """
     control = await find_latest_control(run)
     await run.find_latest_commit()
-    while control.state in ("running", "stalled") and not has_succeeded(run, control):
+    while control.state in ("running", "stalled") and (
+        not has_succeeded(run, control) or await is_replay_open(run, control.replay)
+    ):
         now = launcher.get_wall_time()
         reason = "cancelled by the user"
         control = await append_control(

@@ -22,17 +22,21 @@ from scatterfit.storage.multipart import IncompleteUpload
 
 MISSED_HEARTBEAT_COUNT = 7
 UNLEASED_TIMEOUT_SECONDS = 24 * 3600
-"""Applies between an upload and its spec, and to the uploads of version 0.1.0, with no lease."""
+"""Applies once an upload is complete, and to the uploads of version 0.1.0, with no lease."""
 
 _RUN_KEY = re.compile(r"runs/([A-Za-z0-9][A-Za-z0-9_.-]{0,79})/(.+)")
 _SUBMISSION_KEY = re.compile(r"runs/[^/]+/(inputs/[^/]+|rounds/write-probe)")
 """All that a submission writes before its spec."""
+_FIRST_RECORD_KEY = re.compile(
+    r"runs/[^/]+/(spec\.json|manifests/0000\.json|backups/(run|commit-0000))"
+)
+"""All that it may write from then until its first control record."""
 
 Objects = dict[Location, ObjectInfo]
 
 
 async def prune_orphans(connection: Connection) -> list[PruneResult]:
-    """Delete the objects and incomplete uploads of every submission that ended without a spec."""
+    """Delete the objects and incomplete uploads of every submission that started no run."""
     client = connection.client
     uploader = connection.platform.create_uploader(client)
     # Listed first, so that the lease of each of these uploads is among the objects.
@@ -46,15 +50,19 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     async def prune_orphan(run_id: str) -> PruneResult | None:
         objects = objects_by_run[run_id]
         run_uploads = uploads_by_run[run_id]
-        has_started = not all(_SUBMISSION_KEY.fullmatch(location.key) for location in objects)
+        has_started = _has_started(objects)
         keys = KeyLayout(run_id, connection.buckets)
-        if not has_started and not await _revoke_submission(client, keys, objects, run_uploads):
+        if keys.get_control(0) in objects and not await client.head(keys.index_marker):
+            await client.create(keys.index_marker, b"")  # Without it, no listing finds the run.
+        is_revoked = not has_started and await _revoke_submission(
+            client, keys, objects, run_uploads
+        )
+        # A run with a spec can own a second upload, whose creation lost its response.
+        if is_revoked or keys.spec in objects:
+            await map_concurrently(uploader.abort_upload, run_uploads)
+        if not is_revoked:
             return None
-        # A run that has started can own a second upload, whose creation lost its response.
-        await map_concurrently(uploader.abort_upload, run_uploads)
-        if has_started:
-            return None
-        await client.delete(objects)
+        await client.delete([keys.index_marker, keys.get_active_marker(0), *objects])
         return PruneResult(
             run_id=run_id,
             pruned_versions=[],
@@ -65,6 +73,15 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
 
     results = await map_concurrently(prune_orphan, sorted({*objects_by_run, *uploads_by_run}))
     return [result for result in results if result is not None]
+
+
+def _has_started(objects: Objects) -> bool:
+    """A spec without uploads counts as started, because a schedule may activate it at any time."""
+    other_keys = [location.key for location in objects]
+    has_uploads = any("/inputs/" in key for key in other_keys)
+    if has_uploads:
+        other_keys = [key for key in other_keys if not _FIRST_RECORD_KEY.fullmatch(key)]
+    return not all(map(_SUBMISSION_KEY.fullmatch, other_keys))
 
 
 async def _list_objects_by_run(client: StoreClient, buckets: tuple[str, ...]) -> dict[str, Objects]:
@@ -83,7 +100,7 @@ async def _revoke_submission(
     """Return whether the submission that wrote `objects` can no longer start a run."""
     lease = keys.get_uploaded_input(LEASE_NAME)
     completion = keys.get_uploaded_input(COMPLETION_NAME)
-    if lease not in objects or completion in objects:
+    if lease not in objects or completion in objects or keys.spec in objects:
         write_times = [info.modified_time for info in objects.values()]
         write_times += (upload.start_time for upload in uploads)
         return time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS

@@ -68,7 +68,7 @@ async def prune_run(
     pruned_versions = []
     # A replay needs the versions and the intermediate objects of committed rounds.
     if not (control.state == "running" and await is_replay_open(run, control.replay)):
-        pruned_versions = await prune_versions(run, kept_count)
+        pruned_versions = await prune_versions(run, control, kept_count)
         await _delete_intermediate_objects(launcher, run, control)
     remaining_bytes = await _count_bytes(run)
     return PruneResult(
