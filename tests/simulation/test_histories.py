@@ -46,6 +46,11 @@ def test_random_faults_violate_no_promise(first_seed):
         assert check_history(simulate(create_chaos_scenario(seed)).history) == [], seed
 
 
+def test_resume_restarts_live_workers_that_make_no_progress():
+    """In this history, `status` reports a stall that no record holds while heartbeats go on."""
+    assert check_history(simulate(create_chaos_scenario(8989)).history) == []
+
+
 def test_a_seed_replays_in_any_process_order_and_hash_seed():
     seeds = [seed for seed in range(10) if not needs_torch(seed)]
     assert any(create_chaos_scenario(seed).real_job for seed in seeds)

@@ -10,9 +10,11 @@ from scatterfit.errors import FunctionError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
+from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
 from scatterfit.protocol.control import Control, Fleet, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded, record_success
+from scatterfit.protocol.progress import read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.repair import prepare_repair
@@ -112,9 +114,12 @@ async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -
 
 
 async def _observe_fleet(launcher: WorkerLauncher, run: Run) -> bool:
-    """Return whether any worker shows a sign of life."""
+    """Return whether any worker shows a sign of life, and `status` reports no stall."""
     activity = await read_activity(run)
-    if activity.is_abandoned(launcher.get_wall_time()):
+    now = launcher.get_wall_time()
+    if activity.is_abandoned(now):
+        return False
+    if await read_stall_time(run, activity.control, now, OBSERVER_MARGIN_SECONDS) <= now:
         return False
     for _ in range(ACTIVITY_POLL_COUNT):
         await asyncio.sleep(activity.control.get_inactivity_timeout() / ACTIVITY_POLL_COUNT)
