@@ -38,7 +38,7 @@ def read_versions(run_id, platform):
 
     def record_read(version, **fields):
         reads.append(
-            VersionRead(launcher="reader", end_time=time.time(), version=version, **fields)
+            VersionRead(agent="reader", end_time=time.time(), version=version, **fields)
         )
 
     while True:
@@ -65,7 +65,7 @@ def train_with_reader(job, platform):
         # The callback does not tell when the read began, so only its order and end are checked.
         fields = {name: getattr(status, name) for name in ("state", "version", "model_digest")}
         times = {"start_time": -math.inf, "end_time": time.time()}
-        status_reads.append(StatusRead(launcher="client", reason=status.reason, **times, **fields))
+        status_reads.append(StatusRead(agent="client", reason=status.reason, **times, **fields))
 
     with ThreadPoolExecutor(1) as executor:
         result = scatterfit.train(job, platform=platform, on_progress=record_status)
@@ -118,7 +118,7 @@ def run_checked_job(job_path):
     history.running_agents = [r.request_id for r in usage.invocations if r.outcome == "running"]
     # Without reads, a worker's first write does not show when it started, so writers are unnamed.
     history.requests = [
-        Request(status=200, **msgspec.structs.asdict(write) | {"launcher": ""})
+        Request(status=200, **msgspec.structs.asdict(write) | {"agent": ""})
         for write in read_writes(directory / "store")
     ]
     faults = read_injections(directory / "store", result.run_id)
