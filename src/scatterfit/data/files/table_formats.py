@@ -1,4 +1,4 @@
-"""Recognizes the directories of table formats, on disk and in a bucket.
+"""Rejects the directories of table formats, such as Delta Lake and Iceberg, as input.
 
 Such a directory also has files that were replaced or never committed, so reading all of its files
 gives rows that the table does not have. Names are absolute paths or s3:// URLs.

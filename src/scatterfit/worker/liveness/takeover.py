@@ -2,6 +2,9 @@
 
 A wrong takeover costs a duplicate task and a short invocation, never a wrong result. All times are
 on the monotonic clock of the observer, the worker that waits for the task.
+
+`rounds/monitor.py` applies the rule only after a wait's `overdue_time` (`rounds/waiting.py`), so a
+shorter timeout here does not always give an earlier takeover.
 """
 
 import math
