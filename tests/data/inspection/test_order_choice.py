@@ -126,6 +126,35 @@ def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(encoding, cli
         assert [file.name[-6] for file in dataset.files] == list("11223344")
 
 
+@pytest.mark.parametrize("layout", ["late clicks", "dated late clicks", "last 15%", "last 40%"])
+def test_partly_sorted_labels_are_interleaved(encoding, layout):
+    rows = generate_rows()
+    is_late = (rows[:, LABEL] == 1) & (np.arange(ROW_COUNT) % 20 == 0)
+    days = split_rows(rows[~is_late], "day_{}", file_count=8)
+    files = {
+        "late clicks": days | {"late_clicks": rows[is_late]},
+        "dated late clicks": days | {"day_9": rows[is_late]},
+        "last 15%": {"part": np.vstack([rows[:40_800], sort_rows(rows[40_800:], LABEL)])},
+        "last 40%": {"a": rows[:28_800], "b": sort_rows(rows[28_800:], LABEL)},
+    }[layout]
+    assert choose_order(files, encoding) == (True, False, 1)
+
+
+@pytest.mark.parametrize("cycle_count", [0.25, 1, 7])
+def test_a_varying_click_rate_is_not_sorting(encoding, cycle_count):
+    rates = 0.12 + 0.1 * np.sin(2 * np.pi * cycle_count * np.arange(ROW_COUNT) / ROW_COUNT)
+    files = split_rows(generate_rows(click_rate=rates), "part-{}", file_count=9)
+    assert inspect_rows(files, encoding) == inspect_rows(files, encoding, order=FILE_ORDER)
+
+
+@pytest.mark.parametrize(("server_count", "file_count"), [(2, 1), (2, 3), (3, 1), (2, 48)])
+def test_a_feature_that_alternates_in_blocks_keeps_file_order(encoding, server_count, file_count):
+    rows = generate_rows()
+    rows[:, SITE] = np.arange(ROW_COUNT) // 1000 % server_count
+    files = split_rows(rows, "part-{}", file_count=file_count)
+    assert choose_order(files, encoding) == (False, False, 1)
+
+
 def test_logs_sorted_by_campaign_are_shuffled_within_periods(encoding):
     rows = generate_rows()
     sorted_rows = sort_rows(rows, CAMPAIGN)

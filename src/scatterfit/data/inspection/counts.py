@@ -1,6 +1,7 @@
 """Row counts and samples of an input. Counts are exact for a small one, and else estimated."""
 
 import math
+import re
 import threading
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -22,6 +23,7 @@ from scatterfit.data.inspection.copies import RowSample, create_row_sample
 from scatterfit.data.inspection.detection import read_schema
 from scatterfit.data.inspection.samples import (
     MAX_RUN_COUNT,
+    RUN_ROW_COUNT,
     Run,
     RunReservoir,
     Samples,
@@ -46,6 +48,7 @@ MAX_SCANNED_ROW_COUNT = 4_000_000
 """Of each unit, unless the labels are sorted: then its last rows decide the positive rate."""
 
 _MAX_SAMPLE_TEXT_SIZE = 64 * SAMPLE_SIZE
+_NUMBER = re.compile(r"[0-9a-f]*[0-9][0-9a-f]*")
 
 
 class Counts(NamedTuple):
@@ -111,6 +114,7 @@ class Inspection:
         self.schemas = list(map_readers(lambda reader: read_schema(reader, config), self._readers))
         self._lock = threading.Lock()
         self._text_size = 0
+        self._sampled_file_indices: set[int] = set()
 
     def inspect_other_files(self, files: Sequence[InputFile]) -> "Inspection":
         """Return an inspection of `files` with the same settings and storage."""
@@ -140,6 +144,7 @@ class Inspection:
         locations = self._locate_samples(range(len(self.files)), offsets, is_aligned=False)
         samples = self._read_samples(locations)
         self.samples = _join_samples(samples.values())
+        self._sampled_file_indices = {location.file_index for location in locations}
         return self._correct_row_count(_extrapolate([samples[key] for key in locations], size))
 
     def survey_large_input(self, is_label_sorted: bool) -> tuple[Counts, Samples]:
@@ -161,7 +166,32 @@ class Inspection:
             group = self._scan_units(self._read_samples(locations), is_label_sorted)
             totals.append(_extrapolate([group[location] for location in locations], size))
             samples += group.values()
+        samples += self._read_samples([self._locate_tail()]).values()
         return self._correct_row_count(_add_counts(totals)), _join_samples(samples)
+
+    def read_appended_labels(self) -> NDArray[np.float32]:
+        """Sample the last file if `estimate_large_input` has missed it and it is unlike the others.
+
+        A file of late clicks is small or has a name of its own. Other inputs cost no request.
+        """
+        tail = self._locate_tail()
+        file = self.files[tail.file_index]
+        sampled = [self.files[index] for index in self._sampled_file_indices]
+        is_small = 2 * file.size < min(other.size for other in sampled)
+        names = {_NUMBER.sub("", other.name) for other in sampled}
+        is_unusual = is_small or _NUMBER.sub("", file.name) not in names
+        if tail.file_index in self._sampled_file_indices or not is_unusual:
+            return np.empty(0, np.float32)
+        return collect_batches(self._read_sample_rows(tail)[0], self.columns).labels
+
+    def _locate_tail(self) -> _Location:
+        """Return the last location that can be sampled. A model depends most on its last rows."""
+        index = max(index for index, file in enumerate(self.files) if file.size)
+        schema = self.schemas[index]
+        if schema.format == "parquet" and not schema.is_compressed:
+            return _Location(index, max(0, sum(schema.row_group_sizes) - SAMPLE_ROW_COUNT))
+        start = self._locate_sample(index, self.files[index].size - 1, is_aligned=False)
+        return _Location(index, start)
 
     def _group_by_label_directory(self) -> list[list[int]]:
         """Return the indices of the non-empty files, by the label's partition directory."""
@@ -242,14 +272,16 @@ class Inspection:
         end = ends[0] if ends else None
         reservoir = RunReservoir(MAX_RUN_COUNT // SCANNED_UNIT_COUNT)
         counts = Counts()
+        last_labels = head.labels[:0]
         for batch in self._iterate_rows(index, slice(start, end)):
             reservoir.add_rows(batch)
+            last_labels = np.concatenate([last_labels, batch.labels])[-RUN_ROW_COUNT:]
             counts = _add_counts([counts, _count_rows([batch])])
             if counts.row_count >= max_row_count:
                 break
         first = self._get_position(index, start)
         runs = reservoir.list_runs(index, first, self._get_position(index, end))
-        labels = np.concatenate([head.labels, *(run.labels for run in runs)])
+        labels = np.concatenate([head.labels, *(run.labels for run in runs), last_labels])
         scan = head._replace(labels=labels, runs=runs)
         return _set_positive_rate(scan, counts.label_sum / max(counts.row_count, 1))
 

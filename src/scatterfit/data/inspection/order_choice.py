@@ -20,12 +20,15 @@ from scatterfit.data.inspection.sortedness import (
     Agreements,
     Mask,
     are_labels_sorted,
+    has_label_gap,
 )
 from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
 
 MIN_RUN_COUNT = 8
 MIN_POSITION_COUNT = 8
 MIN_SINGLE_LABEL_RUN_COUNT = 4
+MIN_ALTERNATION_COUNT = 8
+"""Values that occur in this many separate blocks are mixed well enough in file order."""
 
 _TIME_COLUMN = re.compile(
     r"(event|click|impression|request|log|partition|local|utc|is)?[ _]?"
@@ -60,6 +63,9 @@ def choose_order(inspection: Inspection, counts: Counts, request: OrderRequest) 
     if inspection.config.shuffle is False:
         return unchanged._replace(order=RowOrder(reason="data.shuffle = false"))
     samples = inspection.samples
+    if not inspection.is_exact and not inspection.columns.options.has_real_labels:
+        labels = np.concatenate([samples.labels, inspection.read_appended_labels()])
+        samples = samples._replace(labels=labels)
     interleaves_labels = _needs_interleaving(inspection, samples)
     if not inspection.is_exact and (interleaves_labels or _may_be_sorted(inspection, samples)):
         counts, samples = inspection.survey_large_input(is_label_sorted=interleaves_labels)
@@ -97,11 +103,13 @@ def _needs_interleaving(inspection: Inspection, samples: Samples) -> bool:
 
 
 def _may_be_sorted(inspection: Inspection, samples: Samples) -> bool:
-    """Return whether the first samples of a large input leave a doubt about its features.
+    """Return whether the first samples of a large input leave a doubt about its order.
 
     So do the heads of a few compressed files or row groups, and a constant field: the samples may
     be the heads of files that are sorted alike.
     """
+    if not inspection.columns.options.has_real_labels and has_label_gap(samples.labels):
+        return True
     if not samples.runs:
         return False
     if len({run.position for run in samples.runs}) < MIN_POSITION_COUNT:
@@ -130,11 +138,12 @@ def _judge_features(
     file_indices = np.array([run.file_index for run in runs])
     same_file = file_indices[:, None] == file_indices
     pairs = agreements.distinct_pairs
+    same_period = same_file
     if dates is not None:
         periods = _number_periods(dates)[file_indices]
-        same_period = pairs & (periods[:, None] == periods)
-        if np.count_nonzero(same_period) >= MIN_PAIR_COUNT:
-            pairs = same_period
+        same_period = periods[:, None] == periods
+        if np.count_nonzero(pairs & same_period) >= MIN_PAIR_COUNT:
+            pairs = pairs & same_period
     # A few files may be sampled densely. Their pairs must not outweigh those between files.
     is_clustered_in_files = agreements.find_clustered_fields(pairs & same_file)
     is_clustered = is_clustered_in_files | agreements.find_clustered_fields(pairs & ~same_file)
@@ -146,6 +155,15 @@ def _judge_features(
     key_index = int(np.argmax(is_key * (within_runs - agreements.compute_mean(pairs))))
     names = _list_column_names(inspection)
     verdict = _Verdict(True, f"rows are grouped by {names[key_index]!r}")
+    is_recurring = agreements.find_recurring_fields()
+    # Servers that flush their logs in turn give such blocks. Separated labels would split them.
+    alternation = _Verdict(reason=f"the values of {names[key_index]!r} alternate")
+    block_count = agreements.count_occurrences(key_index, np.ones_like(pairs))
+    is_alternating = (
+        is_recurring[key_index] and block_count >= MIN_ALTERNATION_COUNT and not is_label_sorted
+    )
+    if is_alternating and agreements.count_occurrences(key_index, same_period) >= 2:
+        return alternation
     if dates is not None:
         return verdict
     # Files that are sorted alike, such as one for each day, may follow each other in time.
@@ -153,11 +171,14 @@ def _judge_features(
     within_files = agreements.compute_mean(pairs & same_file)[key_index]
     if is_clustered_in_files[key_index] and 2 * between_files > within_files:
         return verdict._replace(are_files_periods=True)
-    is_recurring = agreements.find_recurring_fields()
-    if is_recurring[key_index]:
+    if is_alternating:
+        return alternation
+    if is_recurring[key_index] and is_label_sorted:
         return verdict
     if (is_ascending_time := is_clustered & is_time & ~is_recurring).any():
         return _Verdict(reason=f"rows are in the order of {names[is_ascending_time.argmax()]!r}")
+    if is_recurring[key_index]:
+        return verdict
     holdout_runs = _append_labels(inspection, _sample_holdout(inspection, request))
     if holdout_runs and agreements.find_recent_fields(holdout_runs)[key_index]:
         return _Verdict(reason="the holdout continues the last rows")
@@ -177,7 +198,10 @@ def _find_dates(
         negative_dates = {dates[run.file_index] for run in _select_negative_runs(runs)}
         run_dates = [dates[run.file_index] for run in runs]
         counts = (run_dates.count(date) for date in set(run_dates) - negative_dates)
-        if max(counts, default=0) >= MIN_SINGLE_LABEL_RUN_COUNT:
+        # A date that has all of the grouped positive rows is a file of late clicks, however small.
+        positive_dates = {dates[run.file_index] for run in runs if run.labels.all()}
+        has_late_clicks = len(positive_dates) == 1 and not positive_dates & negative_dates
+        if has_late_clicks or max(counts, default=0) >= MIN_SINGLE_LABEL_RUN_COUNT:
             return None
     return dates
 

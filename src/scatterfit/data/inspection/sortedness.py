@@ -17,6 +17,12 @@ Mask = NDArray[np.bool_]
 MAX_LABEL_CHANGE_RATIO = 0.5
 """Labels are sorted if they change less often than this fraction of what random order gives."""
 MIN_EXPECTED_CHANGE_COUNT = 8
+MIN_STREAK_LENGTH = RUN_ROW_COUNT
+"""A click rate that only drifts does not give this many consecutive rows of the rarer label."""
+MIN_GAP_FRACTION = 1 / 20
+"""Of the sampled rows, which is a little less than one of the first samples of a large input."""
+MIN_EXPECTED_GAP_COUNT = 20
+"""The rows of the rarer label that a gap would have at the average rate."""
 LAG = RUN_ROW_COUNT // 2
 """Rows this far apart count as neighbors. Most requests and sessions have fewer rows."""
 NEAR_DISTANCE = 1 / 8
@@ -35,12 +41,25 @@ MIN_PAIR_COUNT = 16
 
 
 def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
-    """Return whether equal binary labels follow each other far more often than by chance."""
+    """Return whether equal binary labels follow each other far more often than by chance.
+
+    Either all labels do, or a part of the input has only the rarer label.
+    """
+    if _find_longest_streak(_mark_rarer_labels(labels)) >= MIN_STREAK_LENGTH:
+        return True
     positive_count = np.count_nonzero(labels)
     expected_count = 2 * positive_count * (len(labels) - positive_count) / max(len(labels), 1)
     change_count = np.count_nonzero(labels[1:] != labels[:-1])
     is_measurable = expected_count >= MIN_EXPECTED_CHANGE_COUNT
     return bool(is_measurable and change_count < MAX_LABEL_CHANGE_RATIO * expected_count)
+
+
+def has_label_gap(labels: NDArray[np.float32]) -> bool:
+    """Return whether a long range lacks the rarer label, whose rows may lie between the samples."""
+    is_rarer = _mark_rarer_labels(labels)
+    fraction = _find_longest_streak(~is_rarer) / max(len(labels), 1)
+    expected_count = fraction * np.count_nonzero(is_rarer)
+    return bool(fraction >= MIN_GAP_FRACTION and expected_count >= MIN_EXPECTED_GAP_COUNT)
 
 
 class Agreements:
@@ -79,6 +98,13 @@ class Agreements:
         """Return the fields whose values come back in distant parts of the input."""
         far = self.compute_mean(self._distances >= FAR_DISTANCE)
         return np.asarray(far * 2 > self.compute_mean(self.distinct_pairs))
+
+    def count_occurrences(self, field_index: int, pairs: Mask) -> float:
+        """Return the median number of separate blocks in which a run's values occur in `pairs`."""
+        counts = self._counts[:, :, field_index]
+        is_match = pairs & (counts > np.diagonal(counts)[:, None] / 4)
+        is_block_start = np.diff(is_match.astype(np.int8), prepend=0) == 1
+        return float(np.median(is_block_start.sum(axis=1)))
 
     def find_recent_fields(self, holdout: Sequence[Run]) -> Mask:
         """Return the fields in which `holdout` continues the input, instead of sampling it.
@@ -121,6 +147,17 @@ class Agreements:
         error = np.sqrt(2 * mean * (1 - mean) / (LAG * max(int((weights > 0).sum()), 1)))
         threshold = np.maximum(MIN_AGREEMENT_DIFFERENCE, MIN_Z_SCORE * error)
         return local, across, (local - across >= threshold) & (pair_count >= MIN_PAIR_COUNT)
+
+
+def _mark_rarer_labels(labels: NDArray[np.float32]) -> Mask:
+    is_positive: Mask = labels != 0
+    return is_positive if 2 * np.count_nonzero(is_positive) <= len(labels) else ~is_positive
+
+
+def _find_longest_streak(mask: Mask) -> int:
+    """Return the largest number of consecutive true values."""
+    boundaries = np.flatnonzero(np.diff(mask, prepend=False, append=False))
+    return int((boundaries[1::2] - boundaries[::2]).max(initial=0))
 
 
 def _count_matches(first: NDArray[np.uint32], second: NDArray[np.uint32]) -> NDArray[np.uint8]:
