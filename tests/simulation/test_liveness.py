@@ -43,6 +43,20 @@ def test_a_task_that_is_longer_than_the_lifetime_stalls_the_run(shard_count):
     assert max(runtime.end_time for runtime in list_workers(world)) < 5 * 20
 
 
+def test_a_stall_timeout_names_the_lifetime_that_a_task_exceeds():
+    scenario = replace(
+        WITHOUT_RESUME,
+        shard_count=1,
+        lifetime_seconds=20,
+        workload=Workload(train_seconds=40),
+        limits=LimitsConfig(stall_timeout_seconds=60, max_attempt_count=100),
+        timeout_seconds=600,
+    )
+    record = list_writes(simulate(scenario), "control/0001")[0].body
+    assert b"did not finish within workers.lifetime_seconds = 20" in record
+    assert b"workers.memory_mb" not in record
+
+
 @pytest.mark.parametrize("shard_count", [1, 2])
 def test_a_merge_that_is_longer_than_the_lifetime_stalls_the_run(shard_count):
     """At each handover, the worker is still downloading the inputs of its slice."""

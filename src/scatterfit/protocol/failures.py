@@ -15,10 +15,11 @@ MAX_MESSAGE_LENGTH = 600
 
 
 class Failure(msgspec.Struct, frozen=True):
-    kind: Literal["worker", "invocation", "quota", "computation"]
+    kind: Literal["worker", "invocation", "quota", "computation", "lifetime"]
     """`worker`: an exception, or a request that is being retried. `invocation`: the platform ended
     or rejected an invocation. `quota`: an invocation had to wait for the concurrency quota.
-    `computation`: a busy worker showed no progress for half the stall timeout."""
+    `computation`: a busy worker showed no progress for half the stall timeout.
+    `lifetime`: an invocation was still busy with its first task when its lifetime ended."""
     message: str
 
 
@@ -45,6 +46,15 @@ def create_invocation_failure(error_document: bytes | str, memory_mb: int) -> Fa
         advice = f"raise workers.memory_mb = {memory_mb}"
         return Failure("invocation", f"a worker ran out of memory ({message}): {advice}")
     return Failure("invocation", f"an invocation failed ({message})")
+
+
+def create_lifetime_failure(lifetime_seconds: float) -> Failure:
+    """Return the failure of an invocation whose successor has to repeat its only task."""
+    return Failure(
+        "lifetime",
+        f"a task did not finish within workers.lifetime_seconds = {lifetime_seconds}: raise it, "
+        "or shorten the tasks with a larger training.shard_count or training.round_count",
+    )
 
 
 async def write_failure(client: StoreClient, keys: KeyLayout, failure: Failure) -> None:

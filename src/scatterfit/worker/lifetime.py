@@ -3,7 +3,9 @@
 import asyncio
 from typing import NoReturn
 
+from scatterfit.core.concurrency import gather
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, compute_handover_lead
+from scatterfit.protocol.failures import create_lifetime_failure, write_failure
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.runtime import Runtime
@@ -28,7 +30,14 @@ async def hand_over_in_time(worker: WorkerContext) -> None:
             f"worker {claim_manager.own_index} finished no task within workers.lifetime_seconds = "
             f"{invocation.fleet.lifetime_seconds} in {attempt_count} attempts"
         )
-    await claim_manager.hand_over(has_progressed)
+    await gather([claim_manager.hand_over(has_progressed), _store_lifetime_failure(worker)])
+
+
+async def _store_lifetime_failure(worker: WorkerContext) -> None:
+    """Record the cause of a stall timeout that may expire before the attempts are used up."""
+    if worker.progress.busy_count and not worker.progress.finished_task_count:
+        failure = create_lifetime_failure(worker.invocation.fleet.lifetime_seconds)
+        await write_failure(worker.run.client, worker.run.keys, failure)
 
 
 async def _wait_for_handover_time(worker: WorkerContext) -> None:
