@@ -69,8 +69,35 @@ Of 40 random workloads of the generator with 100,000 rows, none of the 20 in tim
 an extra read, 14 of them with drift. Of the 20 sorted by campaign, the 10 with a skew above 0.7 were
 found. The other 10 have too few rows for each campaign, and keep file order.
 
+## Partly sorted labels and alternating blocks
+
+These figures are measured on another generator, with 600 ads in 30 campaigns and 200,000 rows.
+
+| Input | Loss above unsorted, first version | Now |
+| --- | --- | --- |
+| A fifth of the clicks in a last file | 39% | −0.06%; 0.05% with 3.5M rows |
+| The last 15% sorted by the label | 10% | −0.03%; 0.01% with 3.5M rows |
+| The last 40% sorted by the label | Diverged | −0.03% |
+| Drift, and two servers that flush 5,000 rows in turn | 7.2% | 0, in file order |
+
+- **The count of label changes is an average,** which a sorted part hardly moves. A streak of 128 rows
+  of the rarer label now counts too. A test of the click rate by window was not built, because drift
+  and the hour of day move that rate as well.
+- **The first 16 samples of a large input rarely hit the clicks of a sorted part,** but they hit its
+  other rows. A sample without clicks, where 20 are expected, starts the survey, which also reads the tail.
+- **A file of late clicks leaves no trace in other files.** Sampling the tail of every input would cost
+  every input a request. It is sampled only if the last file is small or named differently.
+- **A key whose values come back in eight or more blocks** keeps file order, unless each file or date
+  is sorted by it. The holdout could not have decided this, because no feature showed the drift.
+- **Values that are all replaced at once** are still shuffled without other evidence. Four successive
+  versions and four sorted campaigns give the same samples. With four versions and drifting weights,
+  the shuffle lowered the loss by 0.4% and 0.9% on two seeds. That does not bound other drifts.
+
 ## What is left
 
+- Five shuffled epochs of 400,000 rows with 39 fields cost $0.012 instead of $0.0008. Each epoch reads
+  4,096 blocks, eight at a time for each window, and 20,480 requests are $0.008 at list prices. Fewer
+  blocks lose quality (see above), so the remedy is to scatter rows while staging.
 - A global sort by campaign destroys time order. Under full drift the shuffle retains 70%, and file order
   76%, because a stable sort ends each campaign with its newest rows.
 - One shard does better on MovieLens-1M in sorted order (103.5 to 104.5%) than shuffled (100%).
