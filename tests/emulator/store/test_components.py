@@ -2,7 +2,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.emulator.store import disk, latency
+from scatterfit.core import latency
+from scatterfit.emulator.store import disk
 from scatterfit.emulator.store.counters import RateLimiter
 from scatterfit.emulator.store.payload import Payload
 from scatterfit.emulator.store.wire import S3Error

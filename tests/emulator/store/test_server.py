@@ -127,9 +127,10 @@ def test_linked_file_is_served_until_it_changes(server, credentials, tmp_path):
 def test_client_reports_permanent_errors(server, credentials, monkeypatch):
     store = connect_store(server, credentials)
     calls = [store.put(Location("main", key), b"") for key in ["", "a/", "/a", "a//b", "../a"]]
-    calls.append(store.get(Location("missing", "object")))
     calls.append(connect_store(server, replace(credentials, secret_access_key="x")).get(LOCATION))
     assert {type(error) for error in asyncio.run(gather_results(calls))} == {errors.StoreError}
+    with pytest.raises(errors.BucketNotFoundError):
+        asyncio.run(store.get(Location("missing", "object")))
     monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
     with pytest.raises(errors.InvalidJobError, match="needs credentials"):
         connect_store(server, None)
