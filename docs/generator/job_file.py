@@ -75,6 +75,8 @@ def format_section(title, section):
     rows = []
     subsections = []
     for field in section.fields:
+        if field.name == "features":  # Inspection sets it, and a job file must not.
+            continue
         options = list_alternatives(field.type)
         item = getattr(options[0], "item_type", None)
         if isinstance(options[0], types.StructType):

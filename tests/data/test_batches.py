@@ -51,6 +51,22 @@ def test_inverse_permutation_restores_the_batch(columns):
     assert_equal_batches(batches.select_rows(permuted, np.argsort(order)), batch)
 
 
+@pytest.mark.parametrize("rows", [slice(2, 7), slice(7, 2), [9, 0, 0, 4], np.arange(10) % 3 == 0])
+def test_selected_rows_keep_their_lists_and_weights(columns, rows):
+    random = np.random.default_rng(2)
+    lengths = random.integers(4, size=(ROW_COUNT, 2), dtype=np.int32)
+    owners = np.repeat(np.arange(ROW_COUNT, dtype=np.uint32), lengths.sum(axis=1))
+    weights = np.arange(ROW_COUNT, dtype=np.float32)
+    batch = dataclasses.replace(
+        generate_batch(columns), weights=weights, list_lengths=lengths, list_hashes=owners
+    )
+    selected = batches.select_rows(batch, rows)
+    doubled = batches.concatenate_batches([selected, selected])
+    assert selected.weights.tolist() == weights[rows].tolist()
+    expected = np.repeat(doubled.weights, doubled.list_lengths.sum(axis=1))
+    assert doubled.list_hashes.tolist() == expected.tolist()
+
+
 def test_records_have_the_declared_size_and_decode_to_the_batch(columns):
     batch = generate_batch(columns)
     records = batches.encode_records(batch)

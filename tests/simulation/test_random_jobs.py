@@ -20,6 +20,16 @@ EXCLUDED_KEYS = {
     "emulator.faults": "it is always `chaos`",
     "emulator.rules": "they are faults, not settings",
     "emulator.record_history": "the checker needs the history",
+    "data.features": "inspection sets it",
+    "data.holdout_fraction": "it is not drawn yet",
+    "data.column_names": "it is not drawn yet",
+    "data.delimiter": "it is not drawn yet",
+    "data.weight": "it is not drawn yet",
+    "data.filter": "it is not drawn yet",
+    "data.derived": "it is not drawn yet",
+    "data.crosses": "it is not drawn yet",
+    "data.optional_columns": "it is not drawn yet",
+    "data.segments": "it is not drawn yet",
 }
 UNSIMULATED_KEYS = {
     "emulator": "`Scenario` has the platform's settings",

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from scatterfit.config.features import FeatureSpec
 from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
@@ -22,14 +23,33 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """A path, directory, glob or s3:// URL, or a list of them. Relative to the job file."""
     holdout: str | tuple[str, ...] = ()
     """The rows that the final model is evaluated on, in the same notation."""
+    holdout_fraction: Annotated[float, msgspec.Meta(gt=0, le=0.5)] | None = None
+    """Instead of `holdout`: the fraction of the rows of `train` that is only evaluated on."""
     format: Format | None = None
     """The file format. The default, like the compression, follows from each file's content."""
+    column_names: tuple[str, ...] = ()
+    """The names of all columns, in order, for text without a header."""
+    delimiter: str | None = None
+    """The character between the values of text. The default follows from each file's first line."""
     label: str = "label"
     """The name of the label column."""
+    weight: str | None = None
+    """The column with each row's weight in training and in every metric. A missing weight is 1."""
+    filter: str | None = None
+    """A SQL expression. Only rows for which it is true are trained and evaluated on."""
     numeric: ColumnNames = ()
     """The names of the numeric columns."""
     categorical: ColumnNames = ()
-    """The names of the categorical columns."""
+    """The names of the categorical columns: also lists, struct fields such as `device.os`, and
+    derived columns."""
+    derived: dict[str, str] = msgspec.field(default_factory=dict)
+    """Further columns by name, each a SQL expression on one row."""
+    crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
+    """Lists of columns. Each list adds a feature: the combination of those columns' values."""
+    optional_columns: ColumnNames = ()
+    """The columns that count as missing in a file that lacks them."""
+    segments: ColumnNames = ()
+    """The columns whose most frequent values each get holdout metrics of their own."""
     numeric_field_count: FieldCount = CRITEO_FIELD_COUNTS[0]
     """Without column names: the number of numeric columns, which are then I1, I2 and so on."""
     categorical_field_count: FieldCount = CRITEO_FIELD_COUNTS[1]
@@ -41,6 +61,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     shuffle: bool | None = None
     """`true` trains in a seeded random order, and `false` in file order. The default keeps file
     order unless the rows are grouped by the label or by a feature other than time."""
+    features: FeatureSpec | None = None
+    """Set by inspection, never by a job file. None in what release 0.1.0 stored."""
 
     def __post_init__(self) -> None:
         counts = (self.numeric_field_count, self.categorical_field_count)

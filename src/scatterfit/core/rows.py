@@ -18,12 +18,17 @@ class InputSummary(msgspec.Struct, frozen=True):
     """What defaults are derived from."""
 
     field_count: int
-    """The number of features per row: the numeric columns, then the categorical ones."""
+    """The number of fields with one value per row: numeric, then categorical, then crosses."""
     numeric_count: int
     row_count: int
     """Exact for a small input, otherwise estimated from a sample."""
     positive_rate: float
-    """The mean label. Exact for a small input, otherwise estimated from a sample."""
+    """The weighted mean label. Exact for a small input, otherwise estimated from a sample."""
+    list_count: int = 0
+    """The number of list fields."""
+    mean_list_value_count: float = 0.0
+    """The mean number of values per row in all list fields together."""
+    mean_weight: float = 1.0
 
 
 class RowOptions(msgspec.Struct, frozen=True):
@@ -44,6 +49,10 @@ class Columns(NamedTuple):
     field_count: int
     numeric_count: int
     options: RowOptions = DEFAULT_OPTIONS
+    list_count: int = 0
+    """The number of list fields, which `field_count` does not include."""
+    has_weights: bool = False
+    segment_count: int = 0
 
     @property
     def value_count(self) -> int:
@@ -72,6 +81,14 @@ class RowBatch:
     """Malformed rows that were left out. Each is counted in exactly one batch of an input."""
     is_divergence_check: bool = False
     """Marks training rows among the holdout's batches. They are not part of the metrics."""
+    weights: "NDArray[np.float32] | None" = None
+    """Shape (row_count,), finite and not negative. None if every row has the weight 1."""
+    list_lengths: "NDArray[np.int32] | None" = None
+    """Shape (row_count, list_count), C order, if the job has list fields. A length can be 0."""
+    list_hashes: "NDArray[np.uint32] | None" = None
+    """The hashes of all list values, row by row and within a row field by field."""
+    segment_hashes: "NDArray[np.uint32] | None" = None
+    """Shape (row_count, segment_count), C order, if the job has `data.segments`."""
 
     @property
     def row_count(self) -> int:

@@ -15,6 +15,16 @@ from scatterfit.core.rows import Columns, RowBatch
 RowSelection = slice | NDArray[np.integer[Any]] | NDArray[np.bool_]
 """A range of rows, row indices in any order, or a mask."""
 
+_ROW_ARRAY_NAMES = (
+    "labels",
+    "hashes",
+    "numeric_values",
+    "weights",
+    "list_lengths",
+    "segment_hashes",
+)
+"""The arrays of a batch whose first axis is the row."""
+
 
 def build_batch(
     columns: Columns,
@@ -36,25 +46,46 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
 
     The count of skipped rows is not inherited, because exactly one batch must carry it.
     """
-    return RowBatch(
-        batch.labels[rows],
-        np.ascontiguousarray(batch.hashes[rows]),
-        None if batch.numeric_values is None else batch.numeric_values[rows],
-        skipped_row_count,
-    )
+    selected: dict[str, Any] = {
+        name: np.ascontiguousarray(array[rows])
+        for name in _ROW_ARRAY_NAMES
+        if (array := getattr(batch, name)) is not None
+    }
+    if batch.list_hashes is not None:
+        selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
+    return RowBatch(**selected, skipped_row_count=skipped_row_count)
+
+
+def compute_list_offsets(batch: RowBatch) -> NDArray[np.int64]:
+    """Return where the values of each row start in `list_hashes`, and where the last ones end."""
+    assert batch.list_lengths is not None
+    offsets = np.zeros(batch.row_count + 1, np.int64)
+    np.cumsum(batch.list_lengths.sum(axis=1), out=offsets[1:])
+    return offsets
+
+
+def _select_list_values(batch: RowBatch, rows: RowSelection) -> slice | NDArray[np.int64]:
+    offsets = compute_list_offsets(batch)
+    if isinstance(rows, slice) and rows.step is None:
+        start, stop, _ = rows.indices(batch.row_count)
+        return slice(offsets[start], offsets[stop])
+    starts = offsets[:-1][rows]
+    counts = offsets[1:][rows] - starts
+    shifts = np.repeat(starts - (np.cumsum(counts) - counts), counts)
+    indices: NDArray[np.int64] = shifts + np.arange(len(shifts))
+    return indices
 
 
 def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
     """Return the rows of one or more batches with the same columns as one batch."""
     if len(batches) == 1:
         return batches[0]
-    values = [batch.numeric_values for batch in batches if batch.numeric_values is not None]
-    return RowBatch(
-        np.concatenate([batch.labels for batch in batches]),
-        np.concatenate([batch.hashes for batch in batches]),
-        np.concatenate(values) if values else None,
-        sum(batch.skipped_row_count for batch in batches),
-    )
+    arrays: dict[str, Any] = {
+        name: np.concatenate([getattr(batch, name) for batch in batches])
+        for name in (*_ROW_ARRAY_NAMES, "list_hashes")
+        if getattr(batches[0], name) is not None
+    }
+    return RowBatch(**arrays, skipped_row_count=sum(batch.skipped_row_count for batch in batches))
 
 
 def collect_batches(batches: Sequence[RowBatch], columns: Columns) -> RowBatch:

@@ -1,0 +1,41 @@
+"""The feature spec: what inspection decides about the fields, stored with a run and its export."""
+
+from typing import Literal
+
+import msgspec
+
+FEATURE_VERSION = 2
+"""Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
+
+
+class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One feature of a row: a column, a struct field, a derived column or a cross."""
+
+    name: str
+    kind: Literal["numeric", "categorical", "cross"]
+    hash_key: int
+    """Separates the hashes of this field from all others. It stays along a warm-start chain."""
+    is_list: bool = False
+    """Whether a row has any number of values instead of one. A cross with a list is a list."""
+    boundaries: tuple[float, ...] = ()
+    """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
+    members: tuple[str, ...] = ()
+    """For a cross, the names of the columns that it combines."""
+
+
+class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
+    """Training, evaluation and serving all derive a row's hashes from this and nothing else."""
+
+    version: int = FEATURE_VERSION
+    fields: tuple[Field, ...]
+    """In the order of a batch: numeric fields, categorical ones, crosses, and then all lists."""
+
+    @property
+    def scalar_fields(self) -> tuple[Field, ...]:
+        """The fields of the columns of `RowBatch.hashes`."""
+        return tuple(field for field in self.fields if not field.is_list)
+
+    @property
+    def list_fields(self) -> tuple[Field, ...]:
+        """The fields of the columns of `RowBatch.list_lengths`."""
+        return tuple(field for field in self.fields if field.is_list)
