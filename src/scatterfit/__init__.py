@@ -7,6 +7,7 @@ if TYPE_CHECKING:
     from scatterfit.config.job import Job as Job
     from scatterfit.config.job import load_job as load_job
     from scatterfit.data.synthetic.logs import generate_logs as generate_logs
+    from scatterfit.data.synthetic.retail_workload import RetailWorkload as RetailWorkload
     from scatterfit.data.synthetic.workload import Workload as Workload
     from scatterfit.errors import InvalidInputError as InvalidInputError
     from scatterfit.errors import InvalidJobError as InvalidJobError
@@ -44,6 +45,7 @@ if TYPE_CHECKING:
 _NAMES_BY_MODULE = {
     "config.job": ["Job", "load_job"],
     "data.synthetic.logs": ["generate_logs"],
+    "data.synthetic.retail_workload": ["RetailWorkload"],
     "data.synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.export": ["load_model"],

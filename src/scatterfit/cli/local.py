@@ -5,17 +5,20 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
+from msgspec.structs import asdict
 
 import scatterfit
 from scatterfit.cli.application import app
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_table
+from scatterfit.data.synthetic.retail_workload import RetailWorkload
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.local.servers import serve_emulator
 from scatterfit.platforms.selection import LOCAL_DIRECTORY, PLATFORM_VARIABLE, load_platform
 
 DEFAULT = Workload()
+RETAIL_DEFAULT = RetailWorkload()
 DISPATCH_PORT = 9002
 LINK_PORT = 9003
 
@@ -53,6 +56,16 @@ def generate_logs(
     row_order: Annotated[
         Literal["time", "campaign"], typer.Option(help="The sort key: time or campaign.")
     ] = DEFAULT.row_order,
+    workload_name: Annotated[
+        Literal["criteo", "retail"],
+        typer.Option("--workload", help="Criteo text, or the nested Parquet logs of a shop."),
+    ] = "criteo",
+    day_count: Annotated[
+        int, typer.Option(help="For retail: the number of days with training rows.")
+    ] = RETAIL_DEFAULT.day_count,
+    negative_rate: Annotated[
+        float, typer.Option(help="For retail: the kept fraction of training rows without a click.")
+    ] = RETAIL_DEFAULT.negative_rate,
 ) -> None:
     """Write synthetic logs and a job file. The job file's path is printed."""
     workload = Workload(
@@ -65,10 +78,17 @@ def generate_logs(
         drift=drift,
         row_order=row_order,
     )
+    retail_workload = RetailWorkload(seed=seed, day_count=day_count, negative_rate=negative_rate)
+    is_retail = workload_name == "retail"
+    unused = workload if is_retail else retail_workload
+    for name, value in asdict(unused).items():
+        if value != getattr(type(unused)(seed=seed), name):
+            option = name.replace("_", "-")
+            raise InvalidJobError(f"--{option} does not apply to --workload {workload_name}")
     job_path = scatterfit.generate_logs(
         directory,
         row_count,
-        workload=workload,
+        workload=retail_workload if is_retail else workload,
         holdout_row_count=holdout_row_count,
         file_count=file_count,
         compress=compress,

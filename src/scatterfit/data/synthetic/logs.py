@@ -5,12 +5,14 @@ import os
 import shutil
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from isal import igzip
 
 from scatterfit.core.concurrency import get_core_count
+from scatterfit.data.synthetic.retail_workload import RetailWorkload
 from scatterfit.data.synthetic.rows import (
     MAX_ROW_COUNT,
     calibrate_bias,
@@ -48,7 +50,7 @@ def generate_logs(
     directory: str | os.PathLike[str],
     row_count: int,
     *,
-    workload: Workload = DEFAULT_WORKLOAD,
+    workload: Workload | RetailWorkload = DEFAULT_WORKLOAD,
     holdout_row_count: int | None = None,
     file_count: int | None = None,
     compress: bool = False,
@@ -58,6 +60,7 @@ def generate_logs(
     `holdout_row_count` defaults to a tenth of `row_count`, at most 2 million. `file_count` is the
     number of training files and defaults to one per million rows. Raises `InvalidJobError` if one
     of the three paths exists. The job file is written last, and a failure removes the output.
+    A `RetailWorkload` has files for each hour, so it excludes `file_count` and `compress`.
     """
     check_range("row_count", row_count, 1, MAX_ROW_COUNT)
     if holdout_row_count is None:
@@ -67,16 +70,28 @@ def generate_logs(
     for path in (train, holdout, job):
         if os.path.lexists(path):
             raise InvalidJobError(f"{path} already exists; remove it or choose another directory")
-    suffix = ".tsv.gz" if compress else ".tsv"
-    parts = _plan_parts(train, suffix, row_count, file_count, is_holdout=False)
-    parts += _plan_parts(holdout, suffix, holdout_row_count, None, is_holdout=True)
+    if isinstance(workload, RetailWorkload):
+        from scatterfit.data.synthetic import retail_files  # Only this workload needs pyarrow.
+
+        if file_count is not None or compress:
+            raise InvalidJobError("the retail workload excludes file_count and compress (--gzip)")
+        job_text = retail_files.JOB_TEXT
+        write_files = partial(
+            retail_files.write_retail_files, workload, train, row_count, holdout, holdout_row_count
+        )
+    else:
+        suffix = ".tsv.gz" if compress else ".tsv"
+        parts = _plan_parts(train, suffix, row_count, file_count, is_holdout=False)
+        parts += _plan_parts(holdout, suffix, holdout_row_count, None, is_holdout=True)
+        job_text = JOB_TEXT.format(workload=workload)
+        write_files = partial(_write_parts, workload, parts)
     try:
         with contextlib.ExitStack() as cleanup:
             for path in (train, holdout):
                 path.mkdir(parents=True)
                 cleanup.callback(shutil.rmtree, path)
-            _write_parts(workload, parts)
-            job.write_text(JOB_TEXT.format(workload=workload))
+            write_files()
+            job.write_text(job_text)
             cleanup.pop_all()
     except OSError as error:
         raise ScatterfitError(f"cannot write logs to {directory}: {error}") from error
