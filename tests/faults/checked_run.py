@@ -37,9 +37,7 @@ def read_versions(run_id, platform):
     reads = []
 
     def record_read(version, **fields):
-        reads.append(
-            VersionRead(agent="reader", end_time=time.time(), version=version, **fields)
-        )
+        reads.append(VersionRead(agent="reader", end_time=time.time(), version=version, **fields))
 
     while True:
         try:

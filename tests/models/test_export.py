@@ -55,6 +55,6 @@ def test_missing_export_and_other_format_version_are_rejected(tmp_path, monkeypa
     with pytest.raises(InvalidInputError, match="is missing"):
         load_model(tmp_path)
     write_export(tmp_path)
-    monkeypatch.setattr(export, "FORMAT_VERSION", 99)
-    with pytest.raises(InvalidInputError, match="expected 99"):
+    monkeypatch.setattr(export, "FORMAT_VERSION", 0)
+    with pytest.raises(InvalidInputError, match="the format version is 1, expected"):
         load_model(tmp_path)

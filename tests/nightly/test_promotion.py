@@ -12,7 +12,7 @@ from scatterfit.nightly.attempts import FIRST_RETRY_SECONDS, claim_attempt
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import DamagedEntry, Registry
-from scatterfit.nightly.warm_start import resolve_warm_start
+from scatterfit.nightly.warm_start import find_base_run
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import record_success
 from scatterfit.service.runs.pruning import prune_run
@@ -119,7 +119,7 @@ def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(ac
         run, refusal = await promote_night(store, 4)
         assert "registry.require_comparison = false" in refusal.failures[0]
         with pytest.raises(InvalidJobError, match=r"model 2.*registry\.warm_start = false"):
-            await resolve_warm_start(run.client, ["bucket"], run.spec.job, None)
+            await find_base_run(run.client, ["bucket"], run.spec.job)
         _, backfill = await promote_night(store, 1, require_comparison=False)
         assert "later than" in backfill.failures[0]
         _, override = await promote_night(store, 5, require_comparison=False)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 import scatterfit
 from scatterfit import reference
+from scatterfit.data.features.columns import get_features
 
 ROW_COUNT = 6000
 NUMERIC_FIELD_COUNT = 2
@@ -115,6 +116,12 @@ def write_log(directory, log_name):
         (directory / name).write_text("".join(lines))
 
 
+def load_version_1_job(source):
+    """Return a job with the feature spec of release 0.1.0, which inspection then keeps."""
+    job = scatterfit.load_job(source)
+    return replace(job, data=replace(job.data, features=get_features(job.data)))
+
+
 def train_golden_job(directory, golden_job):
     """Return the result of the reference run on the logs that `write_logs` wrote."""
     create_model = reference.create_model
@@ -131,7 +138,10 @@ def train_golden_job(directory, golden_job):
         "shuffle": False,
     }
     job = {"data": data, "model": golden_job.model, "training": golden_job.training}
-    with mock.patch.object(reference, "create_model", create_model_for_reported_rows):
+    with (
+        mock.patch.object(reference, "create_model", create_model_for_reported_rows),
+        mock.patch("scatterfit.service.training.load_job", load_version_1_job),
+    ):
         return scatterfit.train_reference(job)
 
 

@@ -1,5 +1,7 @@
 """The feature spec: what inspection decides about the fields, stored with a run and its export."""
 
+from collections.abc import Sequence
+from functools import lru_cache
 from typing import Literal
 
 import msgspec
@@ -29,6 +31,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     version: int = FEATURE_VERSION
     fields: tuple[Field, ...]
     """In the order of a batch: numeric fields, categorical ones, crosses, and then all lists."""
+    hash_key_count: int = 0
+    """The keys that this spec and its warm-start chain have used, also for dropped fields."""
 
     @property
     def scalar_fields(self) -> tuple[Field, ...]:
@@ -39,3 +43,18 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     def list_fields(self) -> tuple[Field, ...]:
         """The fields of the columns of `RowBatch.list_lengths`."""
         return tuple(field for field in self.fields if field.is_list)
+
+
+def create_column_fields(names: Sequence[str], numeric_count: int) -> list[Field]:
+    """Return a field for each column, the numeric ones first, with its index as its hash key."""
+    return [
+        Field(name=name, kind="numeric" if index < numeric_count else "categorical", hash_key=index)
+        for index, name in enumerate(names)
+    ]
+
+
+@lru_cache(maxsize=16)
+def create_released_spec(names: tuple[str, ...], numeric_count: int) -> FeatureSpec:
+    """Return the spec that release 0.1.0 implies for these columns."""
+    fields = tuple(create_column_fields(names, numeric_count))
+    return FeatureSpec(version=1, fields=fields, hash_key_count=len(fields))

@@ -190,6 +190,8 @@ def load_job_template(source: JobSource) -> Job:
         job = convert_table(msgspec.to_builtins(source, enc_hook=str), Job, "job")
         directory = Path.cwd()
     check_type_keys(job.model, job.training)
+    if job.data.features is not None:
+        raise InvalidJobError("data.features is set by inspection: remove it from the job")
 
     def resolve_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
         if "" in list_patterns(patterns):

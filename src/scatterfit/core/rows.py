@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
+from scatterfit.config.features import FeatureSpec, create_released_spec
+
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
@@ -53,6 +55,15 @@ class Columns(NamedTuple):
     """The number of list fields, which `field_count` does not include."""
     has_weights: bool = False
     segment_count: int = 0
+    declared_features: FeatureSpec | None = None
+    """Read it through `features`."""
+
+    @property
+    def features(self) -> FeatureSpec:
+        """How values become hashes. Columns that are only counted have the rules of version 1."""
+        if self.declared_features is not None:
+            return self.declared_features
+        return create_released_spec(tuple(map(str, range(self.field_count))), self.numeric_count)
 
     @property
     def value_count(self) -> int:

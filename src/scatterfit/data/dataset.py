@@ -9,6 +9,7 @@ import msgspec
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import Columns, InputSummary, RowOptions
+from scatterfit.data.features.columns import get_columns
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
 from scatterfit.data.schema import Schema
 from scatterfit.errors import InvalidInputError
@@ -51,7 +52,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def columns(self) -> Columns:
         """The feature columns of every row."""
-        return Columns(self.summary.field_count, self.summary.numeric_count, self.options)
+        return get_columns(self.config, self.options)
 
     @property
     def format(self) -> str:

@@ -32,7 +32,8 @@ from scatterfit.models.family import Predictor, get_row_options, load_family
 if TYPE_CHECKING:
     from scatterfit.models.pytorch.network import Network
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 has `data.features`. A model without it is written as version 1, whose rules it has."""
 TENSOR_FILE_NAME = "model.safetensors"
 DESCRIPTION_FILE_NAME = "model.json"
 METADATA_KEY = "scatterfit"
@@ -129,8 +130,9 @@ def export_model(
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     check_export_directory(directory)
     data = msgspec.structs.replace(data_config, train=(), holdout=())
+    version = 1 if data.features is None else FORMAT_VERSION
     description = ModelDescription(
-        FORMAT_VERSION, replica.compute_digest(), model, training, summary, data, metadata
+        version, replica.compute_digest(), model, training, summary, data, metadata
     )
     text = msgspec.json.format(msgspec.json.encode(description)) + b"\n"
     assert isinstance(replica, CompositeReplica)
@@ -168,8 +170,8 @@ def _read_description(file: Path) -> bytes:
 
 def _decode_description(text: bytes) -> ModelDescription:
     version = msgspec.json.decode(text, type=_Header).scatterfit_format_version
-    if version != FORMAT_VERSION:
-        raise ValueError(f"the format version is {version}, expected {FORMAT_VERSION}")
+    if not 1 <= version <= FORMAT_VERSION:
+        raise ValueError(f"the format version is {version}, expected 1 to {FORMAT_VERSION}")
     return msgspec.json.decode(text, type=ModelDescription)
 
 

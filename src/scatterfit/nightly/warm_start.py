@@ -29,22 +29,43 @@ def may_warm_start(job: Job) -> bool:
     return job.warm_start_run is not None or (job.registry is not None and job.registry.warm_start)
 
 
-async def resolve_warm_start(
-    client: StoreClient, buckets: Sequence[str], job: Job, inputs: Inputs
-) -> tuple[Job, Inputs]:
-    """Set `job.warm_start_run`, and fill the job's open layout settings from that run.
+async def find_base_run(client: StoreClient, buckets: Sequence[str], job: Job) -> Run | None:
+    """Return the run that `job` continues from, if any.
 
     The registry's choice is its last model of an earlier date, so that a repeated night does not
-    train on its rows twice. A conflicting setting raises `InvalidJobError`.
+    train on its rows twice.
     """
     run_id = job.warm_start_run
     if run_id is None and may_warm_start(job) and job.date is not None:
         run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
     if run_id is None:
-        return job, inputs
+        return None
     base = await open_run(client, buckets, run_id)
     if job.warm_start_run is not None and not await read_success(base):
         raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
+    return base
+
+
+def order_fields_like_base(job: Job, base: Job) -> Job:
+    """List the fields of `job` in the order of `base`, if its parameters depend on the order.
+
+    In the Criteo format, the job's order is that of the file's columns, so it cannot change.
+    """
+    if not _has_positional_fields(job) or job.data.format == "criteo":
+        return job
+    changes = {
+        key: getattr(base.data, key)
+        for key in ("numeric", "categorical", "crosses")
+        if sorted(getattr(job.data, key)) == sorted(getattr(base.data, key))
+    }
+    return replace(job, data=replace(job.data, **changes))
+
+
+def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
+    """Set `job.warm_start_run`, and fill the job's open layout settings from that run.
+
+    A conflicting setting raises `InvalidJobError`.
+    """
     job = _adopt_layout(job, base)
     # A model's constant bias follows from this rate, and is not part of any slice.
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
@@ -52,8 +73,13 @@ async def resolve_warm_start(
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 
 
-def list_feature_differences(job: Job, other: Job) -> list[str]:
-    return _list_differences("data", job.data, other.data, FEATURE_KEYS)
+def _has_positional_fields(job: Job) -> bool:
+    """A network has weights for each input position. Other models have only hash buckets."""
+    return job.model.type not in ("fm", "linear")
+
+
+def _list_feature_conflicts(job: Job, base: Job) -> list[str]:
+    return _list_differences("data", job.data, base.data, FEATURE_KEYS)
 
 
 async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | None:
@@ -83,7 +109,7 @@ def _adopt_layout(job: Job, base: Run) -> Job:
         model=model,
         training=_fill_open_settings(job.training, base_job.training, LAYOUT_KEYS),
     )
-    conflicts = list_feature_differences(job, base_job)
+    conflicts = _list_feature_conflicts(job, base_job)
     conflicts += _list_differences("model", job.model, base_job.model, model_keys)
     conflicts += _list_differences("training", job.training, base_job.training, LAYOUT_KEYS)
     if conflict := describe_layout_conflict(base.spec):

@@ -4,13 +4,14 @@ from contextlib import ExitStack
 
 from scatterfit.config.job import Job, JobSource, load_job
 from scatterfit.core.concurrency import run_coroutine
-from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
+from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.plans import Plan, create_plan
 from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.preparation.defaults import resolve_job
-from scatterfit.service.preparation.inputs import has_store_input, inspect_inputs
+from scatterfit.service.preparation.freezing import freeze_inputs
+from scatterfit.service.preparation.inputs import has_store_input
 
 
 def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
@@ -30,8 +31,6 @@ def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
 
 async def _compute_plan(job: Job, connection: Connection | None, environment: Environment) -> Plan:
     client = connection.client if connection else None
-    inputs = await inspect_inputs(job, client)
-    if connection is not None:
-        job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
+    job, inputs = await freeze_inputs(job, connection)
     job, profile = await resolve_job(job, inputs, client, environment)
     return create_plan(job, profile, environment)

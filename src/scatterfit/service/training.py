@@ -15,7 +15,7 @@ from scatterfit.core.concurrency import ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.models.export import check_export_directory
 from scatterfit.nightly.promotion import promote_run
-from scatterfit.nightly.warm_start import may_warm_start, resolve_warm_start
+from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.base_version import open_base_version
@@ -32,7 +32,8 @@ from scatterfit.service.preparation.defaults import (
     resolve_computation,
     resolve_job,
 )
-from scatterfit.service.preparation.inputs import ClientStorage, has_store_input, inspect_inputs
+from scatterfit.service.preparation.freezing import freeze_inputs
+from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
 from scatterfit.service.preparation.uploads import upload_inputs
 from scatterfit.service.runs.comparison import compare_runs
@@ -145,8 +146,7 @@ async def submit_job(connection: Connection, job: Job) -> Run:
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     """Freeze the input and every open setting under a new run id, and upload local files."""
-    inputs = await inspect_inputs(job, connection.client)
-    job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
+    job, inputs = await freeze_inputs(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
     job, profile = await resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
@@ -193,9 +193,7 @@ async def _compute_reference(
 ) -> RunResult:
     client = connection.client if connection else None
     base = None
-    inputs = await inspect_inputs(job, client)
-    if connection is not None:
-        job, inputs = await resolve_warm_start(connection.client, connection.buckets, job, inputs)
+    job, inputs = await freeze_inputs(job, connection)
     job = resolve_computation(job, inputs.train)
     summary = inputs.train.summary
     wait_for_compilation(job.model)

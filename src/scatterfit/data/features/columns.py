@@ -1,10 +1,43 @@
 """The feature columns of a row."""
 
+from collections.abc import Collection
+
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowOptions
+from scatterfit.errors import InvalidInputError
+
+
+class ListColumnError(InvalidInputError):
+    """Columns have lists, and the feature spec expects one value per row.
+
+    Inspection of the training input handles this by making those fields lists.
+    """
+
+    def __init__(self, file_name: str, column_names: Collection[str]) -> None:
+        super().__init__(
+            f"{file_name}: column {min(column_names)!r} has lists, "
+            "but it has one value per row in the training input"
+        )
+        self.column_names = column_names
+
+
+def get_features(config: DataConfig) -> FeatureSpec:
+    """Return the spec that inspection resolved, or else the one that release 0.1.0 implies."""
+    numeric_count, _ = config.get_field_counts()
+    return config.features or create_released_spec(tuple(config.list_field_names()), numeric_count)
 
 
 def get_columns(config: DataConfig, options: RowOptions = DEFAULT_OPTIONS) -> Columns:
     """Return the columns that `config` declares."""
-    numeric_count, categorical_count = config.get_field_counts()
-    return Columns(numeric_count + categorical_count, numeric_count, options)
+    features = get_features(config)
+    numeric_count, _ = config.get_field_counts()
+    return Columns(
+        field_count=len(features.scalar_fields),
+        numeric_count=numeric_count,
+        options=options,
+        list_count=len(features.list_fields),
+        has_weights=config.weight is not None,
+        segment_count=len(config.segments),
+        declared_features=features,
+    )

@@ -32,21 +32,24 @@ def inspect_files(
     options: RowOptions = DEFAULT_OPTIONS,
     order: RowOrder | OrderRequest = FILE_ORDER,
     observe_samples: "Callable[[Iterable[RowSample]], object]" = lambda samples: None,
+    base: DataConfig | None = None,
 ) -> Dataset:
     """Describe `files`, reading all of a small input, and the headers and a sample of a large one.
 
     Raises `InvalidInputError` if there is no row, if a file lacks a column, or if more of the
     rows that it reads are malformed than the job tolerates. `observe_samples` receives the
-    fingerprints of those rows.
+    fingerprints of those rows. Unless `config` has a feature spec, the result's `config` has one
+    that follows from those rows and from `base`, the table of the warm-start base.
     """
     from scatterfit.data.inspection.counts import Inspection
+    from scatterfit.data.inspection.features import inspect_features
     from scatterfit.data.inspection.order_choice import OrderChoice, choose_order
 
-    columns = get_columns(config, options)
-
     def inspect_rows(source: RecordingSource) -> tuple[Inspection, OrderChoice]:
-        inspection = Inspection(files, config, columns, source, SMALL_INPUT_SIZE)
-        counts = inspection.count_small_input() or inspection.estimate_large_input()
+        def create_inspection(config: DataConfig) -> Inspection:
+            return Inspection(files, config, get_columns(config, options), source, SMALL_INPUT_SIZE)
+
+        inspection, counts = inspect_features(create_inspection, config, base)
         if isinstance(order, OrderRequest):
             choice = choose_order(inspection, counts, order)
         else:
@@ -57,6 +60,8 @@ def inspect_files(
 
     may_skip_rows = config.max_skipped_row_count > 0
     inspection, choice = retry_damaged_reads(inspect_rows, storage, may_skip_rows)
+    config = inspection.config
+    columns = inspection.columns
     counts = choice.counts
     files = [files[index] for index in choice.file_indices]
     schemas = [inspection.schemas[index] for index in choice.file_indices]
@@ -84,6 +89,7 @@ def inspect_files(
             numeric_count=columns.numeric_count,
             row_count=counts.row_count,
             positive_rate=counts.label_sum / counts.row_count,
+            list_count=columns.list_count,
         ),
         staged_file_indices=tuple(
             index for index, schema in enumerate(schemas) if files[index].size and is_staged(schema)

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
@@ -69,14 +70,22 @@ def has_store_input(job: Job) -> bool:
     return any(pattern.startswith(URL_PREFIX) for pattern in patterns)
 
 
-async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
-    """Freeze the job's input. `client` may be None unless `has_store_input(job)`."""
+async def inspect_inputs(
+    job: Job, client: StoreClient | None, base: DataConfig | None = None
+) -> Inputs:
+    """Freeze the job's input. `client` may be None unless `has_store_input(job)`.
+
+    The holdout gets the feature spec of the training input, which continues that of `base`.
+    """
 
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
         return _index_files(await list_input_files(list_patterns(patterns), client))
 
     async def inspect_selection(
-        selection: dict[str, InputFile], order: RowOrder | OrderRequest, samples: list["RowSample"]
+        selection: dict[str, InputFile],
+        config: DataConfig,
+        order: RowOrder | OrderRequest,
+        samples: list["RowSample"],
     ) -> Dataset:
         files = list(selection.values())
         with ThreadBridge() as bridge:
@@ -85,16 +94,19 @@ async def inspect_inputs(job: Job, client: StoreClient | None) -> Inputs:
             if sum(file.size for file in files) > SMALL_INPUT_SIZE:
                 await storage.prefetch_headers(files)
             return await asyncio.to_thread(
-                inspect_files, files, job.data, storage, options, order, samples.extend
+                inspect_files, files, config, storage, options, order, samples.extend, base
             )
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
     train_samples: list[RowSample] = []
     holdout_samples: list[RowSample] = []
     order = OrderRequest(job.training.seed, list(holdout.values()))
+    dataset = await inspect_selection(train, job.data, order, train_samples)
     inputs = Inputs(
-        await inspect_selection(train, order, train_samples),
-        await inspect_selection(holdout, FILE_ORDER, holdout_samples) if holdout else None,
+        dataset,
+        await inspect_selection(holdout, dataset.config, FILE_ORDER, holdout_samples)
+        if holdout
+        else None,
     )
     if inputs.train.is_exact:
         summary = inputs.train.summary

@@ -14,7 +14,6 @@ from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
-from scatterfit.nightly.warm_start import FEATURE_KEYS, list_feature_differences
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
@@ -24,6 +23,11 @@ from scatterfit.service.runs.replicas import create_run_model
 MAX_SAMPLE_BYTES = 256 << 20
 """About a million Criteo rows. A larger holdout is sampled in evenly spaced chunks."""
 READ_THREAD_COUNT = 4
+FEATURE_KEYS = (
+    *("numeric_field_count", "categorical_field_count", "numeric", "categorical"),
+    *("derived", "crosses", "features"),
+)
+"""The keys of `[data]` that decide the hashes of a row."""
 
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
@@ -40,7 +44,9 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
 
 def _has_same_features(job: Job, other: Job) -> bool:
     has_same_options = get_row_options(job.model) == get_row_options(other.model)
-    return has_same_options and not list_feature_differences(job, other)
+    return has_same_options and all(
+        getattr(job.data, key) == getattr(other.data, key) for key in FEATURE_KEYS
+    )
 
 
 async def _parse_holdout_twice(run: Run, other_job: Job) -> list[list[RowBatch]]:
@@ -48,6 +54,9 @@ async def _parse_holdout_twice(run: Run, other_job: Job) -> list[list[RowBatch]]
     holdout = msgspec.json.decode(run.spec.inputs, type=Inputs).holdout
     assert holdout is not None
     features = {key: getattr(other_job.data, key) for key in FEATURE_KEYS}
+    # The filter and the weight are those of `run`, and may use its derived columns.
+    features["derived"] = holdout.config.derived | other_job.data.derived
+    features["optional_columns"] = holdout.config.optional_columns + other_job.data.optional_columns
     try:
         other_config = replace(holdout.config, **features)
     except ValueError as error:

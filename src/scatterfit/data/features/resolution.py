@@ -1,0 +1,70 @@
+"""Derives the feature spec of a job from its `[data]` table and from its warm-start base."""
+
+import re
+from collections.abc import Collection, Hashable, Iterable
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec, Field, create_column_fields
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.schema import fold_name
+
+
+def create_feature_spec(
+    config: DataConfig, base: DataConfig | None = None, list_names: Collection[str] = ()
+) -> FeatureSpec:
+    """Return the fields of `config`. The categorical columns `list_names` have lists.
+
+    A field that `base` defines alike keeps its hash key, its bins and `is_list`, which one night's
+    sample may not show. Any other field gets a key that the chain has never used.
+    """
+    numeric_count, _ = config.get_field_counts()
+    declared = create_column_fields(config.list_field_names(), numeric_count)
+    declared += (
+        Field(name="*".join(members), kind="cross", hash_key=0, members=members)
+        for members in config.crosses
+    )
+    inherited = {}
+    key_count = 0
+    if base is not None:
+        inherited = {get_definition(field, base): field for field in get_features(base).fields}
+        key_count = get_features(base).hash_key_count
+    fields = []
+    for field in declared:
+        # `pop` gives distinct keys to two names that differ only in letter case.
+        origin = inherited.pop(get_definition(field, config), None)
+        if origin is None:
+            origin = replace(field, hash_key=key_count)
+            key_count += 1
+        has_lists = field.kind != "numeric" and any(
+            name in list_names for name in field.members or [field.name]
+        )
+        is_list = origin.is_list or has_lists
+        fields.append(replace(origin, name=field.name, members=field.members, is_list=is_list))
+    fields.sort(key=lambda field: field.is_list)
+    return FeatureSpec(fields=tuple(fields), hash_key_count=key_count)
+
+
+def get_definition(field: Field, config: DataConfig) -> Hashable:
+    """Return a value that is equal for the fields of two jobs if their values mean the same."""
+    names = field.members or (field.name,)
+    # A cross combines the bins of a numeric column, and the text of any other.
+    numeric_names = config.list_field_names()[: config.get_field_counts()[0]]
+    is_binned = tuple(name in numeric_names for name in field.members)
+    return field.kind, tuple(map(fold_name, names)), is_binned, _list_expressions(names, config)
+
+
+def _list_expressions(names: Iterable[str], config: DataConfig) -> frozenset[tuple[str, str]]:
+    """Return the name and the SQL of each derived column that `names` may depend on."""
+    expressions: dict[str, str] = {}
+    pending = [name for name in names if name in config.derived]
+    while pending:
+        name = pending.pop()
+        expressions[name] = config.derived[name].strip()
+        pending += (
+            other
+            for other in config.derived.keys() - expressions.keys()
+            if re.search(rf"(?<!\w){re.escape(other)}(?!\w)", expressions[name], re.IGNORECASE)
+        )
+    return frozenset(expressions.items())
