@@ -23,7 +23,8 @@ def draw_chaos_job(seed, max_shard_count=64):
     row_count = random.choice([5000, 20_000, 20_000, LARGE_ROW_COUNT])
     job = draw_job(random, shard_count, random.randint(2, 6), row_count)
     job.tables["workers"] = _draw_workers(random, shard_count, job.tables["model"]["type"])
-    if row_count == LARGE_ROW_COUNT and job.tables["data"].get("shuffle"):
+    is_shuffled = job.tables["data"].get("shuffle", job.logs.workload.row_order == "campaign")
+    if row_count == LARGE_ROW_COUNT and is_shuffled:
         # A shuffled epoch takes 4,096 requests, so one task can outlast a short lifetime.
         job.tables["workers"]["lifetime_seconds"] = 900
     job.tables["limits"] = draw_optional_keys(
