@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.data.features.value_kernels import (
     convert_label,
+    hash_bin,
     hash_category,
     hash_number,
     hash_token,
@@ -21,8 +22,20 @@ _MAX_INTEGER_SIZE = 20
 
 
 @kernel
+def hash_bins(
+    hash_key: int,
+    boundaries: NDArray[np.float64],
+    values: NDArray[np.float64],
+    hashes: NDArray[np.uint32],
+) -> None:
+    """Hash the values of a numeric field that has `boundaries`."""
+    for row in range(len(values)):
+        hashes[row] = hash_bin(hash_key, boundaries, values[row])
+
+
+@kernel
 def hash_numbers(field_index: int, values: NDArray[np.float64], hashes: NDArray[np.uint32]) -> None:
-    """Hash the values of a numeric field."""
+    """Hash the values of a numeric field that has logarithmic bins."""
     for row in range(len(values)):
         hashes[row] = hash_number(field_index, values[row])
 

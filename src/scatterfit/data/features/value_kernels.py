@@ -5,9 +5,10 @@ Tokens are (start, end) pairs of memory addresses, and loads may run up to 8 byt
 
 import numpy as np
 from numpy import uint64
+from numpy.typing import NDArray
 
 from scatterfit.kernels.arithmetic import SPLITMIX_INCREMENT, mix_bits
-from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.intrinsics import get_float_bits, load_byte, load_word
 
 _SPACE, _PLUS, _MINUS, _POINT, _ZERO, _LETTER_E = b" +-.0e"
@@ -167,6 +168,20 @@ def hash_number(field_index: int, value: float) -> uint64:
     """Return the hash of a numeric field."""
     size, code = (8, _get_bucket_code(value)) if value == value else (0, uint64(0))
     return _hash_first_word(field_index, size, code) >> uint64(32)
+
+
+@inline_kernel_without_refcounts
+def hash_bin(hash_key: int, boundaries: NDArray[np.float64], value: float) -> uint64:
+    """Return the hash of a numeric field that has `boundaries`, which must not be empty."""
+    rounded = np.float64(np.float32(value))
+    index = uint64(0)
+    length = uint64(len(boundaries))
+    while length > uint64(1):  # A binary search without data-dependent branches.
+        half = length >> uint64(1)
+        index += half * uint64(boundaries[index + half] <= rounded)
+        length -= half
+    index += uint64(boundaries[index] <= rounded)
+    return _hash_first_word(hash_key, 4 if value == value else 0, index) >> uint64(32)
 
 
 @inline_kernel

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from scatterfit.data.features.value_kernels import (
     convert_label,
+    hash_bin,
     hash_category,
     hash_number,
     hash_short_category,
@@ -50,6 +51,11 @@ class Workspace(NamedTuple):
     """-1 without a label."""
     token_indices: NDArray[np.int64]
     """The token of each field."""
+    hash_keys: NDArray[np.int64]
+    boundaries: NDArray[np.float64]
+    """The bin boundaries of all fields, one field after the other."""
+    boundary_offsets: NDArray[np.int64]
+    """Where each field starts in `boundaries`, and where the last one ends."""
     row_offsets: NDArray[np.int64]
     """The start and the end of each row of a block, and of the row that ended the block."""
     words: NDArray[uint64]
@@ -171,13 +177,14 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     separators = workspace.separators
     words = workspace.words[field_index]
     token_index = workspace.token_indices[field_index]
+    hash_key = workspace.hash_keys[field_index]
     flags = uint64(0)
     for row in range(row_count):
         start, end = _get_token(separators, token_index, row)
         if is_numeric:
-            word, is_correct = hash_short_number(field_index, words[row], end - start)
+            word, is_correct = hash_short_number(hash_key, words[row], end - start)
         else:
-            word, is_correct = hash_short_category(field_index, words[row], end - start)
+            word, is_correct = hash_short_category(hash_key, words[row], end - start)
         words[row] = word if is_correct else _INCORRECT
         flags |= words[row]
     for row in range(row_count if flags & _INCORRECT else 0):
@@ -186,9 +193,26 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
             value, is_valid = parse_number(start, end)
             if not is_valid:
                 return row
-            words[row] = hash_number(field_index, value)
+            words[row] = hash_number(hash_key, value)
         elif words[row] == _INCORRECT:
-            words[row] = hash_category(field_index, start, end)
+            words[row] = hash_category(hash_key, start, end)
+    return row_count
+
+
+@inline_kernel_without_refcounts
+def _hash_numeric_field(workspace: Workspace, field_index: int, row_count: int) -> int:
+    """Like `_hash_field`, whose vector loop computes only logarithmic bins."""
+    offsets = workspace.boundary_offsets
+    boundaries = workspace.boundaries[offsets[field_index] : offsets[field_index + 1]]
+    if len(boundaries) == 0:
+        return _hash_field(workspace, field_index, True, row_count)
+    words = workspace.words[field_index]
+    for row in range(row_count):
+        start, end = _get_token(workspace.separators, workspace.token_indices[field_index], row)
+        value, is_valid = parse_number(start, end)
+        if not is_valid:
+            return row
+        words[row] = hash_bin(workspace.hash_keys[field_index], boundaries, value)
     return row_count
 
 
@@ -243,7 +267,7 @@ def parse_rows(
             detail = workspace.label_token_index * BLOCK_ROW_COUNT + row_count
         _load_words(workspace, row_count)
         for index in range(numeric_count):
-            valid_count = _hash_field(workspace, index, True, row_count)
+            valid_count = _hash_numeric_field(workspace, index, row_count)
             if valid_count < row_count:
                 status = INVALID_NUMBER
                 row_count = valid_count

@@ -56,11 +56,15 @@ class TextParser:
         signature = schema.header_signature
         is_header_initial = np.zeros(256, np.bool_)
         is_header_initial[list(signature.initials) if signature else []] = True
+        fields = columns.features.scalar_fields
         self.workspace = Workspace(
             separators,
             first_token_index=len(tokens) + 1,
             label_token_index=-1 if schema.label is None else get_token_index(schema.label),
             token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            hash_keys=np.array([field.hash_key for field in fields], np.int64),
+            boundaries=np.array([value for field in fields for value in field.boundaries]),
+            boundary_offsets=np.cumsum([0, *(len(field.boundaries) for field in fields)]),
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
