@@ -24,7 +24,11 @@ LOSS_SCALE = 2**24
 
 
 class Statistics(msgspec.Struct, frozen=True):
-    """Integer totals over the training rows of some shards in one round."""
+    """Integer totals over the training rows of some shards in one round.
+
+    The loss and the prediction of a row are multiplied by its relative weight
+    (`models/row_weights.py`), so their means are these sums over `weight_sum`.
+    """
 
     row_count: int = 0
     positive_count: int = 0
@@ -36,6 +40,21 @@ class Statistics(msgspec.Struct, frozen=True):
     """For types `fm` and `linear`: each row's predicted probability, times `LOSS_SCALE`."""
     label_bits: int = 0
     """For task `multiclass`: the result of `compute_label_bits`. Parts combine by bitwise OR."""
+    # The stored names are short, because a section's header has a fixed size.
+    weight_excess: int = msgspec.field(default=0, name="excess")
+    """Each row's relative weight minus 1, times `LOSS_SCALE`. So it is 0 for unweighted rows."""
+    positive_excess: int = msgspec.field(default=0, name="pos_excess")
+    """The part of `weight_excess` that belongs to the positive rows."""
+
+    @property
+    def weight_sum(self) -> float:
+        """The sum of the relative weights, which is `row_count` for unweighted rows."""
+        return (self.row_count * LOSS_SCALE + self.weight_excess) / LOSS_SCALE
+
+    @property
+    def positive_weight_sum(self) -> float:
+        """The part of `weight_sum` that belongs to the positive rows."""
+        return (self.positive_count * LOSS_SCALE + self.positive_excess) / LOSS_SCALE
 
 
 def sum_statistics(parts: Iterable[Statistics]) -> Statistics:

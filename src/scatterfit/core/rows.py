@@ -31,6 +31,26 @@ class InputSummary(msgspec.Struct, frozen=True):
     mean_list_value_count: float = 0.0
     """The mean number of values per row in all list fields together."""
     mean_weight: float = 1.0
+    unit_weight: float = 1.0
+    """The weight at which a row adds as much label noise as an unweighted row does. Training
+    divides all weights by it, so their scale has no effect."""
+    high_weight: float = 1.0
+    """Rows up to this weight hold most of the total weight."""
+
+    @property
+    def total_field_count(self) -> int:
+        """The number of fields, of which each list is one."""
+        return self.field_count + self.list_count
+
+    @property
+    def mean_value_count(self) -> float:
+        """The mean number of hashes per row."""
+        return self.field_count + self.mean_list_value_count
+
+    @property
+    def effective_row_count(self) -> float:
+        """The number of unweighted rows that carry as much information as the input."""
+        return self.row_count * self.mean_weight / self.unit_weight
 
 
 class RowOptions(msgspec.Struct, frozen=True):

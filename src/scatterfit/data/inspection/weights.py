@@ -1,0 +1,39 @@
+"""What training needs to know about the distribution of the row weights."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from scatterfit.kernels.arrays import Floats
+
+HIGH_WEIGHT_QUANTILE = 0.9
+
+
+class WeightProfile(NamedTuple):
+    """`InputSummary` describes both values."""
+
+    unit_weight: float = 1.0
+    high_weight: float = 1.0
+
+
+def profile_weights(labels: Floats, weights: Floats) -> WeightProfile:
+    """Return the profile of a sample of rows. Both values are proportional to `weights`.
+
+    A gradient has the variance `weight**2 * error**2` and the curvature `weight * error**2`.
+    These are equal for unweighted rows, and `unit_weight` makes their sums equal. If the
+    negative rows are downsampled, it is close to the weight of a positive row.
+    """
+    order = np.argsort(weights, kind="stable")
+    values = weights[order].astype(np.float64)
+    totals = np.cumsum(values)
+    if not values.any():
+        return WeightProfile()
+    errors = labels[order].astype(np.float64) - math.fsum(values * labels[order]) / totals[-1]
+    curvatures = values * errors * errors
+    if not curvatures.any():  # All labels of the sample are equal.
+        curvatures = values
+    return WeightProfile(
+        unit_weight=math.fsum(values * curvatures) / math.fsum(curvatures),
+        high_weight=float(values[np.searchsorted(totals, HIGH_WEIGHT_QUANTILE * totals[-1])]),
+    )
