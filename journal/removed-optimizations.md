@@ -46,3 +46,23 @@ After all three removals, in three alternating jobs of the same kind:
 | After | 1.38, 1.37, 0.94 | 1.99, 2.00, 1.49 | 12.5, 12.6, 12.7 |
 
 Together they cost about 0.4 s a cold start: a projected 0.7% of the main job's time, and $0.005. Workers of 1,024 MB were not measured, and lose a projected 0.6 s.
+
+## The main-job benchmark
+
+`python benchmarks/main_job.py` with its defaults (40M new rows, 16 shards), alternately on an otherwise idle machine with 32 cores. Seconds are measured on the emulator, and dollars are computed at list prices. Commit 392ba0d also adds record backups, upload checksums, the usage meter and order detection, so the difference is not that of the removals alone.
+
+| Commit | Warm-up run | Seconds | Dollars |
+| --- | --- | --- | --- |
+| d092141 | 20.7 s, $0.0267 | 17.7, 17.7, 17.8, 17.6, 17.5 | 0.0241, 0.0243, 0.0243, 0.0241, 0.0242 |
+| 392ba0d | 18.7 s, $0.0253 | 18.8, 18.3, 18.8, 18.5, 18.5 | 0.0254, 0.0251, 0.0255, 0.0253, 0.0252 |
+
+The median is 0.8 s (4.5%) slower and $0.0011 (4.6%) more expensive, and the ranges do not overlap. These steps grew most, in median seconds per worker over all rounds:
+
+| Step | d092141 | 392ba0d | Suspected cause, not isolated |
+| --- | --- | --- | --- |
+| read manifest | 1.20 | 1.39 | The commit waits for the manifest's backup |
+| write manifest | 0.04 | 0.08 | The same. One worker writes, so this is 0.05 s a round for that worker |
+| compute contribution | 2.22 | 2.37 | Unknown |
+| read for slice | 2.26 | 2.40 | Unknown |
+| load kernels | 0.40 | 0.49 | The removals |
+| write slice | 4.24 | 4.32 | Upload checksums |
