@@ -98,3 +98,21 @@ def build_faulty(summary, fault):
     if fault == "no_loss":
         return module
     return module.double() if fault == "float64" else module, nn.BCEWithLogitsLoss()
+
+
+class BagModule(nn.Module):
+    """Reads only the lists."""
+
+    def __init__(self):
+        super().__init__()
+        self.bag = nn.EmbeddingBag(1000, 1, mode="sum")
+        nn.init.zeros_(self.bag.weight)
+        self.bias = nn.Parameter(torch.tensor(-1.0))
+
+    def forward(self, numeric, hashes, list_hashes, list_offsets):
+        return self.bias + self.bag(list_hashes % 1000, list_offsets).view(len(hashes), -1).sum(1)
+
+
+def build_bag(summary, has_mean_loss=False):
+    function = nn.functional.binary_cross_entropy_with_logits
+    return BagModule(), function if has_mean_loss else nn.BCEWithLogitsLoss()

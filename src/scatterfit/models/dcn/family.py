@@ -36,7 +36,7 @@ class DcnFamily(NetworkFamily):
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
     ) -> tuple[ModelConfig, ResolvedTraining]:
         sizes = self.get_layer_sizes(model)
-        count = summary.row_count * summary.field_count * DEFAULT_PARAMETERS_PER_FEATURE
+        count = round(summary.row_count * summary.mean_value_count) * DEFAULT_PARAMETERS_PER_FEATURE
         count = min(max(count, MIN_DEFAULT_PARAMETER_COUNT), MAX_DEFAULT_PARAMETER_COUNT)
         model = replace(
             model,

@@ -55,14 +55,28 @@ class DeepCrossNetwork(nn.Module):
         self.deep.append(nn.Linear(width, 1, bias=False))
         self._initialize_as_factorization_machine(layers[0], field_count)
 
-    def forward(self, numeric: Tensor, hashes: Tensor) -> Tensor:
+    def forward(self, numeric: Tensor, hashes: Tensor, *lists: Tensor) -> Tensor:
         """Return one logit per row. `hashes` includes the binned numeric columns."""
-        features = state = self.embedding(hashes * self.embedding.num_embeddings >> 32).flatten(1)
+        features = self._embed_hashes(hashes).flatten(1)
+        if lists:
+            features = torch.cat([features, self._pool_lists(*lists).view(len(hashes), -1)], 1)
+        state = features
         for layer in self.inner_cross:
             state = layer(features, state)
         crossed = self.last_cross.project_output(features, state, self.cross_output.weight)
         logits: Tensor = crossed + self.cross_output.bias + self.deep(features)
         return logits.squeeze(1)
+
+    def _embed_hashes(self, hashes: Tensor) -> Tensor:
+        embeddings: Tensor = self.embedding(hashes * self.embedding.num_embeddings >> 32)
+        return embeddings
+
+    def _pool_lists(self, list_hashes: Tensor, list_offsets: Tensor) -> Tensor:
+        """Return the sum of each list's embeddings, divided by the root of its length."""
+        lengths = list_offsets.diff(append=list_offsets.new_tensor([len(list_hashes)]))
+        sums = torch.zeros(len(lengths), self.embedding.embedding_dim)
+        sums = sums.index_add(0, torch.repeat_interleave(lengths), self._embed_hashes(list_hashes))
+        return sums / lengths.clamp(min=1).sqrt()[:, None]
 
     @torch.no_grad()
     def _initialize_as_factorization_machine(self, layer: CrossLayer, field_count: int) -> None:
@@ -91,6 +105,6 @@ def build_dcn(
     # Scaled integers have the same bits on every CPU, so the initial table is never transferred.
     levels = np.random.default_rng(torch.initial_seed()).integers(-128, 128, shape, np.int8)
     embeddings = torch.from_numpy(levels * np.float32(MAX_INITIAL_EMBEDDING / 128))
-    network = DeepCrossNetwork(embeddings, summary.field_count, sizes)
+    network = DeepCrossNetwork(embeddings, summary.total_field_count, sizes)
     nn.init.constant_(network.cross_output.bias, compute_bias(summary.positive_rate))
     return network, nn.BCEWithLogitsLoss()

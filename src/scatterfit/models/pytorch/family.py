@@ -89,11 +89,11 @@ class NetworkFamily(ModelFamily):
     ) -> ModelProfile:
         sizes = self.get_layer_sizes(model)
         width = sizes.embedding_width
-        input_width = width * summary.field_count
+        input_width = width * summary.total_field_count
         weight_count = sum(a * b for a, b in pairwise((input_width, *sizes.hidden_widths, 1)))
         weight_count += 2 * sizes.cross_layer_count * sizes.cross_rank * input_width
         row_seconds = weight_count * TORCH_SECONDS_PER_MULTIPLY_ADD
-        row_seconds += summary.field_count * TORCH_SECONDS_PER_FIELD
+        row_seconds += summary.mean_value_count * TORCH_SECONDS_PER_FIELD
         vector_size = 1 + math.ceil(width / 2)
         step_seconds = TORCH_SECONDS_PER_STEP / NetworkSettings.read(training).batch_size
         return ModelProfile(

@@ -7,12 +7,13 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.label_counts import compute_label_bits
-from scatterfit.core.model import LOSS_SCALE, Statistics
+from scatterfit.core.model import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.exchange.dense import DenseExchange
@@ -35,6 +36,7 @@ from scatterfit.models.pytorch.tensor_groups import (
 )
 from scatterfit.models.pytorch.type_settings import NetworkSettings
 from scatterfit.models.pytorch.user_code import translate_errors
+from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MAX_SCALED_LOSS_SUM = 2**62
 
@@ -45,6 +47,7 @@ class TorchSpec:
 
     training: ResolvedTraining
     settings: NetworkSettings
+    unit_weight: float
     draws_random_numbers: bool
     tensor_groups: TensorGroups
     tables: Sequence[EmbeddingExchange]
@@ -127,31 +130,32 @@ class TorchLearner:
         settings = self._spec.settings
         decay = 1 - finished_round_count / training.round_count
         learning_rate = settings.dense_learning_rate * decay
-        row_count = 0
-        positive_count = 0
+        totals = Statistics()
         label_bits = 0
         loss_sum = 0.0
         with translate_errors("training the module"):
             self._network.module.train()
         for batch in iterate_minibatches(batches, settings.batch_size):
+            weights = compute_relative_weights(batch, self._spec.unit_weight)
             with translate_errors("training the module"):
-                loss_sum += len(batch.labels) * self._take_step(batch, optimizer, learning_rate)
-            row_count += len(batch.labels)
-            positive_count += int(np.count_nonzero(batch.labels > 0))
+                loss = self._network.compute_loss(batch, weights)
+                self._take_step(loss, batch.row_count, optimizer, learning_rate)
+            loss_sum += batch.row_count * loss.item()
+            totals = sum_statistics((totals, count_rows(batch.labels, weights)))
             if self._network.config.task == "multiclass":
                 label_bits |= compute_label_bits(map(int, np.unique(batch.labels)))
         limit = MAX_SCALED_LOSS_SUM // (training.shard_count * training.round_count)
         scaled_loss_sum = min(max(round(loss_sum * LOSS_SCALE), -limit), limit)
-        return Statistics(row_count, positive_count, scaled_loss_sum, label_bits=label_bits)
+        return replace(totals, scaled_loss_sum=scaled_loss_sum, label_bits=label_bits)
 
-    def _take_step(self, batch: RowBatch, optimizer: DenseOptimizer, learning_rate: float) -> float:
-        """Return the mean loss before the step."""
+    def _take_step(
+        self, loss: torch.Tensor, row_count: int, optimizer: DenseOptimizer, learning_rate: float
+    ) -> None:
+        """Descend `loss`, which is the mean over `row_count` rows."""
         embedding_learning_rate = self._spec.settings.embedding_learning_rate
-        loss = self._network.compute_loss(batch)
         inputs = [*self._embeddings, *self._parameters]
         gradients = torch.autograd.grad(loss, inputs, allow_unused=True)
         for table, gradient in zip(self._table_optimizers, gradients, strict=False):
             if gradient is not None:
-                table.apply_gradient(gradient, len(batch.labels), embedding_learning_rate)
+                table.apply_gradient(gradient, row_count, embedding_learning_rate)
         optimizer.apply_gradients(list(gradients[len(self._embeddings) :]), learning_rate)
-        return loss.item()

@@ -51,6 +51,7 @@ def create_torch_model(
     spec = TorchSpec(
         training,
         NetworkSettings.read(training),
+        summary.unit_weight,
         source.draws_random_numbers,
         tensor_groups,
         tables,

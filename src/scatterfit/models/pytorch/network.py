@@ -1,5 +1,7 @@
 """Builds a job's module and calls it reproducibly."""
 
+import copy
+import inspect
 import random
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -62,7 +64,8 @@ class Network:
         row_count = len(batch.hashes)
         values = batch.numeric_values
         numeric = torch.empty(row_count, 0) if values is None else torch.tensor(values)
-        outputs = self.module(numeric, torch.tensor(batch.hashes, dtype=torch.int64))
+        hashes = torch.tensor(batch.hashes, dtype=torch.int64)
+        outputs = self.module(numeric, hashes, *_convert_lists(batch))
         if not isinstance(outputs, Tensor):
             raise ModelError(f"the module returned {type(outputs).__name__}, expected a Tensor")
         shape = tuple(outputs.shape)
@@ -78,21 +81,41 @@ class Network:
             f"{self.config.task!r} requires {expected}"
         )
 
-    def compute_loss(self, batch: RowBatch) -> Tensor:
-        """Return the finite mean loss of the rows."""
+    def compute_loss(self, batch: RowBatch, relative_weights: Floats) -> Tensor:
+        """Return the finite mean of the rows' losses, each multiplied by its weight."""
         outputs = self.compute_outputs(batch)
         labels = torch.tensor(batch.labels)
         if self.config.task == "multiclass":
             labels = torch.tensor(convert_class_labels(batch.labels, outputs.shape[1]))
-        loss = self.loss(outputs, labels)
+        if batch.weights is None:
+            loss = self.loss(outputs, labels)
+        else:
+            loss = self._compute_row_losses(outputs, labels) * torch.tensor(relative_weights)
+        if isinstance(loss, Tensor) and loss.shape == labels.shape:
+            loss = loss.mean()
         if not isinstance(loss, Tensor) or loss.numel() != 1:
-            raise ModelError("the loss must return a Tensor with one element: the mean of the rows")
+            raise ModelError(
+                "the loss must return a Tensor with one element, the mean of the rows, or with "
+                "one element per row"
+            )
         if not np.isfinite(loss.item()):
             raise ModelError(
                 f"the loss of a minibatch is {loss.item()}; lower the learning rates, and replace "
                 "missing numeric values, which are NaN, in the module"
             )
         return loss
+
+    def _compute_row_losses(self, outputs: Tensor, labels: Tensor) -> Tensor:
+        loss: Any = self.loss
+        if hasattr(loss, "reduction"):  # Every loss of `torch.nn` has this attribute.
+            loss = copy.copy(loss)
+            loss.reduction = "none"
+        row_losses = loss(outputs, labels)
+        if not isinstance(row_losses, Tensor) or row_losses.shape != labels.shape:
+            raise ModelError(
+                "with data.weight, the loss must be one of torch.nn or return one element per row"
+            )
+        return row_losses
 
     def iterate_outputs(self, batches: Iterable[RowBatch]) -> Iterator[tuple[Floats, Floats]]:
         """Yield finite outputs in evaluation mode with their labels, in input order."""
@@ -117,6 +140,24 @@ class Network:
             return {name: tensor.contiguous().numpy() for name, tensor in state.items()}
 
 
+def _convert_lists(batch: RowBatch) -> tuple[Tensor, ...]:
+    """Return the hashes of all lists and the start of each, as `nn.EmbeddingBag` takes them."""
+    if batch.list_lengths is None:
+        return ()
+    lengths = torch.tensor(batch.list_lengths, dtype=torch.int64).flatten()
+    return torch.tensor(batch.list_hashes, dtype=torch.int64), lengths.cumsum(0) - lengths
+
+
+def _check_accepts_lists(module: nn.Module) -> None:
+    try:
+        inspect.signature(module.forward).bind("numeric", "hashes", "list_hashes", "list_offsets")
+    except TypeError:
+        raise ModelError(
+            "the job has list columns, so the module's forward must accept (numeric, hashes, "
+            "list_hashes, list_offsets)"
+        ) from None
+
+
 def create_network_factory(
     source: ModuleSource, config: ModelConfig, summary: InputSummary, seed: int
 ) -> Callable[[], Network]:
@@ -127,6 +168,8 @@ def create_network_factory(
         with seed_random_state(seed), translate_errors("building the module"):
             match source.builder(summary, **config.arguments):
                 case (nn.Module() as module, loss) if callable(loss):
+                    if summary.list_count:
+                        _check_accepts_lists(module)
                     return Network(module, loss, config)
         raise ModelError(f"model.builder {config.builder!r} must return (nn.Module, loss function)")
 
