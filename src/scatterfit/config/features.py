@@ -21,6 +21,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether a row has any number of values instead of one. A cross with a list is a list."""
     boundaries: tuple[float, ...] = ()
     """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
+    has_provisional_bins: bool = False
+    """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()
     """For a cross, the names of the columns that it combines."""
 

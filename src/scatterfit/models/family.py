@@ -36,6 +36,8 @@ class ModelFamily(ModelType, ABC):
     Unlike the planner's times, this is never recalibrated, since it changes the model's bits."""
     has_known_size = True
     """False if the model is the user's code, which the client does not run to plan a job."""
+    has_positional_fields = True
+    """Whether parameters belong to a field's position. If not, a warm start may change fields."""
     has_fast_import = True
     """Whether a child process may compile the kernels without delaying a run."""
 

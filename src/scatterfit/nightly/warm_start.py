@@ -1,13 +1,18 @@
 """Chooses the run that a job continues from, and adopts the settings that fix its layout."""
 
 import datetime
+import logging
 from collections.abc import Sequence
+from itertools import zip_longest
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import asdict, replace
 
+from scatterfit.config.features import Field
 from scatterfit.config.job import Job
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
@@ -19,10 +24,10 @@ from scatterfit.storage.client import StoreClient
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 
-FEATURE_KEYS = ("numeric_field_count", "categorical_field_count", "numeric", "categorical")
-"""The keys of `[data]` that decide which features a row has."""
 LAYOUT_KEYS = ("shard_count", "encoding")
 """The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
+
+_logger = logging.getLogger(__name__)
 
 
 def may_warm_start(job: Job) -> bool:
@@ -51,7 +56,7 @@ def order_fields_like_base(job: Job, base: Job) -> Job:
 
     In the Criteo format, the job's order is that of the file's columns, so it cannot change.
     """
-    if not _has_positional_fields(job) or job.data.format == "criteo":
+    if not load_family(job.model).has_positional_fields or job.data.format == "criteo":
         return job
     changes = {
         key: getattr(base.data, key)
@@ -67,19 +72,46 @@ def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
     A conflicting setting raises `InvalidJobError`.
     """
     job = _adopt_layout(job, base)
+    _log_feature_changes(job, base)
     # A model's constant bias follows from this rate, and is not part of any slice.
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
     summary = replace(inputs.train.summary, positive_rate=base_summary.positive_rate)
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 
 
-def _has_positional_fields(job: Job) -> bool:
-    """A network has weights for each input position. Other models have only hash buckets."""
-    return job.model.type not in ("fm", "linear")
-
-
 def _list_feature_conflicts(job: Job, base: Job) -> list[str]:
-    return _list_differences("data", job.data, base.data, FEATURE_KEYS)
+    """Return why the parameters of `base` cannot serve the fields of `job`."""
+    fields = get_features(job.data).fields
+    base_fields = get_features(base.data).fields
+    if not load_family(job.model).has_positional_fields:
+        base_keys = {field.hash_key for field in base_fields}
+        is_disjoint = base_keys.isdisjoint(field.hash_key for field in fields)
+        return ["the job has none of that run's features"] if is_disjoint else []
+    for field, base_field in zip_longest(fields, base_fields):
+        if _describe_field(field) != _describe_field(base_field):
+            return [
+                f"model.type {job.model.type!r} has weights for each field's position, and the job "
+                f"has {_describe_field(field)} where that run has {_describe_field(base_field)}"
+            ]
+    return []
+
+
+def _describe_field(field: Field | None) -> str:
+    if field is None:
+        return "no field"
+    return f"the {'list' if field.is_list else field.kind} field {fold_name(field.name)!r}"
+
+
+def _log_feature_changes(job: Job, base: Run) -> None:
+    """A renamed column or a changed expression loses its weights, which may not be intended."""
+    fields = get_features(job.data).fields
+    base_fields = get_features(base.spec.job.data).fields
+    for change, selected, others in (("adds", fields, base_fields), ("drops", base_fields, fields)):
+        other_keys = {field.hash_key for field in others}
+        if names := [repr(field.name) for field in selected if field.hash_key not in other_keys]:
+            _logger.warning(
+                f"note: the warm start from run {base.spec.run_id} {change} {', '.join(names)}"
+            )
 
 
 async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | None:

@@ -35,7 +35,9 @@ def create_feature_spec(
         # `pop` gives distinct keys to two names that differ only in letter case.
         origin = inherited.pop(get_definition(field, config), None)
         if origin is None:
-            origin = replace(field, hash_key=key_count)
+            origin = replace(
+                field, hash_key=key_count, has_provisional_bins=field.kind == "numeric"
+            )
             key_count += 1
         has_lists = field.kind != "numeric" and any(
             name in list_names for name in field.members or [field.name]

@@ -11,9 +11,11 @@ from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.batches import collect_batches
@@ -115,22 +117,44 @@ class Inspection:
         self._lock = threading.Lock()
         self._text_size = 0
         self._sampled_file_indices: set[int] = set()
+        self._numeric_values: dict[_Location, list[NDArray[np.float32]]] | None = None
+        """Collected only during `sample_numeric_values`."""
 
     def inspect_other_files(self, files: Sequence[InputFile]) -> "Inspection":
         """Return an inspection of `files` with the same settings and storage."""
         return Inspection(files, self.config, self.columns, self._storage, self._size_limit)
 
+    def replace_features(self, features: FeatureSpec) -> None:
+        """Hash all further rows with `features`, which has the same fields with other bins."""
+        self.config = replace(self.config, features=features)
+        self.columns = self.columns._replace(declared_features=features)
+
+    def count_rows(self) -> Counts:
+        """Read all of a small input, or the first samples of a large one."""
+        return self.count_small_input() or self.estimate_large_input()
+
+    def sample_numeric_values(self) -> tuple[Counts, NDArray[np.float32]]:
+        """Like `count_rows`, and return the numeric values of those rows in input order."""
+        self._numeric_values = {}
+        counts = self.count_rows()
+        arrays = [array for _, arrays in sorted(self._numeric_values.items()) for array in arrays]
+        self._numeric_values = None
+        empty = np.empty((0, self.columns.numeric_count), np.float32)
+        return counts, np.concatenate([empty, *arrays])
+
     def count_small_input(self) -> Counts | None:
         """Parse every row, or return None if the uncompressed size exceeds the limit."""
         if not self._may_be_small:
             return None
+        self._text_size = 0
         try:
             contents = list(map_ahead(self._read_file, range(len(self._readers)), PARSER_COUNT))
         except _SizeLimitError:
+            self._may_be_small = False
             return None
         self.is_exact = True
         for index, batches in enumerate(contents):
-            self.row_samples[_Location(index, 0)] = create_row_sample(self.files[index], batches)
+            self._record_rows(_Location(index, 0), batches)
         self.samples = sample_whole_input(
             collect_batches([batch for batches in contents for batch in batches], self.columns),
             [sum(batch.row_count for batch in batches) for batches in contents],
@@ -184,6 +208,19 @@ class Inspection:
             return np.empty(0, np.float32)
         return collect_batches(self._read_sample_rows(tail)[0], self.columns).labels
 
+    def _record_rows(self, location: _Location, batches: Sequence[RowBatch]) -> None:
+        self.row_samples[location] = create_row_sample(self.files[location.file_index], batches)
+        if self._numeric_values is not None:
+            arrays = (batch.numeric_values for batch in batches)
+            self._numeric_values[location] = [array for array in arrays if array is not None]
+
+    def _get_parsed_columns(self) -> Columns:
+        """Sizes always follow from `columns`, which has only what the model reads."""
+        if self._numeric_values is None:
+            return self.columns
+        options = replace(self.columns.options, has_numeric_values=True)
+        return self.columns._replace(options=options)
+
     def _locate_tail(self) -> _Location:
         """Return the last location that can be sampled. A model depends most on its last rows."""
         index = max(index for index, file in enumerate(self.files) if file.size)
@@ -225,7 +262,7 @@ class Inspection:
 
         def read_sample(location: _Location) -> _Sample:
             batches, text_size, stored_size = self._read_sample_rows(location)
-            self.row_samples[location] = create_row_sample(self.files[location.file_index], batches)
+            self._record_rows(location, batches)
             rows = collect_batches(batches, self.columns)
             position = self._get_position(location.file_index, location.start)
             runs = cut_runs(rows, run_count, location.file_index, position)
@@ -366,20 +403,25 @@ class Inspection:
             else:
                 batches = [self._create_parser(index).parse_block(text)]
             return batches, len(text), read_size
-        batch = read_text_range(file, schema, start, end, self.config, self.columns, reader)
+        columns = self._get_parsed_columns()
+        batch = read_text_range(file, schema, start, end, self.config, columns, reader)
         return [batch], end - start, end - start
 
     def _create_parser(self, index: int) -> StreamParser:
         name = self._readers[index].file.name
         limit = self.config.max_skipped_row_count
-        return StreamParser(name, self.schemas[index], self.config, self.columns, limit)
+        return StreamParser(
+            name, self.schemas[index], self.config, self._get_parsed_columns(), limit
+        )
 
     def _iterate_rows(self, index: int, rows: slice) -> Iterator[RowBatch]:
         reader = self._readers[index]
         schema = self.schemas[index]
         config = self.config
         limit = config.max_skipped_row_count
-        return iterate_stored_batches(reader, schema, config, self.columns, limit, rows)
+        return iterate_stored_batches(
+            reader, schema, config, self._get_parsed_columns(), limit, rows
+        )
 
 
 def _extrapolate(samples: Sequence[_Sample], size: int) -> Counts:

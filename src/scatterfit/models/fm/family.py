@@ -33,6 +33,7 @@ class HashedFamily(ModelFamily):
     quantized_size: int
     """The bytes of a hash bucket in a quantized local update or delta."""
     train_seconds_per_field: float
+    has_positional_fields = False
 
     def resolve_defaults(
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
