@@ -50,10 +50,10 @@ def create_feature_spec(
 
 def get_definition(field: Field, config: DataConfig) -> Hashable:
     """Return a value that is equal for the fields of two jobs if their values mean the same."""
-    names = field.members or (field.name,)
+    names = sorted(field.members) or [field.name]
     # A cross combines the bins of a numeric column, and the text of any other.
     numeric_names = config.list_field_names()[: config.get_field_counts()[0]]
-    is_binned = tuple(name in numeric_names for name in field.members)
+    is_binned = tuple(name in numeric_names for name in names if field.members)
     return field.kind, tuple(map(fold_name, names)), is_binned, _list_expressions(names, config)
 
 
