@@ -10,6 +10,7 @@ from scatterfit.core.input_files import InputFile, InputStorage
 from scatterfit.core.rows import DEFAULT_OPTIONS, InputSummary, RowOptions
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.files.caching import CachingSource
 from scatterfit.data.files.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
@@ -46,8 +47,11 @@ def inspect_files(
     from scatterfit.data.inspection.order_choice import OrderChoice, choose_order
 
     def inspect_rows(source: RecordingSource) -> tuple[Inspection, OrderChoice]:
+        # Finding lists or choosing bins makes inspection parse the same bytes again.
+        cache = CachingSource(source, SMALL_INPUT_SIZE)
+
         def create_inspection(config: DataConfig) -> Inspection:
-            return Inspection(files, config, get_columns(config, options), source, SMALL_INPUT_SIZE)
+            return Inspection(files, config, get_columns(config, options), cache, SMALL_INPUT_SIZE)
 
         inspection, counts = inspect_features(create_inspection, config, base)
         if isinstance(order, OrderRequest):
