@@ -61,7 +61,7 @@ def measure_chain(
     data = {"train": directory / "night.csv", "numeric": NUMERIC_NAMES, "categorical": names}
     job: dict[str, object] = {
         "data": data,
-        "model": {"type": arguments.model_type},
+        "model": {"type": arguments.model_type, "parameter_count": arguments.parameter_count},
         "training": {"shard_count": arguments.shard_count},
         "workers": {"count": 1},
     }
@@ -88,6 +88,7 @@ def measure_chain(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model-type", default="fm")
+    parser.add_argument("--parameter-count", type=int)
     parser.add_argument("--row-count", type=int, default=100_000)
     parser.add_argument("--shard-count", type=int, default=2)
     parser.add_argument("--seed-count", type=int, default=5)
