@@ -1,7 +1,10 @@
 """The errors about malformed rows, which are the same in every format."""
 
+import re
+
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import Columns
+from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
 
 
@@ -12,6 +15,21 @@ class MalformedRowError(Exception):
         super().__init__(cause)
         self.offset = offset
         """The offset of the row in the parsed text, or its index in a table."""
+
+
+class OverlongRowError(MalformedRowError):
+    """A row of text exceeds the limit. It cannot be skipped, because its end is unknown."""
+
+    def __init__(self, offset: int) -> None:
+        super().__init__(offset, f"the row is longer than the limit of {MAX_ROW_SIZE} bytes")
+
+
+def describe_invalid_number(value: object, location: str) -> str:
+    """Return the cause of an error about a numeric value, in any format."""
+    cause = f"invalid number {value!r:.42} in {location}"
+    if re.fullmatch(r" *[-+]?[0-9.]*[0-9],[0-9][0-9,.]* *", str(value)):
+        return f"{cause}; write numbers without a decimal comma or thousands separator"
+    return cause
 
 
 def describe_invalid_label(value: object, columns: Columns) -> str:

@@ -26,6 +26,8 @@ _MAGIC_PATTERNS = {
     "zip": re.compile(b"PK\x03\x04"),
     "lz4": re.compile(b"\x04\x22\x4d\x18"),
 }
+_WORKBOOK_MEMBER = re.compile(rb"\[Content_Types\]|_rels/|docProps/|xl/")
+"""The name of a zip file's first member, which starts at byte 30."""
 
 
 def detect_compression(prefix: Buffer) -> str | None:
@@ -65,7 +67,12 @@ def _decompress(stream: "io.BufferedReader[Any]", name: str, block_size: int) ->
         yield from _decompress_zstd(stream, name, block_size)
         return
     if compression not in (None, "gzip"):
-        raise InvalidInputError(f"{name}: {compression} data is not supported; use gzip or zstd")
+        is_workbook = compression == "zip" and _WORKBOOK_MEMBER.match(stream.peek(), 30)
+        raise InvalidInputError(
+            f"{name}: Excel workbooks (xlsx) are not supported; save the sheet as CSV"
+            if is_workbook
+            else f"{name}: {compression} data is not supported; use gzip or zstd"
+        )
     source = igzip.IGzipFile(fileobj=stream, mode="rb") if compression else stream  # type: ignore[no-untyped-call]
     # At the end of a prefix, `read` would discard all the text that it has buffered.
     read = source.read1 if block_size == _PREFIX_BLOCK_SIZE else source.read

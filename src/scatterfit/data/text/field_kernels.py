@@ -78,14 +78,15 @@ def get_separators(workspace: Workspace, row: int) -> Separators:
 
 
 @inline_kernel_without_refcounts
-def _get_token(separators: NDArray[np.int64], token_index: int, row: int) -> tuple[int, int]:
+def get_token(separators: NDArray[np.int64], token_index: int, row: int) -> tuple[int, int]:
+    """Return the start and end address of a token of one row of a block."""
     index = uint64(token_index)
     column = uint64(row)
     return separators[index, column] + 1, separators[index + uint64(1), column]
 
 
 @inline_kernel_without_refcounts
-def _split_block(
+def split_block(
     text: NDArray[np.uint8],
     offset: int,
     stop: int,
@@ -123,19 +124,19 @@ def _split_block(
 
 
 @inline_kernel_without_refcounts
-def _find_repeated_header(workspace: Workspace, column_count: int, row_count: int) -> int:
+def find_repeated_header(workspace: Workspace, column_count: int, row_count: int) -> int:
     """Return the first row of a block that repeats the header, or `row_count`."""
     separators = workspace.separators
     first = workspace.first_token_index
     for row in range(row_count if workspace.header_hash_sum >= 0 else 0):
         for token_index in range(first, first + column_count):
-            start, end = _get_token(separators, token_index, row)
+            start, end = get_token(separators, token_index, row)
             if end > start and not workspace.is_header_initial[uint64(load_byte(start))]:
                 break
         else:
             hash_sum = 0
             for token_index in range(first, first + column_count):
-                start, end = _get_token(separators, token_index, row)
+                start, end = get_token(separators, token_index, row)
                 hash_sum += int(np.int64(hash_category(0, start, end)))
             if hash_sum == workspace.header_hash_sum:
                 return row
@@ -151,7 +152,7 @@ def _parse_labels(workspace: Workspace, is_real: bool, labels: NDArray[np.float3
         labels[:] = np.nan
         return len(labels)
     for row in range(len(labels)):
-        start, end = _get_token(separators, token_index, row)
+        start, end = get_token(separators, token_index, row)
         digit = load_byte(start) - _ZERO
         if (end - start == 1) & (digit >> 1 == 0):
             labels[row] = digit
@@ -168,7 +169,7 @@ def _load_words(workspace: Workspace, row_count: int) -> None:
     for field_index, token_index in enumerate(workspace.token_indices):
         words = workspace.words[field_index]
         for row in range(row_count):
-            words[row] = load_word(_get_token(workspace.separators, token_index, row)[0])
+            words[row] = load_word(get_token(workspace.separators, token_index, row)[0])
 
 
 @inline_kernel_without_refcounts
@@ -180,7 +181,7 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     hash_key = workspace.hash_keys[field_index]
     flags = uint64(0)
     for row in range(row_count):
-        start, end = _get_token(separators, token_index, row)
+        start, end = get_token(separators, token_index, row)
         if is_numeric:
             word, is_correct = hash_short_number(hash_key, words[row], end - start)
         else:
@@ -188,7 +189,7 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
         words[row] = word if is_correct else _INCORRECT
         flags |= words[row]
     for row in range(row_count if flags & _INCORRECT else 0):
-        start, end = _get_token(separators, token_index, row)
+        start, end = get_token(separators, token_index, row)
         if words[row] == _INCORRECT and is_numeric:
             value, is_valid = parse_number(start, end)
             if not is_valid:
@@ -208,7 +209,7 @@ def _hash_numeric_field(workspace: Workspace, field_index: int, row_count: int) 
         return _hash_field(workspace, field_index, True, row_count)
     words = workspace.words[field_index]
     for row in range(row_count):
-        start, end = _get_token(workspace.separators, workspace.token_indices[field_index], row)
+        start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
         value, is_valid = parse_number(start, end)
         if not is_valid:
             return row
@@ -253,10 +254,10 @@ def parse_rows(
     next_offset = 0
     detail = 0
     while status == VALID:
-        status, row_count, detail = _split_block(
+        status, row_count, detail = split_block(
             text, offset, stop, len(labels) - first, is_final, dialect, workspace
         )
-        valid_count = _find_repeated_header(workspace, dialect.column_count, row_count)
+        valid_count = find_repeated_header(workspace, dialect.column_count, row_count)
         if valid_count < row_count:
             status = REPEATED_HEADER
             row_count = valid_count
@@ -277,7 +278,7 @@ def parse_rows(
         _store_hashes(workspace, hashes[first : first + row_count])
         for index in range(values.shape[1]):
             for row in range(row_count):
-                start, end = _get_token(workspace.separators, workspace.token_indices[index], row)
+                start, end = get_token(workspace.separators, workspace.token_indices[index], row)
                 values[first + row, index] = parse_number(start, end)[0]
         offset, next_offset = workspace.row_offsets[row_count]
         first += row_count

@@ -5,12 +5,18 @@ from itertools import accumulate
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.batches import build_batch, select_rows
-from scatterfit.data.malformed_rows import MalformedRowError, describe_invalid_label
+from scatterfit.data.malformed_rows import (
+    MalformedRowError,
+    OverlongRowError,
+    describe_invalid_label,
+    describe_invalid_number,
+)
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
 from scatterfit.data.text import field_kernels, text_kernels
 from scatterfit.data.text.field_kernels import Workspace
@@ -30,7 +36,7 @@ _DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
 
 
 class TextParser:
-    """Parses the rows of files with one schema. Used by one thread at a time."""
+    """A `Parser` that hashes plain columns in one pass. Used by one thread at a time."""
 
     def __init__(self, schema: Schema, columns: Columns) -> None:
         self._schema = schema
@@ -75,15 +81,10 @@ class TextParser:
     def parse_text(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
     ) -> tuple[RowBatch, int]:
-        """Return the rows that start before offset `stop`, and the offset that follows them.
-
-        `text` begins with a row. Unless `is_final` says that the file ends with `text`, parsing
-        stops at a row that may be incomplete. Without a label column, the labels are NaN. Raises
-        `MalformedRowError` for an overlong row, or after skipping `max_skipped_count` rows.
-        """
+        """See `Parser`."""
         view = view_bytes(text)
         columns = self._columns
-        capacity = _estimate_row_count(view, self._schema.column_count)
+        capacity = estimate_row_count(view, self._schema.column_count)
         labels = np.empty(capacity, np.float32)
         hashes = np.empty((capacity, columns.field_count), np.uint32)
         values = np.empty((capacity, columns.value_count), np.float32)
@@ -104,10 +105,12 @@ class TextParser:
                 values[row_count:],
             )
             row_count += parsed_count
+            if status == text_kernels.ROW_TOO_LONG:
+                raise OverlongRowError(offset + row_offset)
             if status != text_kernels.STOPPED:
                 skipped_count += 1
-                if skipped_count > max_skipped_count or status == text_kernels.ROW_TOO_LONG:
-                    cause = self._describe_error(status, detail)
+                if skipped_count > max_skipped_count:
+                    cause = self.describe_error(status, detail)
                     raise MalformedRowError(offset + row_offset, cause)
                 source = source[next_offset:]
                 offset = offset + next_offset
@@ -125,9 +128,8 @@ class TextParser:
         batch = build_batch(columns, labels, hashes, values)
         return select_rows(batch, slice(row_count), skipped_count), offset
 
-    def _describe_error(self, status: int, detail: int) -> str:
-        if status == text_kernels.ROW_TOO_LONG:
-            return f"the row is longer than the limit of {MAX_ROW_SIZE} bytes"
+    def describe_error(self, status: int, detail: int) -> str:
+        """Return the cause of an error, from what a kernel has returned about the row."""
         if status == text_kernels.UNCLOSED_QUOTE:
             return (
                 f"the quote in column {detail + 1} is not closed within the file and the row "
@@ -139,8 +141,11 @@ class TextParser:
             return "repeated header; pass the parts of a concatenated file as separate files"
         if status == text_kernels.WRONG_COLUMN_COUNT:
             count = self._schema.column_count
-            name = _DELIMITER_NAMES[self._schema.delimiter]
-            return f"expected {count} {name}-separated fields, found {detail}"
+            name = _DELIMITER_NAMES.get(self._schema.delimiter, repr(self._schema.delimiter))
+            cause = f"expected {count} {name}-separated fields, found {detail}"
+            if self.dialect.has_escapes and detail > count:
+                return f"{cause}; a backslash escapes a character only inside quotes"
+            return cause
         token_index, row = divmod(detail, BLOCK_ROW_COUNT)
         start, end = self.workspace.separators[token_index : token_index + 2, row].tolist()
         size = min(end - start - 1, MAX_QUOTED_SIZE)
@@ -149,10 +154,16 @@ class TextParser:
             return describe_invalid_label(token, self._columns)
         column = token_index - self.workspace.first_token_index + 1
         location = f"column {column}" if column > 0 else "a partition directory"
-        return f"invalid number {token!r} in {location}"
+        return describe_invalid_number(token, location)
 
 
-def _estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
+def create_tokenizer(schema: Schema, column_indices: tuple[int, ...] = ()) -> TextParser:
+    """Return a parser whose `dialect` and `workspace` locate the tokens of these columns."""
+    tokens = replace(schema, label=None, fields=column_indices)
+    return TextParser(tokens, Columns(len(column_indices), 0))
+
+
+def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
     """Return a likely upper bound. Counting every line would read `text` from memory twice."""
     sample = text[:_SAMPLE_SIZE]
     row_count = _CAPACITY_FACTOR * count_line_feeds(sample.data) * len(text) / max(len(sample), 1)
