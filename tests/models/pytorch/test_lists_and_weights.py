@@ -50,7 +50,7 @@ def train_and_predict(config, batches, holdout):
 
 @MODELS
 def test_lists_are_learned_in_any_division_into_batches(config):
-    batch = generate_list_batch(8000, 0)
+    batch = generate_list_batch(20_000, 0)
     holdout = generate_list_batch(500, 1)
     _, predictions = train_and_predict(config, [batch], holdout)
     assert np.mean((predictions > 0.5) == holdout.labels) > 0.95
