@@ -1,6 +1,7 @@
 """The structure of one input file, and where the columns of a job are in it."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 from urllib.parse import unquote
 
 import msgspec
@@ -15,6 +16,8 @@ OVERLAP_SIZE = 4096
 MAX_ROW_SIZE = 65536
 """The limit on a text row, in bytes."""
 MAX_COLUMN_COUNT = 10_000
+MAX_LIST_LENGTH = 1024
+"""The limit on the values that one list field, or one cross of lists, has in a row."""
 
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 _MAX_LISTED_COUNT = 12
@@ -59,42 +62,103 @@ def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:
     )
 
 
-def match_columns(
-    names: Sequence[str], config: DataConfig, file_name: str, has_label: bool
-) -> tuple[Source | None, tuple[Source, ...]]:
-    """Return the sources of the label and of the fields, in a file with the columns `names`.
+class ColumnPath(NamedTuple):
+    """A stored column, or a struct field inside it."""
+
+    column_index: int
+    field_name: str | None = None
+    """The rest of a dotted name, which is resolved against the column's type."""
+
+
+class ColumnFinder:
+    """Finds the columns of a file, or the fields of a struct, by name.
 
     Letter case and surrounding spaces are ignored if no name matches exactly.
     """
+
+    def __init__(self, names: Sequence[str], file_name: str) -> None:
+        self._file_name = file_name
+        self._exact_indices: dict[str, list[int]] = {}
+        self._folded_indices: dict[str, list[int]] = {}
+        for index, name in enumerate(names):
+            self._exact_indices.setdefault(name, []).append(index)
+            self._folded_indices.setdefault(fold_name(name), []).append(index)
+
+    def find_index(self, name: str) -> int | None:
+        """Return the index of the column `name`. Raises `InvalidInputError` if it is ambiguous."""
+        indices = self._exact_indices.get(name) or self._folded_indices.get(fold_name(name), [])
+        if len(indices) > 1:
+            raise InvalidInputError(f"{self._file_name}: {len(indices)} columns are named {name!r}")
+        return indices[0] if indices else None
+
+    def find_path(self, name: str) -> ColumnPath | None:
+        """Return the column `name`, or else the one that is its longest prefix before a dot."""
+        prefix = name
+        while (index := self.find_index(prefix)) is None:
+            prefix, dot, _ = prefix.rpartition(".")
+            if not dot:
+                return None
+        return ColumnPath(index, None if prefix == name else name[len(prefix) + 1 :])
+
+
+def list_source_names(config: DataConfig, has_label: bool) -> list[str]:
+    """Return the columns that a job reads. Without the label, it needs no weight or segment."""
+    names = [*config.list_field_names(), *(name for cross in config.crosses for name in cross)]
+    if has_label:
+        names = [config.label, *names, *filter(None, [config.weight]), *config.segments]
+    return list(dict.fromkeys(names))
+
+
+def resolve_sources(
+    names: Sequence[str],
+    selected_names: Sequence[str],
+    config: DataConfig,
+    file_name: str,
+    has_structs: bool,
+) -> dict[str, ColumnPath | str]:
+    """Return where each of `selected_names` is in a file with the columns `names`.
+
+    A string is the value of all rows: that of a partition directory, or "" for a missing value.
+    """
     pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
     partitions = {unquote(key): unquote(value) for key, value in pairs}
-    exact_indices: dict[str, list[int]] = {}
-    folded_indices: dict[str, list[int]] = {}
-    for index, name in enumerate(names):
-        exact_indices.setdefault(name, []).append(index)
-        folded_indices.setdefault(fold_name(name), []).append(index)
-    sources: list[Source] = []
-    missing_names = []
-    for name in [config.label] * has_label + config.list_field_names():
-        indices = exact_indices.get(name) or folded_indices.get(fold_name(name), [])
-        if len(indices) > 1:
-            raise InvalidInputError(f"{file_name}: {len(indices)} columns are named {name!r}")
-        if indices:
-            sources += indices
+    finder = ColumnFinder(names, file_name)
+    sources: dict[str, ColumnPath | str] = {}
+    for name in selected_names:
+        path = finder.find_path(name)
+        if path is not None and path.field_name is None:
+            sources[name] = path
         elif name in partitions:
-            sources.append("" if partitions[name] == _HIVE_NULL else partitions[name])
-        else:
-            missing_names.append(name)
-    if missing_names:
+            sources[name] = "" if partitions[name] == _HIVE_NULL else partitions[name]
+        elif path is not None and has_structs:
+            sources[name] = path
+        elif name in config.optional_columns:
+            sources[name] = ""
+    if missing_names := [name for name in selected_names if name not in sources]:
         raise InvalidInputError(
-            f"{file_name}: no column is named {_list_names(missing_names)}. The columns are "
-            f"{_list_names(names)}; the job selects from them with data.label, data.numeric and "
+            f"{file_name}: no column is named {format_names(missing_names)}. The columns are "
+            f"{format_names(names)}; the job selects from them with data.label, data.numeric and "
             "data.categorical"
         )
-    if has_label and isinstance(sources[0], int) and sources[0] in sources[1:]:
+    label = sources.get(config.label)
+    if isinstance(label, ColumnPath) and label in map(sources.get, config.list_field_names()):
         raise InvalidInputError(
-            f"{file_name}: the label column {names[sources[0]]!r} is also listed as a feature"
+            f"{file_name}: the label column {names[label.column_index]!r} is also listed as a "
+            "feature"
         )
+    return sources
+
+
+def match_columns(
+    names: Sequence[str], config: DataConfig, file_name: str, has_label: bool
+) -> tuple[Source | None, tuple[Source, ...]]:
+    """Return the sources of the label and of the fields, in text with the columns `names`."""
+    selected_names = [config.label] * has_label + config.list_field_names()
+    resolved = resolve_sources(names, selected_names, config, file_name, has_structs=False)
+    sources = [
+        source if isinstance(source, str) else source.column_index
+        for source in map(resolved.__getitem__, selected_names)
+    ]
     return (sources[0] if has_label else None), tuple(sources[has_label:])
 
 
@@ -103,7 +167,8 @@ def fold_name(name: str) -> str:
     return name.strip().casefold()
 
 
-def _list_names(names: Sequence[str]) -> str:
+def format_names(names: Sequence[str]) -> str:
+    """Return the first few of `names`, for an error message."""
     listed = ", ".join(repr(name[:60]) for name in names[:_MAX_LISTED_COUNT])
     excess_count = len(names) - _MAX_LISTED_COUNT
     return f"{listed} and {excess_count} more" if excess_count > 0 else listed

@@ -65,7 +65,8 @@ def test_times_hash_like_iso_text(kind):
 @pytest.mark.parametrize(
     ("values", "config", "message"),
     [
-        ([[1]], CATEGORICAL, "column 'x' has the nested type"),
+        ([[1]], CATEGORICAL, "column 'x' has lists"),
+        ([{"a": 1}], CATEGORICAL, "column 'x' has the nested type"),
         ([1e19], CATEGORICAL, "too large to be exact identifiers"),
         ([NOON], NUMERIC, "column 'x' has type timestamp"),
         (["1", "2x"], NUMERIC, "row 2: invalid number '2x' in column 'x'"),

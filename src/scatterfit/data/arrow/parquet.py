@@ -13,8 +13,9 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.parquet_decoding import decode_row_groups
 from scatterfit.data.arrow.parquet_footer import (
     Footer,
+    Leaf,
     count_row_group_rows,
-    locate_columns,
+    locate_leaves,
     read_footer,
     translate_parquet_errors,
 )
@@ -38,7 +39,7 @@ def read_row_group_sizes(reader: FileReader, config: DataConfig) -> tuple[int, .
         footer = read_footer(reader)
         names = footer.schema.names
         converter = TableConverter(names, reader.file.name, config, get_columns(config), True)
-        return count_row_group_rows(footer, locate_columns(reader, footer, converter.column_names))
+        return count_row_group_rows(footer, locate_leaves(reader, footer, converter.selector))
 
 
 def iterate_parquet_batches(
@@ -55,10 +56,10 @@ def iterate_parquet_batches(
         converter = TableConverter(
             footer.schema.names, reader.file.name, config, columns, has_label
         )
-        column_indices = locate_columns(reader, footer, converter.column_names)
-        offsets = [0, *accumulate(count_row_group_rows(footer, column_indices))]
+        leaves = locate_leaves(reader, footer, converter.selector)
+        offsets = [0, *accumulate(count_row_group_rows(footer, leaves))]
         selected = range(offsets[-1])[rows]
-        batches = _read_batches(reader, footer, offsets, selected, column_indices, converter)
+        batches = _read_batches(reader, footer, offsets, selected, leaves, converter)
         yield from converter.convert_batches(batches, selected.start, max_skipped_count)
 
 
@@ -80,7 +81,7 @@ def _read_batches(
     footer: Footer,
     offsets: Sequence[int],
     rows: range,
-    column_indices: dict[str, int],
+    leaves: Sequence[Leaf],
     converter: TableConverter,
 ) -> Iterator[pa.RecordBatch]:
     """Yield `rows`. `offsets` has the first row of each row group, and the total row count."""
@@ -90,7 +91,7 @@ def _read_batches(
         if max(start, rows.start) < min(end, rows.stop)
     }
     chunks = {
-        index: {name: group.column(leaf) for name, leaf in column_indices.items()}
+        index: {leaf: group.column(leaf.leaf_index) for leaf in leaves}
         for index, group in groups.items()
     }
     ranges = {index: list(map(_get_byte_range, chunks[index].values())) for index in chunks}
@@ -105,14 +106,9 @@ def _read_batches(
         if size <= min(MAX_SPAN_SIZE, 16 * max(needed_size, MAX_GAP_SIZE)):
             span_reader.prefetch_ranges(_coalesce_ranges(span_ranges))
         else:
-            buffer_size = max(
-                _MIN_BUFFER_SIZE, min(needed_size, MAX_SPAN_SIZE) // len(column_indices)
-            )
+            buffer_size = max(_MIN_BUFFER_SIZE, min(needed_size, MAX_SPAN_SIZE) // len(leaves))
         batch_size = min(converter.batch_row_count, end - offset)
-        span_chunks = {
-            name: [chunks[index][name] for index in span if name in column_indices]
-            for name in converter.column_names
-        }
+        span_chunks = {leaf: [chunks[index][leaf] for index in span] for leaf in leaves}
         for batch in decode_row_groups(
             span_reader, footer, span, span_chunks, batch_size, buffer_size
         ):

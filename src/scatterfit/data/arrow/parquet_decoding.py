@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.arrow.parquet_footer import Footer, RandomAccessFile
+from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.schema import MAX_ROW_SIZE
+from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
 
 MAX_STRING_BATCH_SIZE = 8 << 20
@@ -24,6 +24,8 @@ MIN_DICTIONARY_ROW_COUNT = 8192
 MAX_DICTIONARY_SIZE_PER_ROW = 4
 """A column with more uncompressed bytes per row has too many distinct values for a dictionary."""
 MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
+MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
+"""Lists are decoded in steps if one batch could have more values than this."""
 
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
@@ -38,45 +40,59 @@ def decode_row_groups(
     reader: FileReader,
     footer: Footer,
     group_indices: list[int],
-    chunks: Mapping[str, Chunks],
+    chunks: Mapping[Leaf, Chunks],
     batch_size: int,
     buffer_size: int,
 ) -> Iterator[pa.RecordBatch]:
-    """Yield the columns that are the keys of `chunks`, in batches of up to `batch_size` rows.
+    """Yield the leaves that are the keys of `chunks`, in batches of up to `batch_size` rows.
 
-    A nested column has no chunks. With a `buffer_size` of 0, each chunk is read as a whole.
+    With a `buffer_size` of 0, each chunk is read as a whole.
     """
-    types = {name: footer.schema.field(name).type for name in chunks}
-    dictionary_names = [
-        name for name in chunks if types[name] in STRING_TYPES and _has_few_values(chunks[name])
+    row_counts = [footer.metadata.row_group(index).num_rows for index in group_indices]
+    for leaf, leaf_chunks in chunks.items():
+        _check_value_size(reader.file.name, leaf, leaf_chunks, row_counts)
+    dictionary_leaves = [
+        leaf for leaf in chunks if leaf.kind in STRING_TYPES and _has_few_values(chunks[leaf])
     ]
-    stepped_names = [
-        name for name in chunks if name not in dictionary_names and not _is_compact(types[name])
+    stepped_names = {
+        leaf.column_name
+        for leaf in chunks
+        if not (leaf in dictionary_leaves or _is_compact(leaf.kind))
+        or sum(chunk.num_values for chunk in chunks[leaf]) - sum(row_counts)
+        > MAX_UNSTEPPED_VALUE_COUNT
+    }
+    stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
+    compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
+    dictionary_indices = [
+        leaf.leaf_index for leaf in dictionary_leaves if leaf.column_name not in stepped_names
     ]
-    compact_names = [name for name in chunks if name not in stepped_names]
-    for name in chunks:
-        if not pa.types.is_primitive(types[name]):
-            _check_value_size(reader.file.name, name, chunks[name])
+    # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
+    has_nested_dictionary = any(
+        (leaf.leaf_index in dictionary_indices or pa.types.is_dictionary(leaf.kind))
+        and footer.schema.field(leaf.column_name).type.num_fields
+        for leaf in chunks
+    )
+    runs = [[index] for index in group_indices] if has_nested_dictionary else [group_indices]
     with RandomAccessFile(reader) as source:
 
-        def open_file() -> pq.ParquetFile:
+        def open_file() -> pq.ParquetReader:
             return pq.ParquetFile(
                 source,
                 metadata=footer.metadata,
-                read_dictionary=dictionary_names,
+                read_dictionary=dictionary_indices,
                 buffer_size=buffer_size,
                 pre_buffer=False,
                 page_checksum_verification=True,
-            )
+            ).reader
 
-        batches = open_file().iter_batches(
-            batch_size, group_indices, compact_names, use_threads=False
-        )
-        if stepped_names:
-            batches = _SteppedReader(open_file(), group_indices, stepped_names).extend_batches(
-                batches
+        for groups in runs:
+            batches = open_file().iter_batches(
+                batch_size, groups, compact_indices, use_threads=False
             )
-        yield from batches
+            if stepped_indices:
+                stepped = _SteppedReader(open_file(), groups, stepped_indices)
+                batches = stepped.extend_batches(batches)
+            yield from batches
 
 
 def _is_compact(kind: pa.DataType) -> bool:
@@ -99,23 +115,33 @@ def _has_few_values(chunks: Chunks) -> bool:
     )
 
 
-def _check_value_size(file_name: str, name: str, chunks: Chunks) -> None:
-    """A page is decompressed as a whole, and writers put 1,024 values of any size into one."""
-    for chunk in chunks:
+def _check_value_size(file_name: str, leaf: Leaf, chunks: Chunks, row_counts: list[int]) -> None:
+    """A page is decompressed as a whole, and writers put 1,024 rows of any size into one."""
+    for chunk, row_count in zip(chunks, row_counts, strict=True):
         size = chunk.total_uncompressed_size
-        if size > MAX_UNCHECKED_CHUNK_SIZE and size > MAX_ROW_SIZE * chunk.num_values:
-            raise InvalidInputError(
-                f"{file_name}: column {name!r} has {size} uncompressed bytes in a row group of "
-                f"{chunk.num_values} rows, more than the limit of {MAX_ROW_SIZE} bytes per row"
-            )
+        value_count = chunk.num_values
+        if value_count > max(MAX_UNSTEPPED_VALUE_COUNT, MAX_LIST_LENGTH * row_count):
+            excess = f"{value_count} list values"
+            limit = f"{MAX_LIST_LENGTH} values"
+        elif size > max(MAX_UNCHECKED_CHUNK_SIZE, MAX_ROW_SIZE * row_count):
+            excess = f"{size} uncompressed bytes"
+            limit = f"{MAX_ROW_SIZE} bytes"
+        else:
+            continue
+        raise InvalidInputError(
+            f"{file_name}: column {leaf.name!r} has {excess} in a row group of {row_count} rows, "
+            f"more than the limit of {limit} per row"
+        )
 
 
 class _SteppedReader:
     """Decodes columns in steps whose row count follows the size of the previous rows."""
 
-    def __init__(self, file: pq.ParquetFile, group_indices: list[int], names: list[str]) -> None:
+    def __init__(
+        self, file: pq.ParquetReader, group_indices: list[int], leaf_indices: list[int]
+    ) -> None:
         self._file = file
-        self._steps = file.iter_batches(1, group_indices, names, use_threads=False)
+        self._steps = file.iter_batches(1, group_indices, leaf_indices, use_threads=False)
         self._step_row_count = 1
 
     def extend_batches(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
@@ -134,7 +160,7 @@ class _SteppedReader:
         steps = []
         row_count = size = 0
         while row_count < max_row_count and size < MAX_STRING_BATCH_SIZE:
-            self._file.reader.set_batch_size(min(self._step_row_count, max_row_count - row_count))
+            self._file.set_batch_size(min(self._step_row_count, max_row_count - row_count))
             step = next(self._steps, None)
             if step is None:
                 raise pa.ArrowInvalid("the columns of a row group have different lengths")

@@ -3,6 +3,7 @@
 import io
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import count
 from typing import NamedTuple, Self
 
 import pyarrow as pa
@@ -10,6 +11,7 @@ import pyarrow.parquet as pq
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.arrow.selection import ColumnSelector, FieldPath
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.files.rereading import cache_invalidators
 from scatterfit.errors import InvalidInputError
@@ -32,6 +34,20 @@ class Footer(NamedTuple):
     """A signature follows the plaintext footer of a file with encrypted columns."""
 
 
+class Leaf(NamedTuple):
+    """What Parquet stores as one chunk per row group: a flat column, or a part of a nested one."""
+
+    leaf_index: int
+    column_name: str
+    path: FieldPath
+    kind: pa.DataType
+
+    @property
+    def name(self) -> str:
+        """The name by which a job selects it."""
+        return ".".join((self.column_name, *self.path))
+
+
 _footers: dict[InputFile, Footer] = {}
 cache_invalidators.append(_footers.clear)
 
@@ -49,35 +65,58 @@ def read_footer(reader: FileReader) -> Footer:
     return footer
 
 
-def locate_columns(reader: FileReader, footer: Footer, names: Sequence[str]) -> dict[str, int]:
-    """Return the index in a row group of each of the columns `names` that is not nested.
+def locate_leaves(reader: FileReader, footer: Footer, selector: ColumnSelector) -> list[Leaf]:
+    """Return the leaves that `selector` needs, in the order of the file.
 
-    Raises `InvalidInputError` if one of the columns is encrypted.
+    Raises `InvalidInputError` if one of them is encrypted.
     """
+    columns: list[list[Leaf]] = []
+    indices = count()
+    for field in footer.schema:
+        columns.append(
+            [Leaf(next(indices), field.name, *leaf) for leaf in _iterate_leaf_types(field.type)]
+        )
+    selected = {}
+    for index, path in selector.list_field_paths(footer.schema):
+        # If an optional field is missing, any leaf stands in for its column.
+        for leaf in columns[index][: 1 if path is None else None]:
+            if path is None or leaf.path[: len(path)] == path:
+                selected[leaf.leaf_index] = leaf
+    leaves = [selected[index] for index in sorted(selected)]
     if footer.is_signed:
-        for name in names:
-            _check_not_encrypted(reader, footer, name)
-    schema = footer.metadata.schema
-    indices = {schema[index].path: index for index in range(footer.metadata.num_columns)}
-    return {name: indices[name] for name in names if name in indices}
+        for leaf in leaves:
+            _check_not_encrypted(reader, footer, leaf)
+    return leaves
 
 
-def count_row_group_rows(footer: Footer, column_indices: dict[str, int]) -> tuple[int, ...]:
-    """Return the row count of each row group, which the first of the columns must confirm.
+def _iterate_leaf_types(
+    kind: pa.DataType, path: FieldPath = ()
+) -> Iterator[tuple[FieldPath, pa.DataType]]:
+    """Parquet stores the leaves of a type in depth-first order."""
+    stored = kind.storage_type if isinstance(kind, pa.BaseExtensionType) else kind
+    if not stored.num_fields:
+        yield path, kind
+    for field in map(stored.field, range(stored.num_fields)):
+        field_path = (*path, field.name) if pa.types.is_struct(stored) else path
+        yield from _iterate_leaf_types(field.type, field_path)
+
+
+def count_row_group_rows(footer: Footer, leaves: Sequence[Leaf]) -> tuple[int, ...]:
+    """Return the row count of each row group, which the first of the leaves must confirm.
 
     The footer's own total is ignored, because some writers leave it at 0.
     """
     metadata = footer.metadata
     groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
-    for name, column_index in list(column_indices.items())[:1]:
-        if metadata.schema[column_index].max_repetition_level:
+    for leaf in leaves[:1]:
+        if metadata.schema[leaf.leaf_index].max_repetition_level:
             break
         for group in groups:
-            value_count = group.column(column_index).num_values
+            value_count = group.column(leaf.leaf_index).num_values
             if value_count != group.num_rows:
                 raise pa.ArrowInvalid(
                     f"a row group declares {group.num_rows} rows, but has {value_count} values "
-                    f"in column {name!r}"
+                    f"in column {leaf.name!r}"
                 )
     return tuple(group.num_rows for group in groups)
 
@@ -113,18 +152,19 @@ def _decode_footer(reader: FileReader) -> Footer:
     return Footer(metadata, metadata.schema.to_arrow_schema(), metadata.serialized_size < size)
 
 
-def _check_not_encrypted(reader: FileReader, footer: Footer, name: str) -> None:
+def _check_not_encrypted(reader: FileReader, footer: Footer, leaf: Leaf) -> None:
     """Decode one value. pyarrow aborts the process if asked for an encrypted column's metadata."""
     with RandomAccessFile(reader) as source:
         file = pq.ParquetFile(
             source, metadata=footer.metadata, buffer_size=_TAIL_SIZE, pre_buffer=False
         )
         try:
-            next(file.iter_batches(1, columns=[name], use_threads=False), None)
+            groups = range(footer.metadata.num_row_groups)
+            next(file.reader.iter_batches(1, groups, [leaf.leaf_index], use_threads=False), None)
         except OSError as error:
             raise InvalidInputError(
-                f"{reader.file.name}: column {name!r} is encrypted; remove it from the job, or "
-                f"write a copy without Parquet encryption ({error})"
+                f"{reader.file.name}: column {leaf.name!r} is encrypted; remove it from the job, "
+                f"or write a copy without Parquet encryption ({error})"
             ) from error
 
 

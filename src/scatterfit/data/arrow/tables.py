@@ -2,7 +2,6 @@
 
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -11,15 +10,18 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.arrow.columns import ColumnTypeError, convert_numbers, hash_categories
-from scatterfit.data.batches import build_batch, select_rows
-from scatterfit.data.features import column_kernels
-from scatterfit.data.malformed_rows import (
-    MalformedRowError,
-    create_row_error,
-    describe_invalid_label,
+from scatterfit.data.arrow.row_hashing import (
+    Arrays,
+    HashingContext,
+    RowHasher,
+    check_list_columns,
+    split_rows,
 )
-from scatterfit.data.schema import match_columns
+from scatterfit.data.arrow.selection import ColumnSelector
+from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
@@ -32,15 +34,16 @@ class TableConverter:
     def __init__(
         self, names: Sequence[str], name: str, config: DataConfig, columns: Columns, has_label: bool
     ) -> None:
-        self._names = names
         self._name = name
         self._config = config
-        self._columns = columns
-        self._label, self._fields = match_columns(names, config, name, has_label)
-        indices = {source for source in (self._label, *self._fields) if isinstance(source, int)}
-        self.column_names = [names[index] for index in sorted(indices)]
-        """The columns that `convert_batches` needs."""
-        self.batch_row_count = BATCH_VALUE_COUNT // (1 + columns.field_count)
+        self.selector = ColumnSelector(names, name, config, list_source_names(config, has_label))
+        features = columns.declared_features or get_features(config)
+        self._context = HashingContext(
+            config, columns, features, has_label, name, self.selector.describe_column
+        )
+        self.column_names = self.selector.column_names
+        """The top-level columns that `convert_batches` needs."""
+        self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
 
     def convert_batches(
         self, batches: Iterable[pa.RecordBatch], first_row: int, max_skipped_count: int
@@ -49,82 +52,65 @@ class TableConverter:
         for batch in batches:
             for start in range(0, batch.num_rows, self.batch_row_count):
                 try:
-                    rows = self._convert(
-                        batch.slice(start, self.batch_row_count), max_skipped_count
-                    )
+                    part = batch.slice(start, self.batch_row_count)
+                    for rows in self._convert(part, max_skipped_count):
+                        max_skipped_count -= rows.skipped_row_count
+                        yield rows
                 except MalformedRowError as error:
                     position = f"{self._name}: row {first_row + start + error.offset + 1}"
                     raise create_row_error(position, error, self._config) from None
-                max_skipped_count -= rows.skipped_row_count
-                yield rows
             first_row += batch.num_rows
 
-    def _convert(self, batch: pa.RecordBatch, max_skipped_count: int) -> RowBatch:
-        columns = self._columns
-        labels = np.full(batch.num_rows, np.nan, np.float32)
-        hashes = np.empty((columns.field_count, batch.num_rows), np.uint32)
-        values = np.empty((batch.num_rows, columns.value_count), np.float32)
-        checks: list[tuple[int | str, NDArray[np.bool_]]] = []
-        if self._label is not None:
-            with self._open_column(batch, self._label) as array:
-                numbers = convert_numbers(array)[0]
-            labels = column_kernels.convert_labels(numbers, columns.options.has_real_labels)
-            checks.append((self._label, ~np.isnan(labels)))
-        for index, source in enumerate(self._fields):
-            with self._open_column(batch, source) as array:
-                if index >= columns.numeric_count:
-                    hashes[index] = hash_categories(index, array)
-                    continue
-                numbers, is_valid = convert_numbers(array)
-            column_kernels.hash_numbers(index, numbers, hashes[index])
-            if is_valid is not None:
-                checks.append((source, is_valid))
-            if columns.value_count:
-                with np.errstate(over="ignore"):
-                    values[:, index] = numbers
-        rows = self._select_valid_rows(batch, checks, max_skipped_count)
-        skipped_count = batch.num_rows - len(labels[rows])
-        return select_rows(build_batch(columns, labels, hashes.T, values), rows, skipped_count)
+    def convert_batch(self, batch: pa.RecordBatch, max_skipped_count: int) -> RowBatch:
+        """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them."""
+        return concatenate_batches(list(self._convert(batch, max_skipped_count)))
 
-    def _select_valid_rows(
-        self,
-        batch: pa.RecordBatch,
-        checks: Sequence[tuple[int | str, NDArray[np.bool_]]],
-        max_skipped_count: int,
-    ) -> slice | NDArray[np.bool_]:
-        is_valid: NDArray[np.bool_] = np.logical_and.reduce([check for _, check in checks])
+    def _convert(self, batch: pa.RecordBatch, max_skipped_count: int) -> Iterator[RowBatch]:
+        selected = self.selector.select_columns(batch)
+        arrays, source_rows = self._apply_expressions(selected, batch.num_rows)
+        row_count = batch.num_rows if source_rows is None else len(source_rows)
+        check_list_columns(arrays, self._context)
+        for rows in split_rows(arrays, row_count, self._context.features):
+            try:
+                converted = self._hash_rows(arrays, rows, row_count, max_skipped_count)
+            except MalformedRowError as error:
+                row = rows.start + error.offset
+                error.offset = row if source_rows is None else int(source_rows[row])
+                raise
+            max_skipped_count -= converted.skipped_row_count
+            yield converted
+
+    def _apply_expressions(
+        self, arrays: Arrays, row_count: int
+    ) -> tuple[Arrays, NDArray[np.int64] | None]:
+        """Return the columns to hash, and the indices of their rows unless all rows remain."""
+        return arrays, None
+
+    def _hash_rows(
+        self, arrays: Arrays, rows: slice, row_count: int, max_skipped_count: int
+    ) -> RowBatch:
+        if rows != slice(0, row_count):
+            arrays = {name: array[rows] for name, array in arrays.items()}
+        hasher = RowHasher(arrays, rows.stop - rows.start, self._context)
+        batch = hasher.hash_rows()
+        is_valid = np.logical_and.reduce([check.is_valid for check in hasher.checks])
         if is_valid.all():
-            return slice(None)
+            return select_rows(batch, slice(None))
         malformed_rows = np.flatnonzero(~is_valid)
         if len(malformed_rows) <= max_skipped_count:
-            return is_valid
+            return select_rows(batch, is_valid, len(malformed_rows))
         row = int(malformed_rows[max_skipped_count])
-        source = next(source for source, check in checks if not check[row])
-        with self._open_column(batch, source) as array:
-            value = array[row].as_py()
-        if source == self._label:
-            raise MalformedRowError(row, describe_invalid_label(value, self._columns))
-        raise MalformedRowError(row, f"invalid number {value!r:.40} in {self._describe(source)}")
-
-    @contextmanager
-    def _open_column(self, batch: pa.RecordBatch, source: int | str) -> Iterator[pa.Array]:
-        try:
-            if isinstance(source, str):
-                yield pa.repeat(source, batch.num_rows)
-            else:
-                yield batch.column(self._names[source])
-        except (ColumnTypeError, pa.ArrowNotImplementedError) as error:
-            raise InvalidInputError(f"{self._name}: {self._describe(source)} {error}") from None
-
-    def _describe(self, source: int | str) -> str:
-        is_constant = isinstance(source, str)
-        return "a partition directory" if is_constant else f"column {self._names[int(source)]!r}"
+        failed = next(check for check in hasher.checks if not check.is_valid[row])
+        raise MalformedRowError(row, failed.describe_row(row))
 
 
 def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:
     """Yield every row of a data frame, an Arrow stream or a mapping of columns, without labels."""
     pandas = sys.modules.get("pandas")
     try:
+        if pandas and isinstance(table, pandas.DataFrame):
+            index_names = [name for name in table.index.names if name and name not in table]
+            table = table.reset_index(index_names) if index_names else table
         if isinstance(table, Mapping) or (pandas and isinstance(table, pandas.DataFrame)):
             # Other columns may hold objects that Arrow cannot convert.
             keys = list(table)
@@ -144,6 +130,9 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
 
 
 def _convert_column(values: Any) -> pa.Array:
+    if isinstance(values, Mapping):  # The columns of a struct.
+        fields = {str(key): _convert_column(field) for key, field in values.items()}
+        return pa.table(fields).to_struct_array()
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
     try:

@@ -1,0 +1,274 @@
+"""Hashes the selected columns of a table into rows, and finds the malformed ones."""
+
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
+from itertools import pairwise
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec, Field
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.columns import (
+    STRING_TYPES,
+    ColumnTypeError,
+    convert_numbers,
+    hash_categories,
+)
+from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
+from scatterfit.data.features import column_kernels
+from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.columns import ListColumnError
+from scatterfit.data.features.lists import (
+    HashLists,
+    cross_hashes,
+    cross_lists,
+    interleave_lists,
+    wrap_in_lists,
+)
+from scatterfit.data.malformed_rows import describe_invalid_label
+from scatterfit.data.schema import MAX_LIST_LENGTH, fold_name
+from scatterfit.errors import InvalidInputError
+
+SHARED_HASH_KEY = 0
+"""The key of segments and of a cross's members, which need not be features themselves."""
+MAX_BATCH_LIST_VALUE_COUNT = 1 << 20
+
+Arrays = Mapping[str, pa.Array]
+Result = TypeVar("Result")
+
+
+class RowCheck(NamedTuple):
+    """A condition that the rows of a batch must meet."""
+
+    is_valid: NDArray[np.bool_]
+    describe_row: Callable[[int], str]
+    """Returns the cause of the error about an invalid row."""
+
+
+class HashingContext(NamedTuple):
+    """What is the same for all batches of one table or file."""
+
+    config: DataConfig
+    columns: Columns
+    features: FeatureSpec
+    has_label: bool
+    """Rows without a label have no weight and no segments either."""
+    file_name: str
+    describe_column: Callable[[str], str]
+
+
+def check_list_columns(arrays: Arrays, context: HashingContext) -> None:
+    """Raise `ListColumnError` if a field that is not a list field gets lists."""
+    names = {
+        name
+        for field in context.features.fields
+        if not field.is_list and field.kind != "numeric"
+        for name in field.members or [field.name]
+        if is_list_type(arrays[name].type) and name not in context.config.numeric
+    }
+    if names:
+        raise ListColumnError(context.file_name, names)
+
+
+def split_rows(arrays: Arrays, row_count: int, features: FeatureSpec) -> Iterator[slice]:
+    """Yield ranges of rows that each have about `MAX_BATCH_LIST_VALUE_COUNT` list values or less.
+
+    The size of the decoded columns does not bound this count, because a cross multiplies lengths.
+    """
+    if not features.list_fields or not row_count:
+        yield slice(0, row_count)
+        return
+    counts = np.zeros(row_count)
+    for field in features.list_fields:
+        product = np.ones(row_count)
+        for name in field.members or [field.name]:
+            if is_list_type(arrays[name].type):
+                product *= np.maximum(get_list_lengths(arrays[name]), 1)
+        counts += np.minimum(product, MAX_BATCH_LIST_VALUE_COUNT)
+    totals = np.cumsum(counts)
+    limits = np.arange(MAX_BATCH_LIST_VALUE_COUNT, totals[-1], MAX_BATCH_LIST_VALUE_COUNT)
+    cuts = sorted({0, *np.searchsorted(totals, limits).tolist(), row_count})
+    yield from (slice(start, stop) for start, stop in pairwise(cuts))
+
+
+class RowHasher:
+    """Hashes one batch, given as the arrays of the job's columns by name."""
+
+    def __init__(self, arrays: Arrays, row_count: int, context: HashingContext) -> None:
+        self._arrays = arrays
+        self._row_count = row_count
+        self._context = context
+        self._member_hashes: dict[str, NDArray[np.uint32]] = {}
+        self.checks: list[RowCheck] = []
+        """Filled by `hash_rows`, whose result includes the malformed rows."""
+
+    def hash_rows(self) -> RowBatch:
+        """Return all rows. `hashes` is in Fortran order, which `select_rows` changes."""
+        context = self._context
+        labels = self._convert_labels()
+        weights = self._convert_weights()
+        fields = context.features.scalar_fields
+        hashes = np.empty((len(fields), self._row_count), np.uint32)
+        values = np.empty((self._row_count, context.columns.value_count), np.float32)
+        for index, field in enumerate(fields):
+            if field.kind == "categorical":
+                hashes[index] = self._hash_values(field.name, field.hash_key)
+            elif field.kind == "cross":
+                members = list(map(self._hash_member, _sort_members(field)))
+                hashes[index] = cross_hashes(field.hash_key, members)
+            else:
+                numbers = self._convert_numbers(field.name)
+                hashes[index] = hash_numeric_field(field, numbers)
+                self._member_hashes[field.name] = hashes[index]
+                if context.columns.value_count:
+                    with np.errstate(over="ignore"):
+                        values[:, index] = numbers
+        lists = list(map(self._hash_list_field, context.features.list_fields))
+        list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
+        return RowBatch(
+            labels,
+            hashes.T,
+            values if context.columns.options.has_numeric_values else None,
+            weights=weights,
+            list_lengths=list_lengths,
+            list_hashes=list_hashes,
+            segment_hashes=self._hash_segments(),
+        )
+
+    def _convert_labels(self) -> NDArray[np.float32]:
+        if not self._context.has_label:
+            return np.full(self._row_count, np.nan, np.float32)
+        columns = self._context.columns
+        name = self._context.config.label
+        array = self._arrays[name]
+        numbers = self._convert_column(name, convert_numbers, array)[0]
+        labels = column_kernels.convert_labels(numbers, columns.options.has_real_labels)
+        self.checks.append(
+            RowCheck(
+                ~np.isnan(labels), lambda row: describe_invalid_label(array[row].as_py(), columns)
+            )
+        )
+        return labels
+
+    def _convert_weights(self) -> NDArray[np.float32] | None:
+        name = self._context.config.weight
+        if name is None or not self._context.has_label:
+            return None
+        numbers = self._convert_numbers(name)
+        with np.errstate(over="ignore"):
+            weights = np.where(np.isnan(numbers), 1, numbers).astype(np.float32)
+        is_valid = (weights >= 0) & np.isfinite(weights)
+        self._check_values(name, is_valid, "weight", ", expected a finite number of at least 0")
+        return weights
+
+    def _convert_numbers(self, name: str) -> NDArray[np.float64]:
+        numbers, is_valid = self._convert_column(name, convert_numbers, self._arrays[name])
+        if is_valid is not None:
+            self._check_values(name, is_valid, "number")
+        return numbers
+
+    def _hash_segments(self) -> NDArray[np.uint32] | None:
+        config = self._context.config
+        if not config.segments or not self._context.has_label:
+            return None
+        # The hash of a numeric member is that of its bin, and a segment is one exact value.
+        hashes = [
+            self._hash_values(name, SHARED_HASH_KEY)
+            if name
+            in self._context.config.list_field_names()[: self._context.columns.numeric_count]
+            else self._hash_member(name)
+            for name in config.segments
+        ]
+        return np.stack(hashes, axis=1)
+
+    def _hash_member(self, name: str) -> NDArray[np.uint32]:
+        if name not in self._member_hashes:
+            self._member_hashes[name] = self._hash_values(name, SHARED_HASH_KEY)
+        return self._member_hashes[name]
+
+    def _hash_list_field(self, field: Field) -> HashLists:
+        if field.kind == "cross":
+            members = list(map(self._hash_list_member, _sort_members(field)))
+            lists = cross_lists(field.hash_key, members)
+            lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
+        else:
+            lists = self._hash_lists(field.name, field.hash_key)
+            lengths = lists.lengths
+        self.checks.append(
+            RowCheck(
+                lengths <= MAX_LIST_LENGTH,
+                lambda row: (
+                    f"the {'cross' if field.members else 'list'} {field.name!r} has "
+                    f"{lengths[row]:.0f} values, more than the limit of {MAX_LIST_LENGTH} per row"
+                ),
+            )
+        )
+        return lists
+
+    def _hash_list_member(self, name: str) -> HashLists:
+        list_names = [field.name for field in self._context.features.list_fields]
+        if name in list_names or is_list_type(self._arrays[name].type):
+            return self._hash_lists(name, SHARED_HASH_KEY)
+        return wrap_in_lists(self._hash_member(name))
+
+    def _hash_lists(self, name: str, hash_key: int) -> HashLists:
+        """A single value is a list of length 1. Missing values are left out."""
+        array = self._arrays[name]
+        if is_list_type(array.type):
+            offsets, elements = flatten_lists(array)
+            lists = HashLists(offsets, self._hash_values(name, hash_key, elements))
+        else:
+            self._convert_column(name, _check_not_serialized, array)
+            lists = wrap_in_lists(self._hash_values(name, hash_key))
+        return lists.remove_hash(self._hash_values(name, hash_key, pa.nulls(1, pa.string()))[0])
+
+    def _hash_values(
+        self, name: str, hash_key: int, array: pa.Array | None = None
+    ) -> NDArray[np.uint32]:
+        """Return the categorical hashes of `array`, which defaults to the column `name`."""
+        array = self._arrays[name] if array is None else array
+        return self._convert_column(name, partial(hash_categories, hash_key), array)
+
+    def _check_values(
+        self, name: str, is_valid: NDArray[np.bool_], role: str, suffix: str = ""
+    ) -> None:
+        array = self._arrays[name]
+        column = self._context.describe_column(name)
+        self.checks.append(
+            RowCheck(
+                is_valid,
+                lambda row: f"invalid {role} {array[row].as_py()!r:.40} in {column}{suffix}",
+            )
+        )
+
+    def _convert_column(
+        self, name: str, convert: Callable[[pa.Array], Result], array: pa.Array
+    ) -> Result:
+        try:
+            return convert(array)
+        except (ColumnTypeError, pa.ArrowNotImplementedError) as error:
+            column = self._context.describe_column(name)
+            raise InvalidInputError(f"{self._context.file_name}: {column} {error}") from None
+
+
+def _sort_members(field: Field) -> list[str]:
+    return sorted(field.members, key=fold_name)
+
+
+def _check_not_serialized(array: pa.Array) -> None:
+    """Text such as `["a", "b"]` would be hashed as one value that training has never seen."""
+    if pa.types.is_dictionary(array.type):
+        array = array.dictionary
+    if array.type not in STRING_TYPES:
+        return
+    is_serialized = pc.match_substring_regex(array.cast(pa.large_binary()), r"^\s*[\[{]")
+    if pc.any(is_serialized).as_py():
+        value = array[pc.index(is_serialized, True).as_py()].as_py()
+        raise ColumnTypeError(
+            f"has the text {value!r:.40}, expected a list: use Parquet, JSON lines or a data frame"
+        )

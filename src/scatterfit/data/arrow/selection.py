@@ -1,0 +1,99 @@
+"""Selects the columns that a job names from record batches. Only imported for table input."""
+
+from collections.abc import Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.arrow.lists import flatten_lists, is_list_type
+from scatterfit.data.schema import ColumnFinder, ColumnPath, format_names, resolve_sources
+from scatterfit.errors import InvalidInputError
+
+FieldPath = tuple[str, ...]
+"""The names of nested struct fields, from the outside in. Lists between them have no name."""
+
+
+class ColumnSelector:
+    """Selects `selected_names` from the batches of one table or file, whose columns are `names`.
+
+    A selected name is a column, a struct field, a partition key or a missing optional column.
+    """
+
+    def __init__(
+        self, names: Sequence[str], file_name: str, config: DataConfig, selected_names: list[str]
+    ) -> None:
+        self._names = names
+        self._file_name = file_name
+        self._optional_names = config.optional_columns
+        self.sources = resolve_sources(names, selected_names, config, file_name, has_structs=True)
+        self._paths = {
+            name: source for name, source in self.sources.items() if isinstance(source, ColumnPath)
+        }
+        indices = {path.column_index for path in self._paths.values()}
+        self.column_names = [names[index] for index in sorted(indices)]
+        """The top-level columns that `select_columns` needs."""
+
+    def select_columns(self, batch: pa.RecordBatch) -> dict[str, pa.Array]:
+        """Return an array for each selected name. A missing optional column has the null type."""
+        arrays = {}
+        for name, source in self.sources.items():
+            if isinstance(source, str):
+                arrays[name] = pa.repeat(source or None, batch.num_rows)
+                continue
+            array = batch.column(self._names[source.column_index])
+            if source.field_name is not None:
+                path = self._resolve_path(name, array.type, source.field_name)
+                array = pa.nulls(len(array)) if path is None else _extract_field(array, path)
+            arrays[name] = array
+        return arrays
+
+    def list_field_paths(self, schema: pa.Schema) -> list[tuple[int, FieldPath | None]]:
+        """Return the column index and the struct fields below it, for each name that is stored.
+
+        The path is None for an optional field that its column lacks.
+        """
+        return [
+            (index, self._resolve_path(name, schema.field(index).type, field_name))
+            for name, (index, field_name) in self._paths.items()
+        ]
+
+    def describe_column(self, name: str) -> str:
+        """Return what an error message calls the column `name`."""
+        is_constant = isinstance(self.sources.get(name), str)
+        return f"the partition directory {name!r}" if is_constant else f"column {name!r}"
+
+    def _resolve_path(
+        self, name: str, kind: pa.DataType, field_name: str | None
+    ) -> FieldPath | None:
+        path: FieldPath = ()
+        while field_name is not None:
+            while is_list_type(kind):
+                kind = kind.value_type
+            if pa.types.is_null(kind):  # An inferred type, if all rows are null or empty.
+                return None
+            names = [field.name for field in kind] if pa.types.is_struct(kind) else []
+            found = ColumnFinder(names, self._file_name).find_path(field_name)
+            if found is None and name in self._optional_names:
+                return None
+            if found is None:
+                parent_name = name.removesuffix(f".{field_name}")
+                content = f"the fields {format_names(names)}" if names else f"type {kind}"
+                raise InvalidInputError(
+                    f"{self._file_name}: no column is named {name!r}: {parent_name!r} has {content}"
+                )
+            path += (names[found.column_index],)
+            kind = kind.field(found.column_index).type
+            field_name = found.field_name
+        return path
+
+
+def _extract_field(array: pa.Array, path: FieldPath) -> pa.Array:
+    """A field is null where a parent is null. The field of a list of structs is a list."""
+    if not path:
+        return array
+    if is_list_type(array.type):
+        offsets, elements = flatten_lists(array)
+        return pa.LargeListArray.from_arrays(offsets, _extract_field(elements, path))
+    field = pc.struct_field(array, [array.type.get_field_index(path[0])])
+    return _extract_field(field, path[1:])

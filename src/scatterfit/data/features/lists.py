@@ -1,0 +1,61 @@
+"""The hashes of list fields and of crosses, which follow from the hashes of their values."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.data.features import list_kernels
+from scatterfit.data.schema import MAX_LIST_LENGTH
+
+
+class HashLists(NamedTuple):
+    """One list of hashes per row. List i is `hashes[offsets[i] : offsets[i + 1]]`."""
+
+    offsets: NDArray[np.int64]
+    hashes: NDArray[np.uint32]
+
+    @property
+    def lengths(self) -> NDArray[np.int64]:
+        """The length of each list."""
+        return self.offsets[1:] - self.offsets[:-1]
+
+    def remove_hash(self, removed_hash: int) -> "HashLists":
+        """Return the lists without the elements that equal `removed_hash`."""
+        removed_indices = np.flatnonzero(self.hashes == removed_hash)
+        if not len(removed_indices):
+            return self
+        offsets = self.offsets - np.searchsorted(removed_indices, self.offsets)
+        return HashLists(offsets, np.delete(self.hashes, removed_indices))
+
+
+def wrap_in_lists(hashes: NDArray[np.uint32]) -> HashLists:
+    """Return a list of length 1 for each of `hashes`."""
+    return HashLists(np.arange(len(hashes) + 1), hashes)
+
+
+def cross_hashes(hash_key: int, members: Sequence[NDArray[np.uint32]]) -> NDArray[np.uint32]:
+    """Return the hash of each row's combination of `members`, whose order matters."""
+    states = np.full(len(members[0]), hash_key, np.uint32)
+    for member in members:
+        list_kernels.extend_cross(states, member)
+    return states
+
+
+def cross_lists(hash_key: int, members: Sequence[HashLists]) -> HashLists:
+    """Like `cross_hashes`, for all combinations. A row with too many has an empty list."""
+    result = wrap_in_lists(np.full(len(members[0].offsets) - 1, hash_key, np.uint32))
+    for member in members:
+        result = HashLists(*list_kernels.extend_list_cross(*result, *member, MAX_LIST_LENGTH))
+    return result
+
+
+def interleave_lists(fields: Sequence[HashLists]) -> tuple[NDArray[np.int32], NDArray[np.uint32]]:
+    """Return the `list_lengths` and the `list_hashes` of a batch with these list fields."""
+    lengths = np.stack([field.lengths for field in fields], axis=1, dtype=np.int32)
+    targets = np.sum([field.offsets[:-1] for field in fields], axis=0)
+    hashes = np.empty(sum(len(field.hashes) for field in fields), np.uint32)
+    for field in fields:
+        list_kernels.scatter_lists(*field, targets, hashes)
+    return lengths, hashes
