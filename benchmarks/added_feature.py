@@ -1,6 +1,6 @@
 """Trains a nightly chain, and measures night 8 with and without one more feature.
 
-    python -m benchmarks.added_feature --model-type fm --row-count 100000 --seed-count 5
+python -m benchmarks.added_feature --model-type fm --row-count 100000 --seed-count 5
 """
 
 import argparse

@@ -70,7 +70,7 @@ def measure_improvement(rule, workload, shard_count, round_count, row_count):
         table[:, :10] += update
     count = workloads.HOLDOUT_ROW_COUNT
     evaluation = evaluate_logits(
-        (compute_logits(table, FM_SHAPE, settings.bias, batch), batch.labels)
+        (compute_logits(table, FM_SHAPE, settings.bias, batch), batch)
         for batch in workloads.generate_batches(workload, range(count), count, True)
     )
     base_loss, _ = workloads.describe_holdout(workload, count)

@@ -43,7 +43,7 @@ class RateLearner:
 
     def evaluate_shard(self, batches):
         predictor = RatePredictor(self.arrays[0])
-        return metrics.evaluate_logits((predictor.compute_logits(b), b.labels) for b in batches)
+        return metrics.evaluate_logits((predictor.compute_logits(b), b) for b in batches)
 
     def export_tensors(self):
         return {"logits": self.arrays[0]}

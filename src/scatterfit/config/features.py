@@ -27,6 +27,32 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For a cross, the names of the columns that it combines."""
 
 
+class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):
+    """What inspection has seen of one field in the training input."""
+
+    name: str
+    row_count: int
+    """The rows behind this profile: all rows of a small input, or else a sample."""
+    missing_share: float
+    """The share of those rows without a value."""
+    distinct_count: int
+    """The number of distinct hashes in those rows, without that of a missing value."""
+    frequent_hashes: bytes
+    """The hashes of the most frequent values, as little-endian uint32."""
+    frequent_share: float
+    """The share of the values, without missing ones, that have one of `frequent_hashes`."""
+
+
+class SegmentColumn(msgspec.Struct, frozen=True):
+    """A column of `data.segments`, and its most frequent values in the holdout's sample."""
+
+    name: str
+    hashes: tuple[int, ...]
+    """Ascending."""
+    values: tuple[str | None, ...]
+    """The text of each hash. None is the missing value."""
+
+
 class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Training, evaluation and serving all derive a row's hashes from this and nothing else."""
 
@@ -35,6 +61,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """In the order of a batch: numeric fields, categorical ones, crosses, and then all lists."""
     hash_key_count: int = 0
     """The keys that this spec and its warm-start chain have used, also for dropped fields."""
+    profiles: tuple[FieldProfile, ...] = ()
+    """One per field, or none. Like `segments`, they have no effect on any hash."""
+    segments: tuple[SegmentColumn, ...] = ()
 
     @property
     def scalar_fields(self) -> tuple[Field, ...]:

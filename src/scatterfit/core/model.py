@@ -66,7 +66,7 @@ def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
 
 
 class Metrics(msgspec.Struct, frozen=True):
-    """Holdout metrics. A metric that the holdout does not define is None."""
+    """Weighted holdout metrics. A metric that the holdout does not define is None."""
 
     log_loss: float | None = None
     normalized_entropy: float | None = None
@@ -87,6 +87,9 @@ class ReliabilityBin(msgspec.Struct, frozen=True, array_like=True):
     row_count: int
     positive_count: int
     mean_prediction: float
+    """Weighted, like `positive_rate` and unlike the counts."""
+    positive_rate: float | None = None
+    """None in what release 0.1.0 stored, where it follows from the counts."""
 
 
 @runtime_checkable

@@ -120,6 +120,8 @@ class RowBatch:
     """The hashes of all list values, row by row and within a row field by field."""
     segment_hashes: "NDArray[np.uint32] | None" = None
     """Shape (row_count, segment_count), C order, if the job has `data.segments`."""
+    segment_indices: "NDArray[np.uint8] | None" = None
+    """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
 
     @property
     def row_count(self) -> int:

@@ -22,6 +22,7 @@ _ROW_ARRAY_NAMES = (
     "weights",
     "list_lengths",
     "segment_hashes",
+    "segment_indices",
 )
 """The arrays of a batch whose first axis is the row."""
 

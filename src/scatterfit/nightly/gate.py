@@ -23,7 +23,7 @@ def list_gate_failures(
 ) -> list[str]:
     """Return why the candidate must not be promoted. An empty list means that it passes."""
     totals = sum_statistics(history)
-    rate = totals.positive_count / max(1, totals.row_count)
+    rate = totals.positive_weight_sum / totals.weight_sum if totals.weight_sum else 0.0
     checks = [
         ("holdout normalized entropy", metrics.normalized_entropy, "max_normalized_entropy"),
         ("training normalized entropy", _compute_late_entropy(history), "max_normalized_entropy"),
@@ -79,8 +79,8 @@ def _compute_late_entropy(history: Sequence[Statistics]) -> float | None:
     for statistics in reversed(history):
         if 3 * late.row_count < total_row_count:
             late = sum_statistics([late, statistics])
-    if late.positive_count in (0, late.row_count):
+    if late.positive_weight_sum in (0, late.weight_sum):
         return None
-    rate = late.positive_count / late.row_count
+    rate = late.positive_weight_sum / late.weight_sum
     entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
-    return late.scaled_loss_sum / LOSS_SCALE / late.row_count / entropy
+    return late.scaled_loss_sum / LOSS_SCALE / late.weight_sum / entropy

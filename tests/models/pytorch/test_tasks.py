@@ -1,14 +1,19 @@
 import numpy as np
 import pytest
+from sklearn import metrics as expected
 
 from scatterfit.core.model import Metrics
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.models.pytorch.tasks import TASKS
 
 
-def compute_metrics(name, outputs, labels):
+def compute_metrics(name, outputs, labels, weights=None):
     """Evaluate two uneven shards and an empty one."""
     task = TASKS[name]
-    pairs = list(zip(np.split(outputs, [7, 30]), np.split(labels, [7, 30]), strict=True))
+    batch = RowBatch(labels, np.empty((len(labels), 0), np.uint32), weights=weights)
+    selections = np.split(np.arange(len(labels)), [7, 30])
+    pairs = [(outputs[rows], select_rows(batch, rows)) for rows in selections]
     shards = (pairs[:2], [], pairs[2:])
     return task.combine_evaluations([task.evaluate_outputs(shard) for shard in shards])
 
@@ -38,3 +43,25 @@ def test_multiclass_metrics_match_the_predictions():
 @pytest.mark.parametrize("name", TASKS)
 def test_empty_holdout_defines_no_metric(name):
     assert TASKS[name].combine_evaluations([TASKS[name].evaluate_outputs([])]) == Metrics()
+
+
+@pytest.mark.parametrize("scale", [1e-30, 1, 1e30])
+def test_weighted_metrics_match_scikit_learn(scale):
+    random = np.random.default_rng(0)
+    weights = np.float32(scale * random.lognormal(size=100) * (np.arange(100) >= 7))
+    logits = np.float32(random.normal(size=(100, 3)))
+    labels = np.float32(random.integers(3, size=100))
+
+    def approximate(score, predictions):
+        return pytest.approx(score(labels, predictions, sample_weight=np.float64(weights)))
+
+    values = logits[:, 0]
+    metrics = compute_metrics("regression", values, labels, weights)
+    assert metrics.rmse == approximate(expected.root_mean_squared_error, values)
+    assert metrics.mae == approximate(expected.mean_absolute_error, values)
+    assert metrics.r2 == approximate(expected.r2_score, values)
+    assert compute_metrics("regression", values, np.full_like(labels, 0.1), weights).r2 is None
+    metrics = compute_metrics("multiclass", logits, labels, weights)
+    probabilities = TASKS["multiclass"].compute_predictions(logits)
+    assert metrics.log_loss == approximate(expected.log_loss, probabilities)
+    assert metrics.accuracy == approximate(expected.accuracy_score, logits.argmax(axis=1))

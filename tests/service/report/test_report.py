@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import load_job
 from scatterfit.core.billing import AWS_PRICES, RequestCounts, Usage, compute_cost, sum_usage
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.models.metrics import compute_reliability, evaluate_logits
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, Fleet
@@ -160,8 +162,10 @@ def test_reliability_bins_are_deciles_for_any_split():
     logits = np.sort(generator.normal(-2, 1, 20_000)).astype(np.float32)
     probabilities = 1 / (1 + np.exp(-logits))
     labels = (generator.random(len(logits)) < probabilities).astype(np.float32)
-    bins = compute_reliability([evaluate_logits([(logits, labels)])])
-    parts = [evaluate_logits([(logits[i::3].copy(), labels[i::3].copy())]) for i in range(3)]
+    batch = RowBatch(labels, np.empty((len(labels), 0), np.uint32))
+    bins = compute_reliability([evaluate_logits([(logits, batch)])])
+    selections = [np.arange(start, len(labels), 3) for start in range(3)]
+    parts = [evaluate_logits([(logits[rows], select_rows(batch, rows))]) for rows in selections]
     assert compute_reliability(parts) == bins
     assert sum(part.positive_count for part in bins) == labels.sum()
     expected = probabilities.reshape(10, -1).mean(axis=1)

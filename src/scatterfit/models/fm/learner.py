@@ -99,13 +99,13 @@ class HashedLearner:
         """Raises `ModelError` if the batches of the divergence check have a high loss."""
         checked: list[Statistics] = []
 
-        def iterate_holdout() -> Iterator[tuple[Floats, Floats]]:
+        def iterate_holdout() -> Iterator[tuple[Floats, RowBatch]]:
             for batch in batches:
                 logits = compute_logits(self.arrays[0], self._spec.shape, self._bias, batch)
                 if batch.is_divergence_check:
                     checked.append(sum_losses(logits, batch.labels))
                 else:
-                    yield logits, batch.labels
+                    yield logits, batch
 
         evaluation = evaluate_logits(iterate_holdout())
         check_final_loss(sum_statistics(checked), self._bias)

@@ -117,8 +117,8 @@ class Network:
             )
         return row_losses
 
-    def iterate_outputs(self, batches: Iterable[RowBatch]) -> Iterator[tuple[Floats, Floats]]:
-        """Yield finite outputs in evaluation mode with their labels, in input order."""
+    def iterate_outputs(self, batches: Iterable[RowBatch]) -> Iterator[tuple[Floats, RowBatch]]:
+        """Yield finite outputs in evaluation mode with their rows, in input order."""
         configure_torch()
         for batch in iterate_minibatches(batches, INFERENCE_BATCH_SIZE):
             with translate_errors("evaluating the module"), torch.no_grad():
@@ -126,7 +126,7 @@ class Network:
                 outputs = self.compute_outputs(batch).detach().float().numpy()
             if not np.isfinite(outputs).all():
                 raise ModelError("the module computes a non-finite output")
-            yield outputs, batch.labels
+            yield outputs, batch
 
     def iterate_predictions(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
         """Yield probabilities, rows of class probabilities or values, as `model.task` defines."""

@@ -3,6 +3,7 @@
 import math
 from xml.etree.ElementTree import Element
 
+from scatterfit.core.model import ReliabilityBin
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.markup import Axis, Chart, create_legend, create_note
 
@@ -37,18 +38,33 @@ def draw_reliability_diagram(history: RunHistory) -> list[Element]:
     if evaluation is None or not evaluation.reliability:
         return [create_note("This needs a finished run with a holdout and a binary label.")]
     bins = evaluation.reliability
-    intervals = [_compute_wilson_interval(part.positive_count, part.row_count) for part in bins]
+    intervals = list(map(_compute_interval, bins))
     end = 1.05 * max(bins[-1].mean_prediction, *(high for _, high in intervals))
     chart = Chart(Axis("predicted probability", 0, end), Axis("click rate", 0, end), WIDTH, HEIGHT)
     chart.add_line([(0, 0), (end, end)], "dashed other")
     for part, interval in zip(bins, intervals, strict=True):
         prediction = part.mean_prediction
-        rate = part.positive_count / part.row_count
+        rate = _get_positive_rate(part)
         chart.add_line([(prediction, bound) for bound in interval], "compute")
         title = f"{part.row_count:,} rows: predicted {prediction:.4f}, observed {rate:.4f}"
         chart.add_point(prediction, rate, "compute", title)
     legend = {"Holdout deciles, 95% intervals": "compute", "Perfect calibration": "other"}
     return [chart.element, create_legend(legend)]
+
+
+def _get_positive_rate(part: ReliabilityBin) -> float:
+    rate = part.positive_rate
+    return part.positive_count / part.row_count if rate is None else rate
+
+
+def _compute_interval(part: ReliabilityBin) -> tuple[float, float]:
+    """Scale the odds of the unweighted interval. This is exact if each label has one weight."""
+    low, high = _compute_wilson_interval(part.positive_count, part.row_count)
+    rate = _get_positive_rate(part)
+    if not 0 < rate < 1:
+        return min(low, rate), max(high, rate)
+    factor = rate / (1 - rate) * (part.row_count - part.positive_count) / part.positive_count
+    return factor * low / (factor * low + 1 - low), factor * high / (factor * high + 1 - high)
 
 
 def _compute_wilson_interval(positive_count: int, row_count: int) -> tuple[float, float]:

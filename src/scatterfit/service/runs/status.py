@@ -83,7 +83,7 @@ def summarize_history(
         positive_count=totals.positive_count,
         skipped_row_count=totals.skipped_row_count,
         progressive_losses=tuple(
-            part.scaled_loss_sum / LOSS_SCALE / part.row_count if part.row_count else None
+            part.scaled_loss_sum / LOSS_SCALE / part.weight_sum if part.weight_sum else None
             for part in history
         ),
         exit_status=exit_status,

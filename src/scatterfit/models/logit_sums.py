@@ -1,0 +1,167 @@
+"""Exact weighted sums over logits and labels, which do not depend on how the rows are divided.
+
+A float32 weight is an integer times a power of two. Rows are summed in one group per power, so no
+weight is rounded, whatever its scale.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import LOSS_SCALE
+from scatterfit.kernels.arithmetic import MAX_LOGIT, clamp_logit, compute_loss, compute_probability
+from scatterfit.kernels.arrays import Floats, view_read_only
+from scatterfit.kernels.decorators import kernel
+
+PROBABILITY_SCALE = 2**30
+BINS_PER_LOGIT = 1024
+BIN_COUNT = int(2 * MAX_LOGIT * BINS_PER_LOGIT) + 1
+MANTISSA_BIT_COUNT = 24
+EXPONENT_STEP = 8
+"""The integer of a weight is below 2**31, so its product with a scaled loss fits 64 bits."""
+
+Integers = NDArray[np.int64]
+
+
+class _Group(msgspec.Struct, array_like=True):
+    """The sums over rows whose weights are integers times `2**exponent`."""
+
+    exponent: int
+    sums: list[int]
+    """The high and the low 32 bits of the scaled losses, then of the scaled probabilities."""
+    cells: list[int]
+    """The non-empty cells of the logit histogram, each as `label * BIN_COUNT + bin`."""
+    counts: list[int]
+    weights: list[int]
+
+
+class _Payload(msgspec.Struct, array_like=True):
+    """The first fields are the sums over the rows without weights, as release 0.1.0 stored them."""
+
+    scaled_loss_sum: int
+    scaled_probability_sum: int
+    cells: list[int]
+    counts: list[int]
+    weighted_groups: list[_Group] = []
+
+    def list_groups(self) -> list[_Group]:
+        sums = [0, self.scaled_loss_sum, 0, self.scaled_probability_sum]
+        groups = [_Group(0, sums, self.cells, self.counts, self.counts), *self.weighted_groups]
+        return [group for group in groups if group.cells]
+
+
+class LogitTotals(NamedTuple):
+    """Weights and weighted sums are Python integers in a common, arbitrary unit."""
+
+    counts: Integers
+    """Shape (2, BIN_COUNT): the rows by label and logit."""
+    weights: NDArray[np.object_]
+    """The same shape: the weights of those rows."""
+    scaled_loss_sum: int
+    scaled_probability_sum: int
+
+
+class LogitSums:
+    """Accumulates rows. Only every `bin_step`-th bin is used, which trades precision for size."""
+
+    def __init__(self, bin_step: int = 1) -> None:
+        self._bin_step = bin_step
+        self._bin_count = (BIN_COUNT - 1) // bin_step + 1
+        self._groups: dict[int, tuple[Integers, Integers]] = {}
+
+    def add_rows(self, logits: Floats, labels: Floats, weights: Floats | None) -> None:
+        """Add finite `logits`. Without `weights`, each row has the weight 1."""
+        for exponent, rows, integers in _split_weights(weights, len(labels)):
+            if exponent not in self._groups:
+                histogram = np.zeros((2, self._bin_count, 2), np.int64)
+                self._groups[exponent] = histogram, np.zeros(4, np.int64)
+            columns = view_read_only(logits[rows]), view_read_only(labels[rows])
+            _add_rows(*columns, integers, BINS_PER_LOGIT // self._bin_step, *self._groups[exponent])
+
+    def encode_sums(self) -> bytes:
+        """Return the input of `sum_totals`."""
+        payload = _Payload(0, 0, [], [])
+        groups = []
+        for exponent, (histogram, sums) in sorted(self._groups.items()):
+            labels, bins = np.nonzero(histogram[:, :, 0])
+            cells = (labels * BIN_COUNT + bins * self._bin_step).tolist()
+            counts, weights = histogram[labels, bins].T.tolist()
+            if exponent == 0 and weights == counts:
+                payload = _Payload(*_join_halves(sums.astype(object)), cells, counts)
+            else:
+                groups.append(_Group(exponent, sums.tolist(), cells, counts, weights))
+        payload.weighted_groups = groups
+        return msgspec.msgpack.encode(payload)
+
+
+def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
+    """Return the totals of all rows behind these results of `LogitSums.encode_sums`."""
+    counts = np.zeros(2 * BIN_COUNT, np.int64)
+    groups: dict[int, tuple[Integers, NDArray[np.object_]]] = {}
+    for payload in payloads:
+        for group in msgspec.msgpack.decode(payload, type=_Payload).list_groups():
+            if group.exponent not in groups:
+                groups[group.exponent] = np.zeros_like(counts), np.zeros(4, object)
+            histogram, sums = groups[group.exponent]
+            cells = np.array(group.cells)
+            counts[cells] += group.counts
+            histogram[cells] += group.weights
+            sums += np.array(group.sums, object)
+    weights = np.zeros(2 * BIN_COUNT, object)
+    totals = np.zeros(4, object)
+    for exponent, (histogram, sums) in groups.items():
+        shift = exponent - min(groups)
+        cells = np.flatnonzero(histogram)
+        weights[cells] += histogram[cells].astype(object) << shift
+        totals += sums << shift
+    return LogitTotals(counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals))
+
+
+def _join_halves(sums: NDArray[np.object_]) -> tuple[int, int]:
+    """Return the scaled loss and probability that `_Group.sums` stands for."""
+    loss_sum, probability_sum = (sums[::2] << 32) + sums[1::2]
+    return loss_sum, probability_sum
+
+
+def _split_weights(
+    weights: Floats | None, row_count: int
+) -> Iterator[tuple[int, slice | NDArray[np.bool_], Integers]]:
+    """Yield each exponent, the rows that have it, and their weights divided by `2**exponent`."""
+    if weights is None:
+        if row_count:
+            yield 0, slice(None), np.ones(row_count, np.int64)
+        return
+    exponents = (np.frexp(weights)[1] - MANTISSA_BIT_COUNT) // EXPONENT_STEP * EXPONENT_STEP
+    integers = np.ldexp(weights.astype(np.float64), -exponents).astype(np.int64)
+    for exponent in np.unique(exponents).tolist():
+        rows = exponents == exponent
+        yield exponent, rows, integers[rows]
+
+
+@kernel
+def _add_rows(
+    logits: Floats,
+    labels: Floats,
+    weights: Integers,
+    bins_per_logit: int,
+    histogram: Integers,
+    sums: Integers,
+) -> None:
+    for row in range(len(logits)):
+        logit = clamp_logit(np.float64(logits[row]))
+        probability = compute_probability(logit)
+        weight = weights[row]
+        loss = weight * int(compute_loss(probability, labels[row]) * LOSS_SCALE + 0.5)
+        prediction = weight * int(probability * PROBABILITY_SCALE + 0.5)
+        sums[0] += loss >> 32
+        sums[1] += loss & 0xFFFFFFFF
+        sums[2] += prediction >> 32
+        sums[3] += prediction & 0xFFFFFFFF
+        label = 1 if labels[row] > 0 else 0
+        bin_index = int((logit + MAX_LOGIT) * bins_per_logit)
+        histogram[label, bin_index, 0] += 1
+        histogram[label, bin_index, 1] += weight
