@@ -66,3 +66,14 @@ The median is 0.8 s (4.5%) slower and $0.0011 (4.6%) more expensive, and the ran
 | read for slice | 2.26 | 2.40 | Unknown |
 | load kernels | 0.40 | 0.49 | The removals |
 | write slice | 4.24 | 4.32 | Upload checksums |
+
+### Overlapping the committer's reads with its two writes
+
+The worker of shard 0 wrote the manifest, then its backup, and only then read the claims and control
+records, which the other workers read while they wait. It now reads them during the two writes.
+Simulated with 16 shards, 12 rounds and 9.6 GB, mean of 12 seeds: 22.73 s for release 0.1.0, 23.09 s
+with backups, and 22.97 s with the overlap. So it recovers a third of what the backups cost.
+
+The rest is the backup's own PUT. Starting the next round before that PUT returns was rejected for now:
+its result is how a late writer learns that it has reused a deleted key, and the worker would by then
+hold the wrong commit. Taking the whole commit off the critical path would remove both PUTs.

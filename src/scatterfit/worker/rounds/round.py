@@ -40,6 +40,7 @@ class Round(ABC):
         self._operations = TaskOperations(worker, self.outputs, self._waiter)
         self._scheduler = ShardScheduler(worker, self.outputs, self._scope)
         self._is_awaiting_commit = False
+        self._has_refreshed_records = False
         self._start_time = get_monotonic_time()
 
     @abstractmethod
@@ -71,9 +72,14 @@ class Round(ABC):
 
     async def _wait_for_commit(self, commit_read: Coroutine[Any, Any, None]) -> None:
         """Await `commit_read`, and read the claims and control records for the next round."""
-        worker = self._worker
         self._is_awaiting_commit = True
-        await gather([commit_read, worker.claim_manager.refresh(), worker.supervisor.refresh()])
+        await gather([commit_read, self._refresh_records()])
+
+    async def _refresh_records(self) -> None:
+        """Read the claims and control records, unless that has completed in this round."""
+        if not self._has_refreshed_records:
+            await gather([self._worker.claim_manager.refresh(), self._worker.supervisor.refresh()])
+            self._has_refreshed_records = True
 
     async def _read_manifest(self) -> None:
         worker = self._worker

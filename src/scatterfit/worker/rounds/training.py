@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import SliceState
 from scatterfit.core.schedule import sum_first_epoch
@@ -131,7 +131,7 @@ class TrainingRound(Round):
             self._keep_deltas(task, headers, payloads)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
-        await self._operations.write_manifest(
+        manifest_write = self._operations.write_manifest(
             sum_first_epoch(history, spec.job.training).skipped_row_count,
             slice_digests=slice_digests,
             update_digests=update_digests,
@@ -139,6 +139,9 @@ class TrainingRound(Round):
             history=history,
             payload_sizes=predict_payload_sizes(get_max_payload_sizes(headers), spec, self._index),
         )
+        # The other workers read these records while they wait for the manifest. Reading them
+        # afterwards would make this worker the last to start the next round.
+        await gather([manifest_write, self._refresh_records()])
 
     def _keep_deltas(self, task: Task, headers: list[Header], deltas: list[Buffer]) -> None:
         """With one level, the inputs of the commit are the deltas that the replica needs next."""
