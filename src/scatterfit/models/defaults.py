@@ -56,7 +56,7 @@ def choose_shard_count(job: Job, summary: InputSummary, needs_staging: bool) -> 
     row_count = summary.row_count * job.training.epoch_count
     value_count = (
         row_count
-        * max(summary.field_count, MIN_FIELD_COUNT)
+        * max(summary.mean_value_count, MIN_FIELD_COUNT)
         * (STAGING_FACTOR if needs_staging else 1)
     )
     values_per_shard = load_family(job.model).values_per_shard_second * job.limits.deadline_seconds

@@ -1,5 +1,7 @@
 """Creates the model of a job, and compiles its kernels."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
@@ -32,16 +34,25 @@ def create_model(
 def compile_kernels(model: ModelConfig) -> None:
     """Compile, or load from the cache, every kernel that a worker calls for `model.type`."""
     model = load_family(model).get_warmup_model(model)
-    summary = InputSummary(field_count=2, numeric_count=0, row_count=2, positive_rate=0.5)
+    batch = RowBatch(np.array([0, 1], np.float32), np.zeros((2, 2), np.uint32))
+    _run_round(model, batch, list_count=0)
+    lengths = np.ones((2, 1), np.int32)
+    elements = np.zeros(2, np.uint32)
+    _run_round(model, replace(batch, list_lengths=lengths, list_hashes=elements), list_count=1)
+    compute_probabilities(batch.labels)
+    compile_float32_kernels()
+
+
+def _run_round(model: ModelConfig, batch: RowBatch, list_count: int) -> None:
+    summary = InputSummary(
+        field_count=2, numeric_count=0, row_count=2, positive_rate=0.5, list_count=list_count
+    )
     configs = resolve_model(model, TrainingConfig(shard_count=2), summary)
     instance = create_model(*configs, summary, create_grid(2))
     replica = instance.create_replica()
-    batch = RowBatch(np.array([0, 1], np.float32), np.zeros((2, 2), np.uint32))
     replica.train_shard([batch], 0, [])  # The first shard has kernels of its own.
     contribution = replica.train_shard([batch], 0, [])
     sections = instance.sum_sections(0, contribution.sections[:1])
     _, delta = instance.merge_slice(0, None, sections, [contribution.statistics])
     replica.apply_delta(0, delta)
     instance.compute_metrics([replica.evaluate_shard([batch])])
-    compute_probabilities(batch.labels)
-    compile_float32_kernels()

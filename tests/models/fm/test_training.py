@@ -1,3 +1,6 @@
+from dataclasses import replace
+
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,6 +14,9 @@ from scatterfit.models.fm.training import FINAL_DECAY, train_batch
 from scatterfit.models.fm.undo_log import create_undo_log
 from tests.models.helpers import SUMMARY, build_model, generate_batch, resolve_configs, split_batch
 
+LIST_RANGES = ((950, 4), (975, 30))
+"""The first hash bucket of each list field, and the limit of its length."""
+
 
 def draw_hash_buckets(field_count):
     """Each field has its own 5 hash buckets, so the fields of a row never collide."""
@@ -18,8 +24,24 @@ def draw_hash_buckets(field_count):
     return values + 50 * np.arange(field_count)
 
 
-def train_in_float64(table, shape, settings, hash_buckets, labels):
-    """Return the parameters and the loss sum, computed from the definitions."""
+def draw_lists():
+    """Return two lists of hash buckets per row, with repeated elements and empty lists."""
+    random = np.random.default_rng(1)
+    return [
+        [start + random.integers(0, 20, random.integers(0, limit)) for start, limit in LIST_RANGES]
+        for _ in range(SUMMARY.row_count)
+    ]
+
+
+def convert_to_hashes(hash_buckets):
+    return ((hash_buckets + 0.5) / 1000 * 2**32).astype(np.uint32)
+
+
+def train_in_float64(table, shape, settings, rows, labels, row_weights):
+    """Return the parameters and the loss sum, computed from the definitions.
+
+    A row is a list of fields, and a field is an array of distinct hash buckets.
+    """
     width = shape.parameter_count
     l2 = settings.l2_regularization
     parameters = table[:, :width].astype(np.float64)
@@ -28,23 +50,37 @@ def train_in_float64(table, shape, settings, hash_buckets, labels):
     scales, offsets = np.array([settings.linear, settings.factor])[: shape.group_count].T
     groups = np.minimum(np.arange(width), 1)
     loss_sum = 0
-    for index, (row, label) in enumerate(zip(hash_buckets, labels, strict=True)):
-        factors = parents[row, 1:]
-        logit = parents[row, 0].sum() + np.triu(factors @ factors.T, 1).sum()
-        loss_sum += np.logaddexp(0, logit) - label * logit
+    for index, (fields, label, row_weight) in enumerate(
+        zip(rows, labels, row_weights, strict=True)
+    ):
+        row = np.concatenate(fields)
+        lengths = list(map(len, fields))
+        list_values = np.maximum(lengths, 1)[:, np.newaxis] ** -0.5
+        values = np.repeat(list_values, lengths, axis=0)
+        pooled = list_values * [parents[field].sum(axis=0) for field in fields]
+        factors = pooled[:, 1:]
+        logit = pooled[:, 0].sum() + np.triu(factors @ factors.T, 1).sum()
+        loss_sum += row_weight * (np.logaddexp(0, logit) - label * logit)
         probability = 1 / (1 + np.exp(-logit))
         curvature = probability * (1 - probability)
-        gradients = np.column_stack([np.ones(len(row)), factors.sum(axis=0) - factors])
+        field_gradients = np.column_stack([np.ones(len(fields)), factors.sum(axis=0) - factors])
+        field_gradients = np.repeat(field_gradients, lengths, axis=0)
         norms = np.column_stack(
-            [(gradients[:, groups == group] ** 2).mean(axis=1) for group in range(len(scales))]
+            [
+                (field_gradients[:, groups == group] ** 2).mean(axis=1)
+                for group in range(len(scales))
+            ]
         )
-        sums = accumulators[row] + settings.amplification * curvature * norms
+        gradients = values * field_gradients
+        step_weight = max(row_weight, settings.high_weight)
+        sums = accumulators[row] + settings.amplification * step_weight * curvature * norms
         steps = ((scales * sums + offsets) ** -0.5)[:, groups]
         weight = min(1, FINAL_DECAY + (settings.decay_end_index - index) * settings.decay_slope)
-        weight /= 1 + weight * (curvature + l2) * (steps * gradients**2).sum()
+        response = (steps * gradients**2).sum()
+        weight *= row_weight / (1 + step_weight * weight * (curvature + l2) * response)
         change = (gradients * (parameters[row] - parents[row])).sum()
         error = probability - label + curvature * change
-        parameters[row] -= weight * steps * (error * gradients + l2 * parameters[row])
+        parameters[row] -= weight * steps * (error * gradients + l2 * values * parameters[row])
         accumulators[row] += settings.amplification * weight * (curvature * norms + l2)
     return parameters, loss_sum
 
@@ -52,23 +88,47 @@ def train_in_float64(table, shape, settings, hash_buckets, labels):
 @pytest.mark.parametrize("l2_regularization", [0.0, 0.05])
 @pytest.mark.parametrize("shard_count", [1, 10])
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
-@pytest.mark.parametrize("field_count", [4, 19])
-def test_kernel_matches_the_definition(field_count, model_type, shard_count, l2_regularization):
+@pytest.mark.parametrize(
+    ("field_count", "has_lists", "has_weights"),
+    [(4, False, False), (19, False, False), (4, False, True), (3, True, True), (0, True, False)],
+)
+def test_kernel_matches_the_definition(
+    field_count, has_lists, has_weights, model_type, shard_count, l2_regularization
+):
     hash_buckets = draw_hash_buckets(field_count)
-    labels = (hash_buckets[:, 0] % 2).astype(np.float32)
-    batch = RowBatch(labels, ((hash_buckets + 0.5) / 1000 * 2**32).astype(np.uint32))
+    rows = [list(row[:, np.newaxis]) for row in hash_buckets]
+    labels = (draw_hash_buckets(field_count or 1)[:, 0] % 2).astype(np.float32)
+    batch = RowBatch(labels, convert_to_hashes(hash_buckets))
+    weights = np.ones(len(labels), np.float32)
+    summary = SUMMARY
+    if has_lists:
+        lists = draw_lists()
+        rows = [[*row, *map(np.unique, pair)] for row, pair in zip(rows, lists, strict=True)]
+        batch = replace(
+            batch,
+            list_lengths=np.array([list(map(len, pair)) for pair in lists], np.int32),
+            list_hashes=convert_to_hashes(np.concatenate(list(map(np.concatenate, lists)))),
+        )
+    if has_weights:
+        weights = np.random.default_rng(2).choice(np.float32([0, 0.5, 2]), len(labels))
+        batch = replace(batch, weights=4 * weights)
+        summary = msgspec.structs.replace(SUMMARY, unit_weight=4, high_weight=8)
     _, training = resolve_configs(
         model_type, 8000, shard_count, l2_regularization=l2_regularization
     )
     shape = ROW_SHAPES[model_type]
-    settings = derive_step_settings(training, SUMMARY)
+    settings = derive_step_settings(training, summary)
     table = allocate_rows(1000, shape.column_count)
     initialize_values(table, range(len(table)), shape, 0)
-    expected, loss_sum = train_in_float64(table, shape, settings, hash_buckets, labels)
+    expected, loss_sum = train_in_float64(table, shape, settings, rows, labels, weights)
     statistics = train_batch(table, shape, batch, settings, 0, create_undo_log(table, shape))
     np.testing.assert_allclose(table[:, : shape.parameter_count], expected, atol=1e-4)
     assert (statistics.row_count, statistics.positive_count) == (len(labels), labels.sum())
     assert statistics.scaled_loss_sum / LOSS_SCALE == pytest.approx(loss_sum, rel=1e-4)
+    assert (statistics.weight_sum, statistics.positive_weight_sum) == (
+        weights.sum(),
+        weights @ labels,
+    )
 
 
 def test_sampled_rows_depend_on_the_shard_and_not_on_batch_boundaries():

@@ -69,14 +69,16 @@ class GaussNewtonRule:
         self.squared_error_column: int | None = shape.value_count
         self.state_column_count = shape.parameter_count
         self._steps = steps
-        self._field_count = summary.field_count
+        # What a logit gains if every linear weight gains 1. A list of length `n` adds `sqrt(n)`.
+        list_value_sum = math.sqrt(summary.list_count * summary.mean_list_value_count)
+        self._value_sum = max(summary.field_count + list_value_sum, 1.0)
         self._positions = list_round_positions(training)
         self._click_weights = derive_click_count_weights(summary, training.round_count)
         self._groups = _derive_group_settings(training, summary, self._click_weights)
         # Their ratio to the owner's is the gain of the stiffest direction, and must stay below 1.
         self._local_collinearities = (
-            self._click_weights.interpolate(0.186, 0.2, 0.31) * summary.field_count,
-            self._click_weights.interpolate(0.57, 0.52, 0.52) * summary.field_count,
+            self._click_weights.interpolate(0.186, 0.2, 0.31) * summary.total_field_count,
+            self._click_weights.interpolate(0.57, 0.52, 0.52) * summary.total_field_count,
         )
 
     def compute_local_update(self, changes: LocalChanges) -> Floats:
@@ -92,7 +94,7 @@ class GaussNewtonRule:
         if len(history) == 1:  # A warm start must not inherit a velocity.
             state[:] = 0
         settings = derive_round_settings(
-            history, self._positions, self._click_weights, self._field_count
+            history, self._positions, self._click_weights, self._value_sum
         )
         _merge_rows(values, state, totals, self._groups, settings)
 
@@ -103,7 +105,7 @@ def _derive_group_settings(
     """Return the settings of the linear weights and of the factors."""
     rates = FmSettings.read(training)
     interpolate = click_weights.interpolate
-    field_count = summary.field_count
+    field_count = summary.total_field_count
     root = math.sqrt(field_count)
     # Under label noise, the best learning rates fall faster with the field count than the defaults.
     ratio = math.sqrt(math.sqrt(4 / root))

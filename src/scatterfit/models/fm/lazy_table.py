@@ -16,9 +16,11 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.exchange.partition import split_into_blocks
 from scatterfit.kernels.arrays import Floats, Indices, allocate_rows, view_read_only
 from scatterfit.kernels.decorators import kernel
-from scatterfit.models.fm.logits import BLOCK_ROW_COUNT, compute_hash_bucket, prefetch_block
+from scatterfit.models.fm.flat_rows import compute_hash_bucket
+from scatterfit.models.fm.logits import prefetch_block
 
 FILLED_BLOCK_SIZE = 16 * 2**20
+PREFETCHED_HASH_COUNT = 512
 
 
 class LazyTable:
@@ -42,15 +44,10 @@ class LazyTable:
 
     def pack_batch(self, batch: RowBatch) -> RowBatch:
         """Give each hash bucket of `batch` a row. Return `batch` with the hashes of the rows."""
-        assert self._row_hashes is not None
-        start = self._packed_count
-        hashes = np.empty(batch.hashes.shape, np.uint32)
-        new_hash_buckets = _assign_rows(
-            self._row_hashes, start, view_read_only(batch.hashes), hashes
-        )
-        self._packed_count += len(new_hash_buckets)
-        self._initialize_rows(self.rows[start : self._packed_count], new_hash_buckets)
-        return replace(batch, hashes=hashes)
+        batch = replace(batch, hashes=self._pack_hashes(batch.hashes))
+        if batch.list_hashes is None:
+            return batch
+        return replace(batch, list_hashes=self._pack_hashes(batch.list_hashes))
 
     def list_packed_rows(self, block: range) -> tuple[Indices, Indices]:
         """Return the hash buckets among `block` that have a row, ascending, and their rows."""
@@ -81,6 +78,17 @@ class LazyTable:
             self._writes.pop()
         return self.rows
 
+    def _pack_hashes(self, hashes: Indices) -> Indices:
+        assert self._row_hashes is not None
+        start = self._packed_count
+        packed = np.empty(hashes.size, np.uint32)
+        new_hash_buckets = _assign_rows(
+            self._row_hashes, start, view_read_only(hashes).reshape(-1), packed
+        )
+        self._packed_count += len(new_hash_buckets)
+        self._initialize_rows(self.rows[start : self._packed_count], new_hash_buckets)
+        return packed.reshape(hashes.shape)
+
 
 @kernel
 def _assign_rows(row_hashes: Indices, row_count: int, hashes: Indices, packed: Indices) -> Indices:
@@ -88,19 +96,19 @@ def _assign_rows(row_hashes: Indices, row_count: int, hashes: Indices, packed: I
     assert row_hashes.shape[1] == 1  # The compiler treats the stride as a constant.
     new_hash_buckets = np.empty(hashes.size, np.uint32)
     count = 0
-    block = np.empty((BLOCK_ROW_COUNT, hashes.shape[1]), np.uint32)
-    for start in range(0, len(hashes), BLOCK_ROW_COUNT):
-        prefetch_block(row_hashes, hashes[start : start + BLOCK_ROW_COUNT], block)
-        part = packed[start : start + BLOCK_ROW_COUNT]
+    block = np.empty(PREFETCHED_HASH_COUNT, np.uint32)
+    for start in range(0, len(hashes), PREFETCHED_HASH_COUNT):
+        prefetch_block(row_hashes, hashes[start : start + PREFETCHED_HASH_COUNT], block)
+        part = packed[start : start + PREFETCHED_HASH_COUNT]
         for index in range(part.size):
-            hash_bucket = block.flat[index]
+            hash_bucket = block[index]
             if row_hashes[hash_bucket, 0] == 0:
                 new_hash_buckets[count] = hash_bucket
                 count += 1
                 # The largest hash of a row is not 0.
                 limit = (np.uint64(row_count + count) << np.uint64(32)) - np.uint64(1)
                 row_hashes[hash_bucket, 0] = limit // np.uint64(len(row_hashes))
-            part.flat[index] = row_hashes[hash_bucket, 0]
+            part[index] = row_hashes[hash_bucket, 0]
     return new_hash_buckets[:count]
 
 

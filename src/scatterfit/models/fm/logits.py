@@ -1,10 +1,14 @@
-"""The logit of a hashed model. `RowShape` has the columns."""
+"""The logit of a hashed model. `RowShape` has the columns.
+
+A list is one field. Its parameters are the sum of those of its `n` distinct hash buckets over
+`sqrt(n)`, so the elements of one list do not interact (`journal/lists-and-weights.md`).
+"""
 
 import numpy as np
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
-from scatterfit.kernels.arithmetic import ZERO, prefetch_row
+from scatterfit.kernels.arithmetic import ONE, ZERO, prefetch_row
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.vector import (
@@ -15,7 +19,14 @@ from scatterfit.kernels.vector import (
     store_vector,
     sum_rest,
 )
-from scatterfit.models.fm.shape import LINEAR_SHAPE, RowShape
+from scatterfit.models.fm.flat_rows import (
+    FlatRows,
+    Lists,
+    compute_hash_bucket,
+    flatten_rows,
+    get_offset,
+)
+from scatterfit.models.fm.shape import FM_WIDTH, LINEAR_SHAPE, RowShape
 
 BLOCK_ROW_COUNT = 16
 """The rows whose hash buckets are prefetched together."""
@@ -28,28 +39,25 @@ Index = int | np.uint32
 def compute_logits(table: Floats, shape: RowShape, bias: float, batch: RowBatch) -> Floats:
     """Return the logit of each row. Only the parameter columns of `table` need to exist."""
     logits = np.empty(len(batch.hashes), np.float32)
-    hashes = view_read_only(batch.hashes)
-    _fill_logits(view_read_only(table), shape.group_count > 1, np.float32(bias), hashes, logits)
+    rows, lists = flatten_rows(batch, len(table))
+    _fill_logits(
+        view_read_only(table), shape.group_count > 1, np.float32(bias), rows, lists, logits
+    )
     if not np.isfinite(logits).all():
         raise ModelError("the model computes a non-finite logit")
     return logits
 
 
 @inline_kernel_without_refcounts
-def compute_hash_bucket(hash_value: np.uint32, hash_bucket_count: int) -> np.uint32:
-    return np.uint32(np.uint64(hash_value) * np.uint64(np.uint32(hash_bucket_count)) >> 32)
-
-
-@inline_kernel_without_refcounts
 def prefetch_block(table: Floats | Indices, hashes: Indices, block: Indices) -> None:
-    """Fill the first rows of `block` with the hash buckets of `hashes`, and start loading them.
+    """Fill the start of `block` with the hash buckets of `hashes`, and start loading them.
 
     A prefetch that misses the TLB stalls the instructions after it. In a loop of their own, many
     such misses overlap (`journal/training-kernel.md`).
     """
-    for index in range(hashes.size):
-        block.flat[index] = compute_hash_bucket(hashes.flat[index], len(table))
-    for hash_bucket in block[: len(hashes)].flat:
+    for index in range(len(hashes)):
+        block[index] = compute_hash_bucket(hashes[index], len(table))
+    for hash_bucket in block[: len(hashes)]:
         prefetch_row(table, hash_bucket)
         if table.shape[1] == _UNALIGNED_COLUMN_COUNT:
             prefetch_row(table, hash_bucket + 1)
@@ -76,18 +84,77 @@ def combine_sums(sums: Vector, squares: Vector) -> np.float32:
     return np.float32(get_lane(sums, 0) + np.float32(0.5) * sum_rest(sums * sums - squares))
 
 
+@inline_kernel
+def compute_element_value(length: int) -> np.float32:
+    """Return what multiplies the parameters of each element of a list."""
+    return ONE / np.float32(np.sqrt(np.float32(max(length, 1))))
+
+
+@inline_kernel_without_refcounts
+def pool_list(parameters: Floats, start: int, length: int) -> Vector:
+    """Return the parameters of the list whose elements have these rows of `parameters`."""
+    total = fill_vector(ZERO, ZERO)
+    for element in range(np.uint32(start), np.uint32(start + length)):
+        total = total + load_vector(parameters, element, 0)
+    return total * compute_element_value(length)
+
+
+@inline_kernel_without_refcounts
+def add_lists(
+    sums: Vector, squares: Vector, parameters: Floats, start: int, lists: Lists | None, row: int
+) -> tuple[Vector, Vector]:
+    """Add the lists of `row` to both sums. Their elements have `parameters[start:]`."""
+    if lists is not None:
+        for length in lists.lengths[row]:
+            pooled = pool_list(parameters, start, length)
+            sums = sums + pooled
+            squares = squares + pooled * pooled
+            start += length
+    return sums, squares
+
+
 @kernel
 def _fill_logits(
-    table: Floats, has_factors: bool, bias: np.float32, hashes: Indices, logits: Floats
+    table: Floats,
+    has_factors: bool,
+    bias: np.float32,
+    rows: FlatRows,
+    lists: Lists | None,
+    logits: Floats,
 ) -> None:
-    block = np.empty((BLOCK_ROW_COUNT, hashes.shape[1]), np.uint32)
-    for start in range(0, len(hashes), BLOCK_ROW_COUNT):
-        rows = range(start, min(start + BLOCK_ROW_COUNT, len(hashes)))
-        prefetch_block(table, hashes[start : start + BLOCK_ROW_COUNT], block)
-        for index, row in enumerate(rows):
-            sums = squares = fill_vector(ZERO, ZERO)
-            for field in range(hashes.shape[1]):
-                parameters = load_parameters(table, has_factors, block[index, field])
-                sums = sums + parameters
-                squares = squares + parameters * parameters
-            logits[row] = bias + combine_sums(sums, squares)
+    block = np.empty(BLOCK_ROW_COUNT * rows.max_value_count, np.uint32)
+    elements = np.empty((rows.max_value_count, FM_WIDTH), np.float32)
+    for first_row in range(0, rows.row_count, BLOCK_ROW_COUNT):
+        block_start = get_offset(rows, lists, first_row)
+        block_end = get_offset(rows, lists, first_row + BLOCK_ROW_COUNT)
+        prefetch_block(table, rows.hashes[block_start:block_end], block)
+        for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, rows.row_count)):
+            start = get_offset(rows, lists, row) - block_start
+            end = get_offset(rows, lists, row + 1) - block_start
+            logit = _compute_logit(
+                table, has_factors, block[start:end], rows.field_count, elements, lists, row
+            )
+            logits[row] = bias + logit
+
+
+@inline_kernel_without_refcounts
+def _compute_logit(
+    table: Floats,
+    has_factors: bool,
+    hash_buckets: Indices,
+    field_count: int,
+    elements: Floats,
+    lists: Lists | None,
+    row: int,
+) -> np.float32:
+    """`elements` is scratch space."""
+    sums = squares = fill_vector(ZERO, ZERO)
+    for hash_bucket in hash_buckets[:field_count]:
+        parameters = load_parameters(table, has_factors, hash_bucket)
+        sums = sums + parameters
+        squares = squares + parameters * parameters
+    if lists is not None:
+        for element, hash_bucket in enumerate(hash_buckets[field_count:]):
+            store_vector(elements, element, 0, load_parameters(table, has_factors, hash_bucket))
+    sums, squares = add_lists(sums, squares, elements, 0, lists, row)
+    return combine_sums(sums, squares)

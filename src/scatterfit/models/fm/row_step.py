@@ -1,6 +1,10 @@
 """The passes over the fields of one row that make up a step of `training.py`.
 
 Sums over the fields run in field order, and the order of every operation is part of a model's bits.
+
+Each element of a list has an entry like a field, with the gradient and the full curvature of its
+list. Only its step is scaled by its value. So a list of any length moves a logit as far as one
+field does, also if its elements always occur together.
 """
 
 from typing import NamedTuple
@@ -21,7 +25,14 @@ from scatterfit.kernels.vector import (
     store_vector,
     sum_rest,
 )
-from scatterfit.models.fm.logits import combine_sums, load_parameters
+from scatterfit.models.fm.flat_rows import Lists
+from scatterfit.models.fm.logits import (
+    add_lists,
+    combine_sums,
+    compute_element_value,
+    load_parameters,
+    pool_list,
+)
 from scatterfit.models.fm.shape import (
     FACTOR_COUNT,
     FM_VALUE_COUNT,
@@ -46,12 +57,25 @@ class RowScratch(NamedTuple):
     factor_steps: Floats
     logit_sensitivities: Floats
     """The logit's change by the field's step on an error of -1."""
+    values: Floats
+    """Only for rows with lists: 1 for a field, and `compute_element_value` for an element."""
 
 
-def create_row_scratch(field_count: int) -> RowScratch:
-    size = field_count + -field_count % LANE_COUNT
-    matrices, vectors = np.split(allocate_rows(2 * FM_WIDTH + 4, size), [2 * FM_WIDTH])
-    return RowScratch(*matrices.reshape(2, size, FM_WIDTH), *vectors[:, np.newaxis])
+class Row(NamedTuple):
+    hash_buckets: Indices
+    """Followed by `LANE_COUNT` valid ones."""
+    field_count: int
+    """The number of scalar fields. The other hash buckets are the elements of lists."""
+    number: int
+    """The index into the arrays of `Lists`."""
+
+
+def create_row_scratch(max_value_count: int) -> RowScratch:
+    size = (max_value_count // LANE_COUNT + 1) * LANE_COUNT
+    matrices, vectors = np.split(allocate_rows(2 * FM_WIDTH + 5, size), [2 * FM_WIDTH])
+    scratch = RowScratch(*matrices.reshape(2, size, FM_WIDTH), *vectors[:, np.newaxis])
+    scratch.values[:] = 1
+    return scratch
 
 
 @inline_kernel_without_refcounts
@@ -60,27 +84,45 @@ def load_parents(
     has_factors: bool,
     settings: StepSettings,
     log: UndoLog,
-    hash_buckets: Indices,
+    row: Row,
+    lists: Lists | None,
     fields: RowScratch,
 ) -> tuple[np.float32, Vector]:
     """Fill `fields.base_parameters`. Return their logit without the bias, and their sum."""
     sums = squares = fill_vector(ZERO, ZERO)
-    for field in range(len(hash_buckets)):
+    for field, hash_bucket in enumerate(row.hash_buckets):
         if settings.is_sequential:
-            parent = load_parameters(table, has_factors, hash_buckets[field])
+            parent = load_parameters(table, has_factors, hash_bucket)
         else:
-            parent = load_saved_parameters(has_factors, log, hash_buckets[field])
+            parent = load_saved_parameters(has_factors, log, hash_bucket)
         store_vector(fields.base_parameters, field, 0, parent)
-        sums = sums + parent
-        squares = squares + parent * parent
+        if lists is None or field < row.field_count:
+            sums = sums + parent
+            squares = squares + parent * parent
+    sums, squares = add_lists(
+        sums, squares, fields.base_parameters, row.field_count, lists, row.number
+    )
     return combine_sums(sums, squares), sums
 
 
 @inline_kernel_without_refcounts
-def _fill_gradients(sums: Vector, field_count: int, fields: RowScratch) -> None:
-    for field in range(field_count):
+def _fill_gradients(
+    has_factors: bool, sums: Vector, row: Row, lists: Lists | None, fields: RowScratch
+) -> None:
+    """Also fill `fields.values`."""
+    ones = fill_vector(ONE, ONE)
+    for field in range(row.field_count if has_factors else 0):
         rest = sums - load_vector(fields.base_parameters, field, 0)
-        store_vector(fields.gradients, field, 0, blend_vectors(fill_vector(ONE, ONE), rest))
+        store_vector(fields.gradients, field, 0, blend_vectors(ones, rest))
+    if lists is not None:
+        start = row.field_count
+        for length in lists.lengths[row.number]:
+            gradient = blend_vectors(ones, sums - pool_list(fields.base_parameters, start, length))
+            value = compute_element_value(length)
+            for element in range(np.uint32(start), np.uint32(start + length)):
+                store_vector(fields.gradients, element, 0, gradient)
+                fields.values[0, element] = value
+            start += length
 
 
 @inline_kernel_without_refcounts
@@ -101,15 +143,14 @@ def prepare_steps(
     log: UndoLog,
     sums: Vector,
     curvature: np.float32,
-    hash_buckets: Indices,
+    row: Row,
+    lists: Lists | None,
     fields: RowScratch,
 ) -> None:
-    """Fill the rest of `fields`.
-
-    `hash_buckets` must be followed by `LANE_COUNT` valid ones.
-    """
+    """Fill the rest of `fields`."""
+    hash_buckets = row.hash_buckets
     group_count = (len(hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
-    _fill_gradients(sums, len(hash_buckets) if has_factors else 0, fields)
+    _fill_gradients(has_factors, sums, row, lists, fields)
     for group in range(group_count if has_factors else 0):
         norms = _compute_norms(fields.gradients, group * LANE_COUNT)
         store_vector(fields.norms, 0, group * LANE_COUNT, norms)
@@ -127,17 +168,18 @@ def prepare_steps(
             if settings.is_sequential:  # The undo log may use this column.
                 linear_round_curvature = fill_vector(ZERO, ZERO)
         linear_sums = linear_sums + settings.amplification * (linear_round_curvature + curvature)
-        responses = ONE / compute_inverse_step(settings.linear, linear_sums)
+        values = fill_vector(ONE, ONE) if lists is None else load_vector(fields.values, 0, field)
+        responses = values / compute_inverse_step(settings.linear, linear_sums)
         store_vector(fields.linear_steps, 0, field, responses)
         if has_factors:
             norms = load_vector(fields.norms, 0, field)
             factor_sums = factor_sums + settings.amplification * (
                 factor_round_curvature + curvature * norms
             )
-            steps = ONE / compute_inverse_step(settings.factor, factor_sums)
+            steps = values / compute_inverse_step(settings.factor, factor_sums)
             store_vector(fields.factor_steps, 0, field, steps)
             responses = responses + np.float32(FACTOR_COUNT) * steps * norms
-        store_vector(fields.logit_sensitivities, 0, field, responses)
+        store_vector(fields.logit_sensitivities, 0, field, values * responses)
 
 
 @inline_kernel_without_refcounts
@@ -146,6 +188,7 @@ def sum_fields(
     has_factors: bool,
     settings: StepSettings,
     hash_buckets: Indices,
+    lists: Lists | None,
     fields: RowScratch,
 ) -> tuple[np.float32, np.float32]:
     """Return the sum of the responses, and the linearized logit's change by a shard's steps.
@@ -161,6 +204,8 @@ def sum_fields(
             change = parameters - load_vector(fields.base_parameters, field, 0)
             if has_factors:
                 change = load_vector(fields.gradients, field, 0) * change
+            if lists is not None:
+                change = fields.values[0, field] * change
             changes = changes + change
     return response, np.float32(get_lane(changes, 0) + sum_rest(changes))
 
@@ -177,7 +222,7 @@ def apply_steps(
 ) -> None:
     """`terms` are the row's weighted error, curvature and L2 penalty."""
     error, curvature, penalty = terms
-    _, gradients, norms, linear_steps, factor_steps, _ = fields
+    _, gradients, norms, linear_steps, factor_steps, _, _ = fields
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
         column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT

@@ -53,12 +53,12 @@ def resolve_hashed_defaults(
     width: int,
 ) -> tuple[ModelConfig, ResolvedTraining]:
     """Like `ModelFamily.resolve_defaults`, for `width` parameters per hash bucket."""
-    count = summary.row_count * summary.field_count // FEATURES_PER_HASH_BUCKET
+    count = int(summary.row_count * summary.mean_value_count) // FEATURES_PER_HASH_BUCKET
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
     # With fewer fields, each one explains more of the logit and needs larger steps.
-    root = math.sqrt(summary.field_count)
+    root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
         training,
         shard_count=shard_count,

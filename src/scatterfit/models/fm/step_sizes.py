@@ -43,6 +43,9 @@ class StepSettings(NamedTuple):
     sampling_key: int
     decay_end_index: int
     decay_slope: float
+    unit_weight: float
+    high_weight: np.float32
+    """`InputSummary.high_weight` in units of `unit_weight`."""
 
 
 @inline_kernel
@@ -56,7 +59,9 @@ def derive_step_settings(training: ResolvedTraining, summary: InputSummary) -> S
     rates = FmSettings.read(training)
     is_sequential = training.shard_count == 1
     amplification = max(1.0, AMPLIFICATION_PER_SHARD * training.shard_count)
-    row_curvature = summary.field_count * compute_sampled_curvature(training, summary)
+    high_weight = summary.high_weight / summary.unit_weight
+    curvature = high_weight * compute_sampled_curvature(training, summary)
+    row_curvature = summary.total_field_count * curvature
 
     def derive_size(learning_rate: float, prior: float, max_response: float) -> StepSize:
         rate = amplification * learning_rate
@@ -79,6 +84,8 @@ def derive_step_settings(training: ResolvedTraining, summary: InputSummary) -> S
         sampling_key=training.seed,
         decay_end_index=row_count if is_sequential else 2**62,
         decay_slope=1 / math.ceil(DECAY_FRACTION * row_count),
+        unit_weight=summary.unit_weight,
+        high_weight=np.float32(high_weight),
     )
 
 
@@ -89,7 +96,7 @@ def derive_shard_settings(settings: StepSettings, shard_index: int) -> StepSetti
 
 
 def compute_factor_prior(summary: InputSummary) -> float:
-    return FACTOR_PRIOR_TIMES_FIELD_COUNT / summary.field_count
+    return FACTOR_PRIOR_TIMES_FIELD_COUNT / summary.total_field_count
 
 
 def compute_sampled_curvature(training: ResolvedTraining, summary: InputSummary) -> float:

@@ -6,14 +6,19 @@ depend on the label, so it does not bias a step.
 The sequential learner descends the log loss. One of several shards descends the loss's
 Gauss-Newton approximation at the parent version. That is linear in the shard's changes, so the
 noise of its large steps cancels in the sum over the shards.
+
+A row's weight multiplies its error and its curvature. Weights often depend on the label, so step
+sizes and damping use `StepSettings.high_weight` for all lighter rows, or they would bias the model.
 """
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from scatterfit.core.model import LOSS_SCALE, Statistics
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import (
     ONE,
@@ -25,8 +30,10 @@ from scatterfit.kernels.arithmetic import (
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.vector import LANE_COUNT
+from scatterfit.models.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.fm.logits import BLOCK_ROW_COUNT, prefetch_block
 from scatterfit.models.fm.row_step import (
+    Row,
     RowScratch,
     apply_steps,
     create_row_scratch,
@@ -37,27 +44,32 @@ from scatterfit.models.fm.row_step import (
 from scatterfit.models.fm.shape import FM_SHAPE, FM_WIDTH, RowShape
 from scatterfit.models.fm.step_sizes import StepSettings
 from scatterfit.models.fm.undo_log import UndoLog, prefetch_saved_parameters, save_values
+from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 FM_COLUMN_COUNT = FM_SHAPE.column_count
 HASHES_PER_CACHE_LINE = 16
 FINAL_DECAY = 0.03
 """The weight of the sequential learner's last row."""
+MAX_LOGIT_CHANGE = np.float32(4)
+"""Of the sequential learner's step on a row above `high_weight`. The log loss is far from
+quadratic beyond it."""
 
 
 class _Sample(NamedTuple):
     """The rows of a batch that take a step."""
 
     labels: Floats
-    """Of the whole batch."""
-    rows: Indices
-    hashes: Indices
-    """One row for each of `rows`."""
+    weights: Floats
+    """Both are of the whole batch."""
+    row_indices: Indices
+    rows: FlatRows
+    """One row for each of `row_indices`."""
     first_row_index: int
 
 
 class _Workspace(NamedTuple):
     block: Indices
-    """The hash buckets of `BLOCK_ROW_COUNT` rows, and `LANE_COUNT` rows of zeros."""
+    """The hash buckets of `BLOCK_ROW_COUNT` rows, and `LANE_COUNT` zeros."""
     unsaved: Indices
     """Scratch space for `save_values`."""
     fields: RowScratch
@@ -77,34 +89,39 @@ def train_batch(
     to the round curvatures. `first_row_index` decides the sampling and the decay.
     """
     labels = view_read_only(batch.labels)
-    hashes = view_read_only(batch.hashes)
-    rows = _select_rows(labels, settings, first_row_index)
-    field_count = hashes.shape[1]
-    if len(rows) < len(labels):
-        hashes = view_read_only(hashes.take(rows, axis=0))
+    weights = compute_relative_weights(batch, settings.unit_weight)
+    row_indices = _select_rows(labels, weights, settings, first_row_index)
+    if len(row_indices) < len(labels):
+        batch = select_rows(batch, row_indices)
+    rows, lists = flatten_rows(batch, len(table))
+    block_size = BLOCK_ROW_COUNT * rows.max_value_count
     workspace = _Workspace(
-        np.zeros((BLOCK_ROW_COUNT + LANE_COUNT, field_count), np.uint32),
-        np.empty(BLOCK_ROW_COUNT * field_count, np.uint32),
-        create_row_scratch(field_count),
+        np.zeros(block_size + LANE_COUNT, np.uint32),
+        np.empty(block_size, np.uint32),
+        create_row_scratch(rows.max_value_count),
     )
     train_rows = _train_fm_rows if shape.group_count > 1 else _train_linear_rows
-    sample = _Sample(labels, rows, hashes, first_row_index)
-    loss, prediction = train_rows(table, sample, settings, log, workspace)
+    sample = _Sample(labels, weights, row_indices, rows, first_row_index)
+    loss, prediction = train_rows(table, sample, lists, settings, log, workspace)
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
-    positive_count = int(np.count_nonzero(labels))
-    return Statistics(len(labels), positive_count, loss, scaled_prediction_sum=prediction)
+    return msgspec.structs.replace(
+        count_rows(labels, weights), scaled_loss_sum=loss, scaled_prediction_sum=prediction
+    )
 
 
 @kernel
-def _select_rows(labels: Floats, settings: StepSettings, first_row_index: int) -> Indices:
-    """Return the positive rows and a sample of the others."""
+def _select_rows(
+    labels: Floats, weights: Floats, settings: StepSettings, first_row_index: int
+) -> Indices:
+    """Return the positive rows and a sample of the others, except for rows without weight."""
     rows = np.empty(len(labels), np.uint32)
     count = 0
     for row in range(len(labels)):
         bits = mix_bits(np.uint64(settings.sampling_key + first_row_index + row)) >> np.uint64(32)
         rows[count] = row
-        count += (labels[row] > 0) | (bits < settings.negative_rate * 2.0**32)
+        is_sampled = (labels[row] > 0) | (bits < settings.negative_rate * 2.0**32)
+        count += is_sampled & (weights[row] > 0)
     return rows[:count]
 
 
@@ -117,9 +134,9 @@ def _load_block(
     log: UndoLog,
     workspace: _Workspace,
 ) -> None:
-    """Fill `workspace.block` from the first rows of `hashes`, and log its hash buckets."""
-    block = workspace.block[: min(len(hashes), BLOCK_ROW_COUNT)]
-    prefetch_block(table, hashes[:BLOCK_ROW_COUNT], block)
+    """Fill `workspace.block` from `hashes`, and log its hash buckets."""
+    block = workspace.block[: len(hashes)]
+    prefetch_block(table, hashes, block)
     save_values(table, has_factors, log, block, workspace.unsaved)
     if not settings.is_sequential:
         prefetch_saved_parameters(log, block)
@@ -130,6 +147,7 @@ def _train_rows(
     table: Floats,
     has_factors: bool,
     sample: _Sample,
+    lists: Lists | None,
     settings: StepSettings,
     log: UndoLog,
     workspace: _Workspace,
@@ -139,32 +157,46 @@ def _train_rows(
     prediction_sum = 0
     l2 = settings.l2_regularization
     fields = workspace.fields
-    labels, rows, hashes, first_row_index = sample
-    for index, row in enumerate(rows):
+    labels, weights, row_indices, rows, first_row_index = sample
+    block_start = 0
+    for index, row_index in enumerate(row_indices):
+        start = get_offset(rows, lists, index)
+        end = get_offset(rows, lists, index + 1)
+        next_start = get_offset(rows, lists, index + BLOCK_ROW_COUNT)
         if index % BLOCK_ROW_COUNT == 0:
-            _load_block(table, has_factors, hashes[index:], settings, log, workspace)
-        for field in range(0, hashes.shape[1], HASHES_PER_CACHE_LINE):
-            prefetch_row(hashes[min(index + BLOCK_ROW_COUNT, len(rows) - 1)], field)
-        hash_buckets = workspace.block[index % BLOCK_ROW_COUNT]
-        logit, sums = load_parents(table, has_factors, settings, log, hash_buckets, fields)
+            block_start = start
+            _load_block(table, has_factors, rows.hashes[start:next_start], settings, log, workspace)
+        for offset in range(next_start, next_start + end - start, HASHES_PER_CACHE_LINE):
+            prefetch_row(rows.hashes, offset)
+        hash_buckets = workspace.block[start - block_start : end - block_start]
+        row = Row(hash_buckets, rows.field_count, index)
+        logit, sums = load_parents(table, has_factors, settings, log, row, lists, fields)
         if not np.isfinite(logit):
             return -1, -1
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
         curvature = np.float32(probability * (1 - probability))
-        prepare_steps(table, has_factors, settings, log, sums, curvature, hash_buckets, fields)
-        response, change = sum_fields(table, has_factors, settings, hash_buckets, fields)
-        loss = compute_loss(prediction, labels[row]) * LOSS_SCALE
-        rate = 1.0 if labels[row] else settings.negative_rate
-        scaled_loss_sum += int(loss / rate + 0.5)
-        prediction_sum += int(prediction / rate * LOSS_SCALE + 0.5)
-        decay = (settings.decay_end_index - first_row_index - row) * settings.decay_slope
+        label = labels[row_index]
+        row_weight = weights[row_index]
+        step_weight = max(row_weight, settings.high_weight)
+        prepare_steps(
+            table, has_factors, settings, log, sums, step_weight * curvature, row, lists, fields
+        )
+        response, change = sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
+        loss = compute_loss(prediction, label) * LOSS_SCALE
+        rate = 1.0 if label else settings.negative_rate
+        scaled_loss_sum += int(row_weight * loss / rate + 0.5)
+        prediction_sum += int(row_weight * prediction / rate * LOSS_SCALE + 0.5)
+        error = np.float32(probability - label) + curvature * change
+        stiffness = curvature + l2
+        if row_weight > settings.high_weight and settings.is_sequential:
+            stiffness = max(stiffness, abs(error) / MAX_LOGIT_CHANGE)
+        decay = (settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
         weight = np.float32(min(max(FINAL_DECAY + decay, FINAL_DECAY), 1.0))
-        weight /= ONE + weight * (curvature + l2) * response
-        error = weight * (np.float32(probability - labels[row]) + curvature * change)
-        terms = error, weight * curvature, weight * l2
+        weight = row_weight * weight / (ONE + step_weight * weight * stiffness * response)
+        terms = weight * error, weight * curvature, weight * l2
         if has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
             apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
         else:
@@ -175,7 +207,12 @@ def _train_rows(
 # Separate kernels make `has_factors` a constant.
 @kernel
 def _train_fm_rows(
-    table: Floats, sample: _Sample, settings: StepSettings, log: UndoLog, workspace: _Workspace
+    table: Floats,
+    sample: _Sample,
+    lists: Lists | None,
+    settings: StepSettings,
+    log: UndoLog,
+    workspace: _Workspace,
 ) -> tuple[int, int]:
     # After these checks, the compiler treats the strides as constants.
     assert table.shape[1] == FM_COLUMN_COUNT
@@ -184,11 +221,16 @@ def _train_fm_rows(
     assert (
         workspace.fields.base_parameters.shape[1] == workspace.fields.gradients.shape[1] == FM_WIDTH
     )
-    return _train_rows(table, True, sample, settings, log, workspace)
+    return _train_rows(table, True, sample, lists, settings, log, workspace)
 
 
 @kernel
 def _train_linear_rows(
-    table: Floats, sample: _Sample, settings: StepSettings, log: UndoLog, workspace: _Workspace
+    table: Floats,
+    sample: _Sample,
+    lists: Lists | None,
+    settings: StepSettings,
+    log: UndoLog,
+    workspace: _Workspace,
 ) -> tuple[int, int]:
-    return _train_rows(table, False, sample, settings, log, workspace)
+    return _train_rows(table, False, sample, lists, settings, log, workspace)

@@ -125,10 +125,10 @@ def find_saved(shape: RowShape, log: UndoLog, hash_buckets: Indices) -> NDArray[
 def save_values(
     table: Floats, has_factors: bool, log: UndoLog, hash_buckets: Indices, unsaved: Indices
 ) -> None:
-    """Record the matrix `hash_buckets` in `log`. `unsaved` is scratch space of the same size."""
+    """Record `hash_buckets` in `log`. `unsaved` is scratch space of the same size."""
     count = np.uint64(0)
     # A branch on the first touch of a hash bucket would be mispredicted.
-    for hash_bucket in hash_buckets.flat:
+    for hash_bucket in hash_buckets:
         unsaved[count] = hash_bucket
         count += np.uint64(not _is_saved(has_factors, log, hash_bucket))
     for hash_bucket in unsaved[:count]:
@@ -138,9 +138,9 @@ def save_values(
 
 @inline_kernel_without_refcounts
 def prefetch_saved_parameters(log: UndoLog, hash_buckets: Indices) -> None:
-    """Start loading what `load_saved_parameters` reads for the matrix `hash_buckets`."""
+    """Start loading what `load_saved_parameters` reads for `hash_buckets`."""
     if not log.is_inline:
-        for hash_bucket in hash_buckets.flat:
+        for hash_bucket in hash_buckets:
             _prefetch_entry(log, hash_bucket)
 
 

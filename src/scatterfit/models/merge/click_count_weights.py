@@ -26,7 +26,7 @@ class ClickCountWeights(NamedTuple):
 def derive_click_count_weights(summary: InputSummary, round_count: int) -> ClickCountWeights:
     """Return weights that are linear in the logarithm of the click count, and constant outside."""
     low_count, medium_count, high_count = CLICK_COUNTS
-    click_count = max(summary.row_count * summary.positive_rate, low_count)
+    click_count = max(summary.effective_row_count * summary.positive_rate, low_count)
     if click_count >= high_count or round_count < MIN_SCALED_ROUND_COUNT:
         return ClickCountWeights(0.0, 0.0, 1.0)
     if click_count < medium_count:

@@ -33,9 +33,9 @@ def estimate_click_rate(
     `positions` has the mean position of each round's rows in the input, from 0 to 1.
     """
     totals = sum_statistics(history)
-    if not 0 < totals.positive_count < totals.row_count:
+    if not 0 < totals.positive_weight_sum < totals.weight_sum:
         return None
-    rate = totals.positive_count / totals.row_count
+    rate = totals.positive_weight_sum / totals.weight_sum
     curvature = rate * (1 - rate)
     count = len(DRIFT_VARIANCES)
     weights = list(PRIOR_WEIGHTS)
@@ -43,13 +43,13 @@ def estimate_click_rate(
     variances = [1.0] * count
     previous_position = positions[0]
     for part, position in zip(history, positions, strict=False):
-        if part.row_count == 0:
+        if part.weight_sum == 0:
             continue
-        observation = (part.positive_count / part.row_count - rate) / curvature
+        observation = (part.positive_weight_sum / part.weight_sum - rate) / curvature
         for index, drift_variance in enumerate(DRIFT_VARIANCES):
             variance = variances[index] + drift_variance * abs(position - previous_position)
             error = observation - means[index]
-            error_variance = variance + 1 / (curvature * part.row_count)
+            error_variance = variance + 1 / (curvature * part.weight_sum)
             weights[index] *= _compute_likelihood(error, error_variance)
             means[index] += variance / error_variance * error
             variances[index] = variance - variance * variance / error_variance
@@ -58,7 +58,7 @@ def estimate_click_rate(
         weights = [weight / total for weight in weights]
     shift = math.fsum(weight * mean for weight, mean in zip(weights, means, strict=True))
     stationarity = math.fsum(
-        weight / (1 + drift_variance * curvature * totals.row_count / HALF_STATIONARY_RATIO)
+        weight / (1 + drift_variance * curvature * totals.weight_sum / HALF_STATIONARY_RATIO)
         for weight, drift_variance in zip(weights, DRIFT_VARIANCES, strict=True)
     )
     return ClickRateEstimate(rate + curvature * shift, stationarity)

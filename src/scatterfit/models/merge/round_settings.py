@@ -36,11 +36,12 @@ def derive_round_settings(
     history: Sequence[Statistics],
     positions: Sequence[float],
     click_weights: ClickCountWeights,
-    field_count: int,
+    value_sum: float,
 ) -> RoundSettings:
     """Return the settings of the round with which `history` ends.
 
-    `positions` has the mean position in the input of every round of the run.
+    `positions` has the mean position in the input of every round of the run. `value_sum` is the
+    change of a logit if every linear weight changes by 1.
     """
     remaining_count = len(positions) - len(history)
     last = sum_statistics(history[-1:])
@@ -59,7 +60,7 @@ def derive_round_settings(
     ramp = 1 - remaining_fraction / DAMPED_ROUND_FRACTION
     if (
         ramp <= 0
-        or last.row_count == 0
+        or last.weight_sum == 0
         or not (estimate := estimate_click_rate(history, positions))
     ):
         return settings
@@ -68,21 +69,21 @@ def derive_round_settings(
         * estimate.stationarity
         * ramp
         * ramp,
-        row_ratio=sum_statistics(history).row_count / last.row_count,
+        row_ratio=sum_statistics(history).weight_sum / last.weight_sum,
     )
     if remaining_count:
         return settings
     shift = click_weights.interpolate(1.0, 0.7, 0.0) * _compute_logit_shift(
         last, estimate.rate, settings
     )
-    return settings._replace(linear_shift=shift / field_count)
+    return settings._replace(linear_shift=shift / value_sum)
 
 
 def _compute_logit_shift(last: Statistics, rate: float, settings: RoundSettings) -> float:
     """Return what takes the mean prediction after the `last` step to `rate`."""
-    prediction = last.scaled_prediction_sum / LOSS_SCALE / last.row_count
+    prediction = last.scaled_prediction_sum / LOSS_SCALE / last.weight_sum
     # An empirical fit of the fraction of the round's mean error that its step removes.
     gain = 0.6 * settings.step_scale / (1 + 7.5 * settings.damping)
-    prediction += gain * (last.positive_count / last.row_count - prediction)
+    prediction += gain * (last.positive_weight_sum / last.weight_sum - prediction)
     shift = (rate - prediction) / max(rate * (1 - rate), 1e-9)
     return min(max(shift, -MAX_SHIFT), MAX_SHIFT)

@@ -1,0 +1,115 @@
+"""The hashes of a batch as one array, in the order in which the kernels read them.
+
+A row has the hashes of its scalar fields, then the elements of each list. Elements of one list
+that share a hash bucket count once, so that padding or repetition cannot enlarge a step.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.rows import RowBatch
+from scatterfit.kernels.arrays import Indices, view_read_only
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+
+Lengths = NDArray[np.int32]
+Offsets = NDArray[np.int64]
+
+SLOTS_PER_ELEMENT = 4
+MIN_SLOT_COUNT = 1024
+"""In a sparse hash set, the first probe almost always decides, so its branch is predictable."""
+
+
+class Lists(NamedTuple):
+    """Kernels take None for rows without lists, and Numba then removes the code for lists."""
+
+    lengths: Lengths
+    """Shape (row_count, list_count). The number of distinct hash buckets of each list."""
+    offsets: Offsets
+    """Where each row's hashes start, and where the last ones end."""
+
+
+class FlatRows(NamedTuple):
+    hashes: Indices
+    row_count: int
+    field_count: int
+    """The number of scalar fields."""
+    max_value_count: int
+    """The largest number of hashes of a row."""
+
+
+def flatten_rows(batch: RowBatch, hash_bucket_count: int) -> tuple[FlatRows, Lists | None]:
+    """Return the rows of `batch`. Those without lists are not copied."""
+    hashes = view_read_only(batch.hashes)
+    row_count, field_count = hashes.shape
+    if batch.list_lengths is None or batch.list_hashes is None:
+        return FlatRows(hashes.reshape(-1), row_count, field_count, field_count), None
+    lists = Lists(np.array(batch.list_lengths, np.int32, order="C"), np.zeros(row_count + 1, int))
+    slot_count = max(SLOTS_PER_ELEMENT * int(lists.lengths.max(initial=0)), MIN_SLOT_COUNT)
+    slots = np.zeros(1 << (slot_count - 1).bit_length(), np.uint64)
+    elements = view_read_only(batch.list_hashes)
+    joined = view_read_only(_join_hashes(hashes, elements, hash_bucket_count, slots, lists))
+    max_value_count = int(np.diff(lists.offsets).max(initial=0))
+    return FlatRows(joined, row_count, field_count, max_value_count), lists
+
+
+@inline_kernel_without_refcounts
+def compute_hash_bucket(hash_value: np.uint32, hash_bucket_count: int) -> np.uint32:
+    return np.uint32(np.uint64(hash_value) * np.uint64(np.uint32(hash_bucket_count)) >> 32)
+
+
+@inline_kernel_without_refcounts
+def get_offset(rows: FlatRows, lists: Lists | None, row: int) -> int:
+    """Return where the hashes of `row` start. Any row after the last one gives their end."""
+    row = min(row, rows.row_count)
+    if lists is None:
+        return row * rows.field_count
+    return lists.offsets[row]  # type: ignore[no-any-return]
+
+
+@kernel
+def _join_hashes(
+    hashes: Indices,
+    elements: Indices,
+    hash_bucket_count: int,
+    slots: NDArray[np.uint64],
+    lists: Lists,
+) -> Indices:
+    """Return the flat hashes. Fill `lists.offsets` and subtract repetitions from its lengths."""
+    joined = np.empty(hashes.size + len(elements), np.uint32)
+    count = np.uint64(0)
+    element_index = np.uint64(0)
+    list_number = np.uint64(0)
+    for row in range(len(hashes)):
+        for field in range(hashes.shape[1]):
+            joined[count] = hashes[row, field]
+            count += np.uint64(1)
+        for list_index in range(lists.lengths.shape[1]):
+            start = count
+            list_number += np.uint64(1)
+            for _ in range(lists.lengths[row, list_index]):
+                joined[count] = elements[element_index]
+                hash_bucket = compute_hash_bucket(elements[element_index], hash_bucket_count)
+                count += np.uint64(_insert_hash_bucket(slots, list_number, hash_bucket))
+                element_index += np.uint64(1)
+            lists.lengths[row, list_index] = count - start
+        lists.offsets[row + 1] = count
+    return joined[:count]
+
+
+@inline_kernel_without_refcounts
+def _insert_hash_bucket(
+    slots: NDArray[np.uint64], list_number: np.uint64, hash_bucket: np.uint32
+) -> bool:
+    """Return whether `hash_bucket` is new to the hash set. Slots of earlier lists count as free."""
+    first_entry = list_number << np.uint64(32)
+    entry = first_entry | np.uint64(hash_bucket)
+    mask = np.uint64(len(slots) - 1)
+    # A packed table has consecutive hash buckets, which would form long runs of full slots.
+    slot = (np.uint64(hash_bucket) * np.uint64(0x9E3779B1) >> np.uint64(16)) & mask
+    while slots[slot] >= first_entry and slots[slot] != entry:
+        slot = (slot + np.uint64(1)) & mask
+    is_new = slots[slot] != entry
+    slots[slot] = entry
+    return bool(is_new)
