@@ -68,7 +68,7 @@ def _draw_logs(random: Random, row_count: int) -> LogSettings:
         workload=workload,
         row_count=row_count,
         file_count=random.choice([1, 2, 5]),
-        format=random.choice(get_args(Format)),
+        format=random.choice([name for name in get_args(Format) if name != "jsonl"]),
         compression=random.choice(["none", *get_args(Compression)]),
         label_name=random.choice(["label", "clicked"]),
         is_sorted_by_label=random.random() < 0.15,

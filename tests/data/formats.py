@@ -3,6 +3,7 @@
 import csv
 import gzip
 import io
+import json
 import random
 
 import pyarrow as pa
@@ -50,6 +51,10 @@ def encode_csv(rows, names=("clicked", "price", "ad_id", "site", "ignored"), **d
     return text.getvalue().encode()
 
 
+def encode_json_lines(rows):
+    return "".join(json.dumps(row) + "\n" for row in rows).encode()
+
+
 def create_table(rows):
     types = [pa.int8(), pa.float32(), pa.uint64(), pa.string(), pa.string()]
     names = ["clicked", "price", "ad_id", "site", "ignored"]
@@ -74,6 +79,8 @@ ENCODERS = {
     "tsv": lambda rows: encode_csv(rows, delimiter="\t"),
     "gzip": lambda rows: compress_in_two(gzip.compress, encode_csv(rows)),
     "zstd": lambda rows: compress_in_two(zstandard.compress, encode_csv(rows)),
+    "jsonl": encode_json_lines,
+    "zstd of jsonl": lambda rows: compress_in_two(zstandard.compress, encode_json_lines(rows)),
     "parquet": lambda rows: encode_table(create_table(rows), row_group_size=7),
     "gzip of parquet": lambda rows: gzip.compress(encode_table(create_table(rows))),
 }

@@ -1,5 +1,6 @@
 """The `[data]` table."""
 
+import re
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,9 +11,11 @@ from scatterfit.config.section import ConfigSection
 MAX_FIELD_COUNT = 500
 CRITEO_FIELD_COUNTS = (13, 26)
 
+_DELIMITER = re.compile(r'(?![A-Za-z0-9 "\\\r\n])[\x01-\x7f]')
+
 FieldCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_FIELD_COUNT)]
 ColumnNames = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)]
-Format = Literal["criteo", "csv", "tsv", "parquet"]
+Format = Literal["criteo", "csv", "tsv", "jsonl", "parquet"]
 Quoting = Literal["standard", "backslash", "none"]
 
 
@@ -75,6 +78,18 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")
             if self.label in names:
                 raise ValueError(f"the label column {self.label!r} is also listed as a feature")
+        if self.column_names and self.format in ("jsonl", "parquet"):
+            raise ValueError(f"column_names is for delimited text, but format is {self.format!r}")
+        if self.delimiter is not None and not _DELIMITER.fullmatch(self.delimiter):
+            raise ValueError(
+                f"delimiter is {self.delimiter!r}, expected one ASCII character other than a "
+                'letter, digit, space, quote, backslash or line break, such as "\\t" or "\\u0001"'
+            )
+
+    @property
+    def has_only_plain_columns(self) -> bool:
+        """Whether a row is just its label and one column per feature."""
+        return not (self.weight or self.filter or self.derived or self.crosses or self.segments)
 
     @property
     def has_column_names(self) -> bool:

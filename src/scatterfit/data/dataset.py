@@ -94,7 +94,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
 
 def skip_optional_staging(dataset: Dataset) -> Dataset:
     """Return `dataset` split by byte range, even if it is small, if all of it is plain text."""
-    if any(schema.is_compressed or schema.format == "parquet" for schema in dataset.schemas):
+    if any(schema.is_compressed or not schema.is_text for schema in dataset.schemas):
         return dataset
     return msgspec.structs.replace(dataset, staged_file_indices=())
 

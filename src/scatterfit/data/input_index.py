@@ -370,7 +370,7 @@ def _iterate_direct_segments(dataset: Dataset) -> Iterator[Segment]:
         schema = dataset.get_schema(index)
         if index in staged_indices or not file.size:
             continue
-        if schema.format != "parquet":
+        if schema.is_text:
             yield TextFile(index, file.size)
             continue
         start = end = 0

@@ -51,6 +51,13 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """The row count of each row group of a Parquet file that is not compressed as a whole."""
     header_signature: HeaderSignature | None = None
     """None if a repeated header cannot be recognized."""
+    column_names: tuple[str, ...] = ()
+    """The columns of delimited text. Empty in what release 0.1.0 stored."""
+
+    @property
+    def is_text(self) -> bool:
+        """Whether the file has lines, which are located by byte offset instead of row index."""
+        return self.format != "parquet"
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:
@@ -109,6 +116,12 @@ def list_source_names(config: DataConfig, has_label: bool) -> list[str]:
     return list(dict.fromkeys(names))
 
 
+def parse_partitions(file_name: str) -> dict[str, str]:
+    """Return the values of directories such as `site=a.com` by key. A missing value is ""."""
+    pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
+    return {unquote(key): "" if value == _HIVE_NULL else unquote(value) for key, value in pairs}
+
+
 def resolve_sources(
     names: Sequence[str],
     selected_names: Sequence[str],
@@ -120,8 +133,7 @@ def resolve_sources(
 
     A string is the value of all rows: that of a partition directory, or "" for a missing value.
     """
-    pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
-    partitions = {unquote(key): unquote(value) for key, value in pairs}
+    partitions = parse_partitions(file_name)
     finder = ColumnFinder(names, file_name)
     sources: dict[str, ColumnPath | str] = {}
     for name in selected_names:
@@ -129,7 +141,7 @@ def resolve_sources(
         if path is not None and path.field_name is None:
             sources[name] = path
         elif name in partitions:
-            sources[name] = "" if partitions[name] == _HIVE_NULL else partitions[name]
+            sources[name] = partitions[name]
         elif path is not None and has_structs:
             sources[name] = path
         elif name in config.optional_columns:
@@ -152,14 +164,18 @@ def resolve_sources(
 def match_columns(
     names: Sequence[str], config: DataConfig, file_name: str, has_label: bool
 ) -> tuple[Source | None, tuple[Source, ...]]:
-    """Return the sources of the label and of the fields, in text with the columns `names`."""
-    selected_names = [config.label] * has_label + config.list_field_names()
+    """Return the sources of the label and of the stored fields, in text with the columns `names`.
+
+    Raises `InvalidInputError` if any column that the job reads is absent.
+    """
+    selected_names = list_source_names(config, has_label)
     resolved = resolve_sources(names, selected_names, config, file_name, has_structs=False)
-    sources = [
-        source if isinstance(source, str) else source.column_index
-        for source in map(resolved.__getitem__, selected_names)
-    ]
-    return (sources[0] if has_label else None), tuple(sources[has_label:])
+    sources = {
+        name: source if isinstance(source, str) else source.column_index
+        for name, source in resolved.items()
+    }
+    fields = tuple(sources[name] for name in config.list_field_names() if name in sources)
+    return (sources.get(config.label, "") if has_label else None), fields
 
 
 def fold_name(name: str) -> str:

@@ -11,7 +11,8 @@ from scatterfit.data.files.compression import iterate_blocks
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import Schema
-from scatterfit.data.text.parser import TextParser, count_line_feeds
+from scatterfit.data.text.factory import create_parser
+from scatterfit.data.text.parser import count_line_feeds
 
 
 class TextPosition(msgspec.Struct, frozen=True):
@@ -41,7 +42,7 @@ class StreamParser:
         self._config = config
         self._max_skipped_count = max_skipped_count
         self._header_size = schema.header_size
-        self._parser = TextParser(schema, columns)
+        self._parser = create_parser(name, schema, config, columns)
 
     def parse_block(self, block: bytes, is_final: bool = False) -> RowBatch:
         """Return the rows that `block` completes. If `is_final`, return all remaining rows."""
@@ -85,7 +86,7 @@ def iterate_stored_batches(
 ) -> Iterator[RowBatch]:
     """Yield the rows of a file in any format. `rows` selects a range of a Parquet file."""
     name = reader.file.name
-    if schema.format != "parquet":
+    if schema.is_text:
         parser = StreamParser(name, schema, config, columns, max_skipped_count)
         return parser.parse_blocks(iterate_blocks(reader.open_stream(), name))
     from scatterfit.data.arrow import parquet

@@ -19,9 +19,11 @@ def compile_other_kernels() -> None:
     from scatterfit.config.data import DataConfig
     from scatterfit.data.arrow.tables import TableConverter
     from scatterfit.data.text.boundaries import find_row_start
+    from scatterfit.data.text.delimited import DelimitedDecoder
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
+    DelimitedDecoder(create_criteo_schema(2), []).decode_text(b"\n", 1, is_final=True)
     batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)

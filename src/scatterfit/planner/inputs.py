@@ -144,7 +144,7 @@ def _count_blocking_gets(dataset: Dataset, row_group_bytes: int) -> float:
 
 def _estimate_row_seconds(dataset: Dataset, schema: Schema) -> float:
     seconds = schema.is_compressed * DECOMPRESSION_SECONDS_PER_BYTE * dataset.row_size
-    if schema.format == "parquet":
+    if not schema.is_text:
         return seconds + PARQUET_SECONDS_PER_FIELD * dataset.summary.field_count
     byte_seconds = CRITEO_SECONDS_PER_BYTE if schema.format == "criteo" else CSV_SECONDS_PER_BYTE
     return seconds + dataset.row_size * byte_seconds

@@ -98,7 +98,7 @@ def _iterate_files_with_rows(dataset: Dataset) -> Iterator[InputFile]:
     """Files without rows are often equal, and so are tiny ones."""
     for index, file in enumerate(dataset.files):
         schema = dataset.get_schema(index)
-        if schema.format == "parquet":
+        if not schema.is_text:
             has_rows = sum(schema.row_group_sizes) >= MIN_EVIDENCE_ROW_COUNT
         else:
             has_rows = file.size > schema.header_size + HEADER_READ_SIZE

@@ -23,6 +23,7 @@ from scatterfit.data.files.compression import decompress_prefix, iterate_blocks
 from scatterfit.data.files.reading import create_reader, map_ahead
 from scatterfit.data.inspection.copies import RowSample, create_row_sample
 from scatterfit.data.inspection.detection import read_schema
+from scatterfit.data.inspection.json_keys import check_stored_keys
 from scatterfit.data.inspection.samples import (
     MAX_RUN_COUNT,
     RUN_ROW_COUNT,
@@ -114,6 +115,8 @@ class Inspection:
         self._readers = list(map_files(lambda f: create_reader(f, storage, prefetch_size), files))
         map_readers = map if self._may_be_small else map_ahead
         self.schemas = list(map_readers(lambda reader: read_schema(reader, config), self._readers))
+        pairs = zip(self._readers, self.schemas, strict=True)
+        check_stored_keys([reader for reader, schema in pairs if schema.format == "jsonl"], config)
         self._lock = threading.Lock()
         self._text_size = 0
         self._sampled_file_indices: set[int] = set()
@@ -225,7 +228,7 @@ class Inspection:
         """Return the last location that can be sampled. A model depends most on its last rows."""
         index = max(index for index, file in enumerate(self.files) if file.size)
         schema = self.schemas[index]
-        if schema.format == "parquet" and not schema.is_compressed:
+        if not schema.is_text and not schema.is_compressed:
             return _Location(index, max(0, sum(schema.row_group_sizes) - SAMPLE_ROW_COUNT))
         start = self._locate_sample(index, self.files[index].size - 1, is_aligned=False)
         return _Location(index, start)
@@ -282,7 +285,7 @@ class Inspection:
         median positive rate of the scanned ones that begin with the same label.
         """
         schemas = {location: self.schemas[location.file_index] for location in heads}
-        units = [key for key, s in schemas.items() if s.is_compressed or s.format == "parquet"]
+        units = [key for key, s in schemas.items() if s.is_compressed or not s.is_text]
         chosen = [units[index] for index in select_evenly(len(units), SCANNED_UNIT_COUNT)]
         max_row_count = math.inf if is_label_sorted else MAX_SCANNED_ROW_COUNT
 
@@ -332,7 +335,7 @@ class Inspection:
     def _correct_row_count(self, total: Counts) -> Counts:
         """Scale `total` to the row count of the Parquet footers, if all files have one."""
         is_declared = all(
-            (schema.format == "parquet" and not schema.is_compressed) or not reader.file.size
+            (not schema.is_text and not schema.is_compressed) or not reader.file.size
             for reader, schema in zip(self._readers, self.schemas, strict=True)
         )
         if is_declared and total.row_count:
@@ -354,7 +357,7 @@ class Inspection:
                 self._add_text_size(batch.row_count * self.columns.record_size)
                 yield batch
 
-        if schema.format == "parquet":
+        if not schema.is_text:
             return list(iterate_counted_batches())
         return list(self._create_parser(index).parse_blocks(iterate_counted_blocks()))
 
@@ -371,7 +374,7 @@ class Inspection:
         """
         size = self._readers[index].file.size
         schema = self.schemas[index]
-        if schema.format == "parquet":
+        if not schema.is_text:
             row_offsets = [0, *accumulate(schema.row_group_sizes)]
             return row_offsets[bisect_right(row_offsets, row_offsets[-1] * offset // size) - 1]
         if schema.is_compressed:
@@ -386,7 +389,7 @@ class Inspection:
         reader = self._readers[index]
         schema = self.schemas[index]
         file = reader.file
-        if schema.format == "parquet":
+        if not schema.is_text:
             rows = slice(start, None if schema.is_compressed else start + SAMPLE_ROW_COUNT)
             batches = list(self._iterate_rows(index, rows))
             counts = _count_rows(batches)

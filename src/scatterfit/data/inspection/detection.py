@@ -1,24 +1,31 @@
 """Derives the schema of a file from its first bytes."""
 
-import codecs
-import csv
 import io
+import json
 import re
-from collections.abc import Iterator
-from typing import NamedTuple
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.data.files.compression import decompress_prefix, detect_compression, iterate_blocks
 from scatterfit.data.files.reading import FileReader
+from scatterfit.data.inspection.headers import (
+    Header,
+    apply_column_names,
+    select_header,
+    split_first_row,
+)
+from scatterfit.data.inspection.other_formats import check_format
+from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     HEADER_READ_SIZE,
     MAX_COLUMN_COUNT,
     MAX_ROW_SIZE,
     Schema,
     create_criteo_schema,
-    fold_name,
+    format_names,
+    list_source_names,
     match_columns,
 )
 from scatterfit.data.text.repeated_headers import compute_header_signature
@@ -28,13 +35,9 @@ _PREFIX_SIZES = (HEADER_READ_SIZE, 256 << 10, 4 << 20)
 _PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]")
 """PARE means an encrypted footer. A text file may start with either, but continues with printable
 characters, unlike the Thrift header of a page or the 32-bit length of an encrypted one."""
+_JSON_OBJECT = re.compile(rb'\s*\{\s*["}]')
+_NUMBER = re.compile(r"-?[0-9.]+")
 _BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?[\r\n]*")
-
-
-class _Header(NamedTuple):
-    delimiter: str
-    names: list[str]
-    size: int
 
 
 def read_schema(reader: FileReader, config: DataConfig) -> Schema:
@@ -51,7 +54,7 @@ def read_schema(reader: FileReader, config: DataConfig) -> Schema:
     schema = detect_schema(text, file.name, config, is_prediction=False)
     if detect_compression(prefix):
         return replace(schema, is_compressed=True)
-    if schema.format == "parquet":
+    if not schema.is_text:
         from scatterfit.data.arrow.parquet import read_row_group_sizes
 
         return replace(schema, row_group_sizes=read_row_group_sizes(reader, config))
@@ -64,29 +67,50 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     For prediction, `config.format` does not restrict the format, and no label is needed.
     """
     declared_format = None if is_prediction else config.format
-    field_count = sum(config.get_field_counts())
     if _PARQUET_MAGIC.match(text):
         if declared_format not in (None, "parquet"):
             raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
         return Schema("parquet")
-    if text.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\0" in text[:2]:
-        raise InvalidInputError(f"{name}: the file is UTF-16 or binary; save it as UTF-8 text")
+    check_format(text, name)
     start = _skip_blank_lines(text)
     first_line = text[start : start + MAX_ROW_SIZE + 1].partition(b"\n")[0]
+    # The columns of JSON lines are those of the job, of which the label is the first.
+    json_schema = Schema("jsonl", label=None if is_prediction else 0)
     if not first_line:
-        return create_criteo_schema(field_count)
+        # Without rows, any format fits. Criteo text has only the plain columns.
+        return (
+            _create_headerless_schema(config, True)
+            if config.has_only_plain_columns
+            else json_schema
+        )
     if declared_format == "parquet":
         raise InvalidInputError(f"{name}: not a Parquet file, but data.format is 'parquet'")
     if b"\r" in first_line.rstrip(b"\r") and b"\n" not in text[start:].rstrip(b"\n"):
         raise InvalidInputError(f"{name}: lines end with CR alone; save the file with LF or CRLF")
+    if declared_format == "jsonl" or _is_json_lines(text[start : start + 2 * MAX_ROW_SIZE]):
+        if declared_format not in (None, "jsonl"):
+            raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
+        _check_line_breaks(first_line, name)
+        return json_schema
     if len(first_line) > MAX_ROW_SIZE:
-        raise InvalidInputError(
-            f"{name}: line 1: the row is longer than the limit of {MAX_ROW_SIZE} bytes"
-        )
+        raise InvalidInputError(f"{name}: line 1: {OverlongRowError(0)}")
+    candidates = split_first_row(text, start, config, is_prediction)
+    if config.column_names:
+        header = apply_column_names(candidates, name, config, is_prediction)
+        return _create_delimited_schema(header, name, config, is_prediction)
+    return _detect_header(candidates, first_line, name, config, is_prediction)
+
+
+def _detect_header(
+    candidates: list[Header], first_line: bytes, name: str, config: DataConfig, is_prediction: bool
+) -> Schema:
+    """Return the schema of delimited text that has a header or the Criteo layout."""
+    declared_format = None if is_prediction else config.format
+    field_count = len(_list_criteo_fields(config))
     has_label = not is_prediction or first_line.count(b"\t") + 1 != field_count
     if declared_format == "criteo":
-        return create_criteo_schema(field_count, has_label)
-    header, matched_count = _select_header(text, start, config)
+        return _create_headerless_schema(config, has_label)
+    header, matched_count = select_header(candidates, list_source_names(config, has_label=False))
     is_criteo_allowed = not config.has_column_names or (
         is_prediction
         and (config.format == "criteo" or config.get_field_counts() == CRITEO_FIELD_COUNTS)
@@ -96,22 +120,73 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
         b"\t" in first_line or len(header.names) == 1
     )
     if declared_format is None and is_criteo_allowed and is_headerless:
-        return create_criteo_schema(field_count, has_label)
+        return _create_headerless_schema(config, has_label)
+    try:
+        return _create_delimited_schema(header, name, config, is_prediction)
+    except InvalidInputError:
+        if matched_count or not any(map(_NUMBER.fullmatch, header.names)):
+            raise
+        raise InvalidInputError(
+            f"{name}: line 1 has the values {format_names(header.names)} instead of column names; "
+            "for text without a header, set data.column_names"
+        ) from None
+
+
+def _list_criteo_fields(config: DataConfig) -> list[str]:
+    return [name for name in config.list_field_names() if name not in config.derived]
+
+
+def _create_headerless_schema(config: DataConfig, has_label: bool) -> Schema:
+    """Return the schema of the Criteo layout."""
+    names = _list_criteo_fields(config)
+    schema = create_criteo_schema(len(names), has_label)
+    return replace(schema, column_names=(*[config.label] * has_label, *names))
+
+
+def _create_delimited_schema(
+    header: Header, name: str, config: DataConfig, is_prediction: bool
+) -> Schema:
     if len(header.names) > MAX_COLUMN_COUNT:
         raise InvalidInputError(
             f"{name}: {len(header.names)} columns are more than the limit of {MAX_COLUMN_COUNT}"
         )
     label, fields = match_columns(header.names, config, name, has_label=not is_prediction)
+    is_criteo = config.format == "criteo" and not header.size
     return Schema(
         "tsv" if header.delimiter == "\t" else "csv",
         delimiter=header.delimiter,
-        quoting=config.quoting,
+        quoting="none" if is_criteo else config.quoting,
         header_size=header.size,
         column_count=len(header.names),
+        # A schema is stored as JSON, which cannot hold invalid UTF-8.
+        column_names=tuple(key.encode(errors="replace").decode() for key in header.names),
         label=label,
         fields=fields,
         header_signature=compute_header_signature(header.names),
     )
+
+
+def _is_json_lines(text: bytes) -> bool:
+    """The first value of delimited text can be a JSON object too, but a delimiter follows it."""
+    return bool(_JSON_OBJECT.match(text)) and not _skip_json_value(text).startswith(
+        tuple(",\t;|\x01")
+    )
+
+
+def _check_line_breaks(first_line: bytes, name: str) -> None:
+    if _skip_json_value(first_line).lstrip().startswith("{"):
+        raise InvalidInputError(
+            f"{name}: concatenated JSON objects without line breaks are not supported; write one "
+            "object per line (in Amazon Data Firehose, enable the new line delimiter)"
+        )
+
+
+def _skip_json_value(text: bytes) -> str:
+    """Return what follows the JSON value at the start of `text`, or nothing if it has none."""
+    decoded = text.decode(errors="replace").lstrip()
+    with suppress(ValueError, RecursionError):
+        return decoded[json.JSONDecoder().raw_decode(decoded)[1] :]
+    return ""
 
 
 def _skip_blank_lines(text: bytes) -> int:
@@ -124,33 +199,3 @@ def _has_first_row(text: bytes) -> bool:
     line, line_feed, _ = text[_skip_blank_lines(text) :].partition(b"\n")
     is_complete = bool(line_feed) and line.count(b'"') % 2 == 0
     return is_complete or len(text) > 2 * MAX_ROW_SIZE or bool(_PARQUET_MAGIC.match(text))
-
-
-def _select_header(text: bytes, start: int, config: DataConfig) -> tuple[_Header, int]:
-    """Return the first row split by the delimiter that gives most field names, and their count."""
-    field_names = set(map(fold_name, config.list_field_names()))
-    headers = []
-    for delimiter in "\t,;|" if config.format == "tsv" else ",\t;|":
-        header = _parse_header(text, start, delimiter, config)
-        matched_count = len(field_names.intersection(map(fold_name, header.names)))
-        if matched_count == len(field_names):
-            return header, matched_count
-        headers.append((header, matched_count))
-    return max(headers, key=lambda pair: (pair[1], len(pair[0].names)))
-
-
-def _parse_header(text: bytes, start: int, delimiter: str, config: DataConfig) -> _Header:
-    stream = io.BytesIO(text[start : start + MAX_ROW_SIZE + 1])
-
-    def iterate_lines() -> Iterator[str]:
-        for line in stream:
-            yield line.decode(errors="surrogateescape").replace("\r", "")
-
-    rows = csv.reader(
-        iterate_lines(),
-        delimiter=delimiter,
-        quoting=csv.QUOTE_NONE if config.quoting == "none" else csv.QUOTE_MINIMAL,
-        escapechar="\\" if config.quoting == "backslash" else None,
-        skipinitialspace=True,
-    )
-    return _Header(delimiter, next(rows), start + stream.tell())

@@ -195,7 +195,7 @@ class _UnitParser:
             lambda file: create_reader(file, self._storage, MAX_PREFETCH_SIZE), files
         )
         for unit, reader in zip(units, readers, strict=True):
-            is_table = self._dataset.get_schema(unit.file_index).format == "parquet"
+            is_table = not self._dataset.get_schema(unit.file_index).is_text
             parse_unit = self._parse_table if is_table else self._parse_text
             for batch, next_cursor in parse_unit(unit, reader, cursor):
                 if batch.skipped_row_count:

@@ -8,7 +8,8 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema
-from scatterfit.data.text.parser import TERMINATOR, TextParser, view_bytes
+from scatterfit.data.text.factory import create_parser
+from scatterfit.data.text.parser import TERMINATOR, create_tokenizer, view_bytes
 from scatterfit.data.text.text_kernels import PADDING_SIZE
 from scatterfit.errors import InvalidInputError
 
@@ -33,12 +34,12 @@ def read_text_range(
     This is one read, unless the last row extends about `OVERLAP_SIZE` bytes past `end` or the
     quotes before `start` are ambiguous.
     """
-    parser = TextParser(schema, columns)
+    parser = create_parser(file.name, schema, config, columns)
     start = max(start, schema.header_size)
     if start >= end:
         return parser.parse_text(b"", 0, is_final=False)[0]
-    if parser.dialect.has_quotes:
-        text, first = _read_quoted_text(file, schema, parser, start, end, storage)
+    if schema.quoting != "none":
+        text, first = _read_quoted_text(file, schema, start, end, storage)
     else:
         text, first = _read_lines(file, schema, start, end, storage)
     try:
@@ -70,11 +71,12 @@ def _read_lines(
 
 
 def _read_quoted_text(
-    file: InputFile, schema: Schema, parser: TextParser, start: int, end: int, storage: FileSource
+    file: InputFile, schema: Schema, start: int, end: int, storage: FileSource
 ) -> tuple[Buffer, int]:
     """Like `_read_lines`, where a line feed may be inside quotes."""
     from scatterfit.data.text.boundaries import AMBIGUOUS, find_row_start
 
+    tokenizer = create_tokenizer(schema)
     lookbehind_size = LOOKBEHIND_SIZE
     while lookbehind_size <= MAX_LOOKBEHIND_SIZE:
         read_start = max(start - lookbehind_size, schema.header_size)
@@ -83,7 +85,7 @@ def _read_quoted_text(
         offset = start - read_start
         window = view_bytes(b"".join((text[: offset + _ROW_OVERLAP_SIZE], TERMINATOR)))
         is_row_start = read_start == schema.header_size
-        first = find_row_start(window, offset, is_row_start, parser.dialect, parser.workspace)
+        first = find_row_start(window, offset, is_row_start, tokenizer.dialect, tokenizer.workspace)
         if first != AMBIGUOUS:
             return text[first:], read_start + first
         lookbehind_size *= 8

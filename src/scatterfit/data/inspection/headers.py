@@ -1,0 +1,84 @@
+"""Finds the delimiter and the column names of delimited text."""
+
+import csv
+import io
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.schema import MAX_ROW_SIZE, fold_name
+from scatterfit.errors import InvalidInputError
+
+
+class Header(NamedTuple):
+    """The first row of a file, split by one delimiter."""
+
+    delimiter: str
+    names: list[str]
+    size: int
+    """The offset of the next row. 0 if the names are not from the file."""
+
+
+def split_first_row(
+    text: bytes, start: int, config: DataConfig, is_prediction: bool
+) -> list[Header]:
+    """Return the row at `start` as each possible delimiter splits it, the likeliest first."""
+    delimiters = "\t,;|\x01" if config.format == "tsv" else ",\t;|\x01"
+    if config.delimiter:
+        # A model scores files in any format.
+        delimiters = config.delimiter + delimiters.replace(config.delimiter, "") * is_prediction
+    return [_parse_header(text, start, delimiter, config) for delimiter in delimiters]
+
+
+def select_header(candidates: Sequence[Header], names: Sequence[str]) -> tuple[Header, int]:
+    """Return the candidate that has most of `names`, and their count."""
+    expected_names = set(map(fold_name, names))
+    headers = []
+    for header in candidates:
+        matched_count = len(expected_names.intersection(map(fold_name, header.names)))
+        if matched_count == len(expected_names):
+            return header, matched_count
+        headers.append((header, matched_count))
+    return max(headers, key=lambda pair: (pair[1], len(pair[0].names)))
+
+
+def apply_column_names(
+    candidates: Sequence[Header], name: str, config: DataConfig, is_prediction: bool
+) -> Header:
+    """Return the columns that `config.column_names` declares, unless the file has a header.
+
+    For prediction, the label's column may be absent.
+    """
+    names = list(config.column_names)
+    # Names such as 0 and 1 are also values, so they are no evidence of a header.
+    header, matched_count = select_header(candidates, [key for key in names if not key.isdigit()])
+    if 2 * matched_count > min(len(names), len(header.names)):
+        return header
+    unlabeled_names = [key for key in names if fold_name(key) != fold_name(config.label)]
+    for layout in [names, unlabeled_names] if is_prediction else [names]:
+        delimiters = [row.delimiter for row in candidates if len(row.names) == len(layout)]
+        if len(delimiters) > 1 and len(layout) > 1 and config.delimiter not in delimiters:
+            raise InvalidInputError(
+                f"{name}: both {delimiters[0]!r} and {delimiters[1]!r} split line 1 into "
+                f"{len(layout)} columns; set data.delimiter"
+            )
+        if delimiters:
+            return Header(delimiters[0], layout, 0)
+    return Header(header.delimiter, names, 0)  # The parser reports the malformed row.
+
+
+def _parse_header(text: bytes, start: int, delimiter: str, config: DataConfig) -> Header:
+    stream = io.BytesIO(text[start : start + MAX_ROW_SIZE + 1])
+
+    def iterate_lines() -> Iterator[str]:
+        for line in stream:
+            yield line.decode(errors="surrogateescape").replace("\r", "")
+
+    rows = csv.reader(
+        iterate_lines(),
+        delimiter=delimiter,
+        quoting=csv.QUOTE_NONE if config.quoting == "none" else csv.QUOTE_MINIMAL,
+        escapechar="\\" if config.quoting == "backslash" else None,
+        skipinitialspace=True,
+    )
+    return Header(delimiter, next(rows), start + stream.tell())

@@ -1,0 +1,62 @@
+"""Decodes columns of delimited text to Arrow strings."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
+from scatterfit.data.schema import MAX_ROW_SIZE, Schema
+from scatterfit.data.text.decoding import DecodedRows, create_table
+from scatterfit.data.text.parser import (
+    TERMINATOR,
+    create_tokenizer,
+    estimate_row_count,
+    view_bytes,
+)
+from scatterfit.data.text.text_kernels import PADDING_SIZE, ROW_TOO_LONG
+from scatterfit.data.text.token_kernels import extract_columns
+
+
+class DelimitedDecoder:
+    """The `Decoder` of Criteo, CSV and TSV files. Used by one thread at a time."""
+
+    def __init__(self, schema: Schema, names: Sequence[str]) -> None:
+        self._names = list(names)
+        self._column_count = schema.column_count
+        self._tokenizer = create_tokenizer(schema, tuple(map(schema.column_names.index, names)))
+
+    def decode_text(self, text: Buffer, stop: int, is_final: bool) -> DecodedRows:
+        """See `Decoder`."""
+        # The kernel stops before the last rows of a file unless padding follows them.
+        is_padded = is_final and len(text) <= stop + MAX_ROW_SIZE + PADDING_SIZE
+        view = view_bytes(b"".join((text, TERMINATOR)) if is_padded else text)
+        tokenizer = self._tokenizer
+        capacity = estimate_row_count(view[:stop], self._column_count)
+        offsets = np.empty((len(self._names), capacity + 1), np.int64)
+        row_offsets = np.empty(capacity, np.int64)
+        data, row_count, size, failures = extract_columns(
+            view, stop, is_padded, tokenizer.dialect, tokenizer.workspace, offsets, row_offsets
+        )
+        errors = [
+            OverlongRowError(offset)
+            if status == ROW_TOO_LONG
+            else MalformedRowError(offset, tokenizer.describe_error(status, detail))
+            for offset, status, detail in failures
+        ]
+        arrays = _create_arrays(offsets[:, : row_count + 1], data)
+        table = create_table(dict(zip(self._names, arrays, strict=True)), row_count)
+        return DecodedRows(table, row_offsets[:row_count], errors, size)
+
+
+def _create_arrays(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> list[pa.Array]:
+    """Wrap the output of `extract_columns` without copying it or validating its UTF-8."""
+    row_count = offsets.shape[1] - 1
+    bitmaps = np.packbits(offsets[:, 1:] != offsets[:, :-1], axis=1, bitorder="little")
+    columns = np.split(data, np.cumsum(offsets[:, -1] + 8))
+    return [
+        pa.Array.from_buffers(pa.large_string(), row_count, list(map(pa.py_buffer, buffers)))
+        for buffers in zip(bitmaps, offsets, columns, strict=False)
+    ]

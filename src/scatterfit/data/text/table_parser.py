@@ -1,0 +1,71 @@
+"""Parses text through Arrow, for JSON lines and for jobs that need more than plain columns."""
+
+from bisect import bisect_left
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.tables import TableConverter
+from scatterfit.data.batches import collect_batches, select_rows
+from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
+from scatterfit.data.schema import Schema, list_source_names, parse_partitions
+from scatterfit.data.text.decoding import DecodedRows, Decoder
+from scatterfit.data.text.delimited import DelimitedDecoder
+from scatterfit.data.text.json_lines import JsonDecoder
+
+BATCH_TEXT_SIZE = 2 << 20
+"""The bytes that are decoded at a time. It bounds the memory of the decoded columns."""
+
+
+class TableParser:
+    """A `Parser` that hashes with `TableConverter`. Used by one thread at a time."""
+
+    def __init__(self, name: str, schema: Schema, config: DataConfig, columns: Columns) -> None:
+        has_label = schema.label is not None
+        is_json = schema.format == "jsonl"
+        names = list_source_names(config, has_label) if is_json else schema.column_names
+        self._columns = columns
+        self._converter = TableConverter(names, name, config, columns, has_label)
+        self._decoder: Decoder = (
+            JsonDecoder(self._converter.column_names, parse_partitions(name))
+            if is_json
+            else DelimitedDecoder(schema, self._converter.column_names)
+        )
+
+    def parse_text(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
+    ) -> tuple[RowBatch, int]:
+        """See `Parser`."""
+        view = memoryview(text)
+        batches: list[RowBatch] = []
+        offset = 0
+        while offset < min(stop, len(view)):
+            size = min(BATCH_TEXT_SIZE, stop - offset)
+            rows = self._decoder.decode_text(view[offset:], size, is_final)
+            if not rows.size and not rows.errors:
+                break
+            try:
+                batches.append(self._convert_rows(rows, max_skipped_count))
+            except MalformedRowError as error:
+                raise MalformedRowError(offset + error.offset, str(error)) from None
+            max_skipped_count -= batches[-1].skipped_row_count
+            offset += rows.size
+        return collect_batches(batches, self._columns), offset
+
+    def _convert_rows(self, rows: DecodedRows, max_skipped_count: int) -> RowBatch:
+        """Hash `rows`. The offset of a `MalformedRowError` is in their text."""
+        errors = rows.errors
+        skipped_count = min(len(errors), max_skipped_count)
+        if skipped_count and isinstance(errors[skipped_count - 1], OverlongRowError):
+            skipped_count -= 1
+        table = rows.table
+        if skipped_count < len(errors):
+            # An earlier row may have an invalid value, and the error names the first.
+            table = table.slice(0, bisect_left(rows.row_offsets, errors[skipped_count].offset))
+        try:
+            batch = self._converter.convert_batch(table, max_skipped_count - skipped_count)
+        except MalformedRowError as error:
+            raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
+        if skipped_count < len(errors):
+            raise errors[skipped_count]
+        return select_rows(batch, slice(None), batch.skipped_row_count + skipped_count)
