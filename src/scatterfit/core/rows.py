@@ -92,8 +92,9 @@ class Columns(NamedTuple):
 
     @property
     def record_size(self) -> int:
-        """The bytes of a parsed row, in memory and in a staged part."""
-        return 4 * (1 + self.field_count + self.value_count)
+        """The bytes of a parsed row, in memory and in a staged part, without its list values."""
+        other_count = self.has_weights + self.list_count + self.segment_count
+        return 4 * (1 + self.field_count + self.value_count + other_count)
 
 
 @dataclass(frozen=True)
@@ -127,6 +128,11 @@ class RowBatch:
     def row_count(self) -> int:
         """The number of rows, without the skipped ones."""
         return len(self.labels)
+
+    @property
+    def list_value_count(self) -> int:
+        """The number of values in all lists."""
+        return 0 if self.list_hashes is None else len(self.list_hashes)
 
     def mark_divergence_check(self) -> "RowBatch":
         """Return these rows for the check. Training has already counted their skipped rows."""

@@ -1,10 +1,13 @@
 """Every operation that handles all columns of a `RowBatch`. A new column is added to each.
 
-A record, in which staged parts store a row, is the label (float32), the hashes (uint32) and any
-numeric values (float32), little-endian. Its size is `Columns.record_size`.
+A record, in which staged parts store a row, is the label (float32), the hashes (uint32), and then
+whichever the job has of the numeric values (float32), the weight (float32), the list lengths
+(int32) and the segment hashes (uint32), little-endian. Its size is `Columns.record_size`. The
+values of the lists are stored separately.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -24,7 +27,7 @@ _ROW_ARRAY_NAMES = (
     "segment_hashes",
     "segment_indices",
 )
-"""The arrays of a batch whose first axis is the row."""
+"""The arrays of a batch whose first axis is the row, in the order of a record."""
 
 
 def build_batch(
@@ -39,7 +42,23 @@ def build_batch(
 
 def create_empty_batch(columns: Columns) -> RowBatch:
     """Return a batch without rows."""
-    return decode_records([np.empty((0, columns.record_size // 4), np.uint32)], columns)
+    batch = decode_records([np.empty((0, columns.record_size // 4), np.uint32)], columns)
+    return replace(batch, list_hashes=np.empty(0, np.uint32)) if columns.list_count else batch
+
+
+def get_batch_size(batch: RowBatch, columns: Columns) -> int:
+    """Return the bytes of the records and of the list values of `batch`."""
+    return batch.row_count * columns.record_size + 4 * batch.list_value_count
+
+
+def compute_field_hashes(batch: RowBatch) -> NDArray[np.uint32]:
+    """Return `hashes` with a further column for each list field: the sum of the list's hashes."""
+    if batch.list_lengths is None or batch.list_hashes is None:
+        return batch.hashes
+    totals = np.zeros(len(batch.list_hashes) + 1, np.uint32)
+    np.cumsum(batch.list_hashes, out=totals[1:], dtype=np.uint32)
+    ends = np.cumsum(batch.list_lengths).reshape(batch.list_lengths.shape)
+    return np.column_stack((batch.hashes, totals[ends] - totals[ends - batch.list_lengths]))
 
 
 def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0) -> RowBatch:
@@ -66,10 +85,11 @@ def compute_list_offsets(batch: RowBatch) -> NDArray[np.int64]:
 
 
 def _select_list_values(batch: RowBatch, rows: RowSelection) -> slice | NDArray[np.int64]:
-    offsets = compute_list_offsets(batch)
+    assert batch.list_lengths is not None
     if isinstance(rows, slice) and rows.step is None:
-        start, stop, _ = rows.indices(batch.row_count)
-        return slice(offsets[start], offsets[stop])
+        start = int(batch.list_lengths[: rows.start or 0].sum())
+        return slice(start, start + int(batch.list_lengths[rows].sum()))
+    offsets = compute_list_offsets(batch)
     starts = offsets[:-1][rows]
     counts = offsets[1:][rows] - starts
     shifts = np.repeat(starts - (np.cumsum(counts) - counts), counts)
@@ -96,21 +116,32 @@ def collect_batches(batches: Sequence[RowBatch], columns: Columns) -> RowBatch:
 
 def encode_records(batch: RowBatch) -> NDArray[np.uint32]:
     """Return one record per row."""
-    values = () if batch.numeric_values is None else (batch.numeric_values.view(np.uint32),)
-    return np.column_stack((batch.labels.view(np.uint32), batch.hashes, *values))
-
-
-def get_record_labels(records: NDArray[np.uint32]) -> NDArray[np.float32]:
-    """Return a view of the label of each record."""
-    return records[:, 0].view(np.float32)
+    arrays = (getattr(batch, name) for name in _ROW_ARRAY_NAMES)
+    return np.column_stack([array.view(np.uint32) for array in arrays if array is not None])
 
 
 def decode_records(blocks: Sequence[NDArray[np.uint32]], columns: Columns) -> RowBatch:
-    """Return the rows of one or more blocks of records, with one copy of each value."""
-    hash_end = 1 + columns.field_count
-    return build_batch(
+    """Return the rows of one or more blocks of records, without `list_hashes`.
+
+    Each value is copied once. A record may be followed by further words, which are ignored.
+    """
+    start = 0
+
+    def take_words(count: int, dtype: type[np.generic]) -> NDArray[Any]:
+        nonlocal start
+        start += count
+        return np.concatenate([records[:, start - count : start] for records in blocks]).view(dtype)
+
+    batch = build_batch(
         columns,
-        np.concatenate([get_record_labels(records) for records in blocks]),
-        np.concatenate([records[:, 1:hash_end] for records in blocks]),
-        np.concatenate([records[:, hash_end:] for records in blocks]).view(np.float32),
+        take_words(1, np.float32).ravel(),
+        take_words(columns.field_count, np.uint32),
+        take_words(columns.value_count, np.float32),
+    )
+    segment_count = columns.segment_count
+    return replace(
+        batch,
+        weights=take_words(1, np.float32).ravel() if columns.has_weights else None,
+        list_lengths=take_words(columns.list_count, np.int32) if columns.list_count else None,
+        segment_hashes=take_words(segment_count, np.uint32) if segment_count else None,
     )

@@ -40,6 +40,7 @@ def sample_same_rows(
     rows_per_byte = row_count / sum(file.size for file in all_files)
     parsed_row_count = sum(min(file.size * rows_per_byte, MAX_PARSED_ROW_COUNT) for file in files)
     record_size = max(get_columns(*features).record_size for features in feature_sets)
+    record_size += dataset.parsed_row_size - dataset.columns.record_size  # The list values.
     stride = 1 + int(parsed_row_count * record_size / MAX_SAMPLE_SIZE)
 
     def parse_file(file: InputFile, source: FileSource) -> list[RowBatch]:

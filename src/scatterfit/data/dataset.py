@@ -1,5 +1,6 @@
 """The frozen description of an input. Importing this module loads neither NumPy nor Numba."""
 
+import math
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
@@ -55,6 +56,11 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
         return get_columns(self.config, self.options)
 
     @property
+    def parsed_row_size(self) -> int:
+        """The mean bytes of a parsed row with its list values."""
+        return self.columns.record_size + math.ceil(4 * self.summary.mean_list_value_count)
+
+    @property
     def format(self) -> str:
         """The format of the largest file."""
         return self.get_schema(max(range(len(self.files)), key=lambda i: self.files[i].size)).format
@@ -67,7 +73,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_resident(self) -> bool:
         """Whether single rows are shuffled in memory. Blocks would be too small to download."""
-        size = self.summary.row_count * self.columns.record_size
+        size = self.summary.row_count * self.parsed_row_size
         return self.order.shuffles_blocks and self.is_exact and size <= MAX_RESIDENT_SIZE
 
     def get_schema(self, file_index: int) -> Schema:

@@ -178,7 +178,7 @@ def list_chunks(input_index: InputIndex, start: Fraction, end: Fraction) -> Sequ
     if input_index.dataset.is_resident:
         row_count = input_index.dataset.summary.row_count
         rows = (math.ceil(start * row_count), math.ceil(end * row_count))
-        chunks = _split_units(0, *rows, input_index.dataset.columns.record_size)
+        chunks = _split_units(0, *rows, input_index.dataset.parsed_row_size)
         return [ResidentRows(chunk.start, chunk.end, chunk.size) for chunk in chunks]
     start_offset = start * input_index.offsets[-1]
     end_offset = end * input_index.offsets[-1]
@@ -285,7 +285,7 @@ def _iterate_windows(
     """Split offsets within one period into equal windows. Each has its share of every stream."""
     dataset = input_index.dataset
     row_count = (end_offset - start_offset) / dataset.row_size
-    window_count = math.ceil(row_count * dataset.columns.record_size / WINDOW_SIZE)
+    window_count = math.ceil(row_count * dataset.parsed_row_size / WINDOW_SIZE)
     period_size = streams[-1].end - streams[0].start
     step = (end_offset - start_offset) / window_count
     for index in range(window_count):
@@ -365,7 +365,7 @@ def _iterate_part_segments(parts: Sequence[StagedPart]) -> Iterator[PartRows]:
 
 def _iterate_direct_segments(dataset: Dataset) -> Iterator[Segment]:
     staged_indices = set(dataset.staged_file_indices)
-    max_row_count = CHUNK_SIZE // dataset.columns.record_size
+    max_row_count = CHUNK_SIZE // dataset.parsed_row_size
     for index, file in enumerate(dataset.files):
         schema = dataset.get_schema(index)
         if index in staged_indices or not file.size:
@@ -397,7 +397,10 @@ def _list_consecutive_chunks(
         text_size = read_size = 1
         if not isinstance(segment, TextFile):
             text_size = input_index.dataset.row_size
-            read_size = input_index.dataset.columns.record_size
+            read_size = input_index.dataset.parsed_row_size
+        elif input_index.dataset.summary.list_count:
+            # A cross of lists can be far larger than its text, and sizes bound the prefetched rows.
+            read_size = max(1, input_index.dataset.parsed_row_size // input_index.dataset.row_size)
         first = math.ceil(max(start_offset - segment_start, Fraction(0)) / text_size)
         last = math.ceil((min(end_offset, Fraction(segment_end)) - segment_start) / text_size)
         if not isinstance(segment, RowGroups):

@@ -14,10 +14,12 @@ def compile_kernels() -> None:
 
 def compile_other_kernels() -> None:
     """Compile the kernels of the other formats, which a worker loads when it first needs them."""
+    import numpy as np
     import pyarrow as pa
 
     from scatterfit.config.data import DataConfig
     from scatterfit.data.arrow.tables import TableConverter
+    from scatterfit.data.features import lists
     from scatterfit.data.text.boundaries import find_row_start
     from scatterfit.data.text.delimited import DelimitedDecoder
 
@@ -28,3 +30,6 @@ def compile_other_kernels() -> None:
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)
     list(converter.convert_batches([batch], 0, 0))
+    members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
+    lists.cross_hashes(0, [members[0].hashes])
+    lists.interleave_lists([lists.cross_lists(0, members)])

@@ -90,7 +90,7 @@ def profile_inputs(
 
 def profile_dataset(dataset: Dataset) -> DatasetProfile:
     row_count = dataset.summary.row_count
-    record_size = dataset.columns.record_size
+    record_size = dataset.parsed_row_size
     total_size = sum(f.size for f in dataset.files)
     staged_indices = {*dataset.staged_file_indices}
     parse_seconds = staging_seconds = 0.0
@@ -108,11 +108,13 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     staged_size = sum(dataset.files[index].size for index in staged_indices)
     part_bytes = row_count * record_size * staged_size / total_size
     segment_count = sum(_count_segments(schema, record_size) for schema in direct_schemas)
+    # The list values of a staged part take a read of their own.
+    block_read_count = 1 + bool(staged_indices and dataset.summary.list_count)
     return DatasetProfile(
         row_count=row_count,
         record_size=record_size,
         segment_count=segment_count
-        + count_blocks(dataset) * (1 + dataset.order.interleaves_labels),
+        + count_blocks(dataset) * (1 + dataset.order.interleaves_labels) * block_read_count,
         resident_bytes=dataset.is_resident * row_count * record_size,
         row_group_fraction=sum(size**2 for size in group_sizes) / row_count**2,
         has_parquet_files=any(schema.format == "parquet" for schema in dataset.schemas),
@@ -139,12 +141,12 @@ def _count_blocking_gets(dataset: Dataset, row_group_bytes: int) -> float:
     from scatterfit.data.arrow.parquet import MAX_SPAN_SIZE
 
     span_count = row_group_bytes / MAX_SPAN_SIZE
-    return dataset.summary.field_count * (1 + span_count) if span_count > 1 else span_count
+    return dataset.summary.total_field_count * (1 + span_count) if span_count > 1 else span_count
 
 
 def _estimate_row_seconds(dataset: Dataset, schema: Schema) -> float:
     seconds = schema.is_compressed * DECOMPRESSION_SECONDS_PER_BYTE * dataset.row_size
     if not schema.is_text:
-        return seconds + PARQUET_SECONDS_PER_FIELD * dataset.summary.field_count
+        return seconds + PARQUET_SECONDS_PER_FIELD * dataset.summary.mean_value_count
     byte_seconds = CRITEO_SECONDS_PER_BYTE if schema.format == "criteo" else CSV_SECONDS_PER_BYTE
     return seconds + dataset.row_size * byte_seconds

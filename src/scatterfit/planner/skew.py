@@ -10,6 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileSource
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.reading import create_reader
 from scatterfit.data.stream import iterate_stored_batches
@@ -48,7 +50,7 @@ class Skew:
 def assume_skew(dataset: Dataset) -> Skew:
     """Return the skew of Criteo-like logs with the columns of `dataset`. Reads no row."""
     numeric_count = dataset.summary.numeric_count
-    count = dataset.summary.field_count - numeric_count
+    count = dataset.summary.mean_value_count - numeric_count
     fields = (
         FieldSkew(19_000, 16_000, 0.3 * count),
         FieldSkew(3_000, 1_600, 0.4 * count),
@@ -61,24 +63,36 @@ def measure_skew(dataset: Dataset, storage: FileSource) -> Skew:
     """Count the values in the first rows of the largest files. Malformed rows are ignored."""
     batches = []
     row_count = 0
-    for hashes in _iterate_hashes(dataset, storage):
-        batches.append(hashes[: SAMPLE_ROW_COUNT - row_count])
-        row_count += len(batches[-1])
+    for batch in _iterate_batches(dataset, storage):
+        batches.append(select_rows(batch, slice(0, SAMPLE_ROW_COUNT - row_count)))
+        row_count += batches[-1].row_count
         if row_count == SAMPLE_ROW_COUNT:
             break
     if not row_count:
         return assume_skew(dataset)
-    counts = (np.unique(column, return_counts=True)[1] for column in np.concatenate(batches).T)
-    return Skew(row_count, tuple(FieldSkew(len(c), int(np.sum(c == 1))) for c in counts))
+    sample = concatenate_batches(batches)
+    fields = [_count_values(column, row_count) for column in sample.hashes.T]
+    if sample.list_lengths is not None and sample.list_hashes is not None:
+        indices = np.arange(sample.list_lengths.shape[1])
+        owners = np.repeat(np.tile(indices, row_count), sample.list_lengths.ravel())
+        lists = (sample.list_hashes[owners == index] for index in indices)
+        fields += (_count_values(hashes, row_count) for hashes in lists if len(hashes))
+    return Skew(row_count, tuple(fields))
 
 
-def _iterate_hashes(dataset: Dataset, storage: FileSource) -> Iterator[NDArray[np.uint32]]:
+def _count_values(hashes: NDArray[np.uint32], row_count: int) -> FieldSkew:
+    """A list with n values per row counts as n fields that divide its distinct values."""
+    counts = np.unique(hashes, return_counts=True)[1]
+    field_count = len(hashes) / row_count
+    return FieldSkew(len(counts) / field_count, int(np.sum(counts == 1)) / field_count, field_count)
+
+
+def _iterate_batches(dataset: Dataset, storage: FileSource) -> Iterator[RowBatch]:
     indices = [index for index, file in enumerate(dataset.files) if file.size]
     indices.sort(key=lambda index: -dataset.files[index].size)
     for index in indices[:MAX_SAMPLED_FILE_COUNT]:
         reader = create_reader(dataset.files[index], storage, 0)
         schema = dataset.get_schema(index)
-        for batch in iterate_stored_batches(
+        yield from iterate_stored_batches(
             reader, schema, dataset.config, dataset.columns, sys.maxsize, slice(0, SAMPLE_ROW_COUNT)
-        ):
-            yield batch.hashes
+        )

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import compute_field_hashes
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.schema import HEADER_READ_SIZE
@@ -41,9 +42,10 @@ def create_row_sample(file: InputFile, batches: Sequence[RowBatch]) -> RowSample
     """Hash the label and the features of each row, which do not depend on the file's format."""
     fingerprints = [np.empty(0, np.uint64)]
     for batch in batches:
-        multipliers = _create_multipliers(1 + batch.hashes.shape[1])
+        hashes = compute_field_hashes(batch)
+        multipliers = _create_multipliers(1 + hashes.shape[1])
         label_terms = batch.labels.view(np.uint32) * multipliers[:1]
-        fingerprints.append(label_terms + np.einsum("ij,j->i", batch.hashes, multipliers[1:]))
+        fingerprints.append(label_terms + np.einsum("ij,j->i", hashes, multipliers[1:]))
     return RowSample(file.name, np.concatenate(fingerprints))
 
 

@@ -7,8 +7,7 @@ from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import accumulate
 from random import Random
-from statistics import median_low
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,7 +17,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.batches import collect_batches
+from scatterfit.data.batches import collect_batches, get_batch_size
 from scatterfit.data.files.compression import decompress_prefix, iterate_blocks
 from scatterfit.data.files.reading import create_reader, map_ahead
 from scatterfit.data.inspection.copies import RowSample, create_row_sample
@@ -34,6 +33,7 @@ from scatterfit.data.inspection.samples import (
     sample_whole_input,
     select_evenly,
 )
+from scatterfit.data.inspection.weights import WeightProfile, profile_weights
 from scatterfit.data.schema import fold_name
 from scatterfit.data.stream import StreamParser, iterate_stored_batches
 from scatterfit.data.text.ranges import read_text_range
@@ -59,9 +59,17 @@ class Counts(NamedTuple):
 
     row_count: int = 0
     label_sum: float = 0.0
+    """Weighted."""
     text_size: int = 0
     """For Parquet, the size of the parsed rows."""
     skipped_row_count: int = 0
+    weight_sum: float = 0.0
+    list_value_count: float = 0.0
+
+    @property
+    def positive_rate(self) -> float:
+        """The weighted mean label."""
+        return self.label_sum / (self.weight_sum or 1)
 
 
 class _Location(NamedTuple):
@@ -79,7 +87,7 @@ class _Sample(NamedTuple):
 
     @property
     def positive_rate(self) -> float:
-        return self.counts.label_sum / max(self.counts.row_count, 1)
+        return self.counts.positive_rate
 
 
 class _SizeLimitError(Exception):
@@ -106,6 +114,7 @@ class Inspection:
         """The rows that `count_small_input` or `estimate_large_input` has seen."""
         self.row_samples: dict[_Location, RowSample] = {}
         """The fingerprints of each file of a small input, or of each sample of a large one."""
+        self._weighted_labels: dict[_Location, list[NDArray[np.float32]]] = {}
         self._storage = storage
         self._size_limit = size_limit
         self._offsets = [0, *accumulate(file.size for file in files)]
@@ -211,7 +220,17 @@ class Inspection:
             return np.empty(0, np.float32)
         return collect_batches(self._read_sample_rows(tail)[0], self.columns).labels
 
+    def profile_weights(self) -> WeightProfile:
+        """Return the profile of the weights of all rows that were sampled."""
+        pairs = [pair for _, pairs in sorted(self._weighted_labels.items()) for pair in pairs]
+        return profile_weights(*np.concatenate(pairs, axis=1)) if pairs else WeightProfile()
+
     def _record_rows(self, location: _Location, batches: Sequence[RowBatch]) -> None:
+        self._weighted_labels[location] = [
+            np.stack((batch.labels, batch.weights))
+            for batch in batches
+            if batch.weights is not None
+        ]
         self.row_samples[location] = create_row_sample(self.files[location.file_index], batches)
         if self._numeric_values is not None:
             arrays = (batch.numeric_values for batch in batches)
@@ -296,13 +315,14 @@ class Inspection:
         samples = dict(heads)
         for location in units if is_label_sorted else ():
             head = heads[location]
-            rates = [
-                scan.positive_rate
+            similar = [
+                scan.counts
                 for key, scan in scans.items()
                 if heads[key].positive_rate == head.positive_rate
             ]
-            if rates:
-                samples[location] = _set_positive_rate(head, median_low(rates))
+            if similar:
+                similar.sort(key=lambda counts: counts.positive_rate)
+                samples[location] = _adopt_means(head, similar[(len(similar) - 1) // 2])
         return samples | scans
 
     def _scan_unit(self, location: _Location, head: _Sample, max_row_count: float) -> _Sample:
@@ -323,7 +343,7 @@ class Inspection:
         runs = reservoir.list_runs(index, first, self._get_position(index, end))
         labels = np.concatenate([head.labels, *(run.labels for run in runs), last_labels])
         scan = head._replace(labels=labels, runs=runs)
-        return _set_positive_rate(scan, counts.label_sum / max(counts.row_count, 1))
+        return _adopt_means(scan, counts)
 
     def _get_position(self, index: int, start: int | None) -> float:
         """Return the position in the input of a location's `start`, or of the file's end."""
@@ -354,7 +374,7 @@ class Inspection:
 
         def iterate_counted_batches() -> Iterator[RowBatch]:
             for batch in self._iterate_rows(index, slice(None)):
-                self._add_text_size(batch.row_count * self.columns.record_size)
+                self._add_text_size(get_batch_size(batch, self.columns))
                 yield batch
 
         if not schema.is_text:
@@ -396,7 +416,8 @@ class Inspection:
             read_count = counts.row_count + counts.skipped_row_count
             total_count = sum(schema.row_group_sizes)
             stored_size = file.size * (read_count / total_count if total_count else 1)
-            return batches, counts.row_count * self.columns.record_size, stored_size
+            size = sum(get_batch_size(batch, self.columns) for batch in batches)
+            return batches, size, stored_size
         end = min(start + SAMPLE_SIZE, file.size)
         if schema.is_compressed:
             prefix = reader.read_range(0, end)
@@ -439,16 +460,35 @@ def _join_samples(samples: Collection[_Sample]) -> Samples:
     return Samples(np.concatenate([sample.labels for sample in samples]), runs)
 
 
-def _set_positive_rate(sample: _Sample, rate: float) -> _Sample:
-    return sample._replace(counts=sample.counts._replace(label_sum=rate * sample.counts.row_count))
+def _adopt_means(sample: _Sample, counts: Counts) -> _Sample:
+    """Return `sample` with the mean label, weight and list length of `counts`."""
+    row_count = sample.counts.row_count
+    divisor = max(counts.row_count, 1)
+    return sample._replace(
+        counts=sample.counts._replace(
+            label_sum=counts.label_sum / divisor * row_count,
+            weight_sum=counts.weight_sum / divisor * row_count,
+            list_value_count=counts.list_value_count / divisor * row_count,
+        )
+    )
 
 
 def _count_rows(batches: Iterable[RowBatch]) -> Counts:
-    return _add_counts(
-        [
-            Counts(batch.row_count, math.fsum(batch.labels.tolist()), 0, batch.skipped_row_count)
-            for batch in batches
-        ]
+    return _add_counts(list(map(_count_batch, batches)))
+
+
+def _count_batch(batch: RowBatch) -> Counts:
+    labels: NDArray[np.floating[Any]] = batch.labels
+    weight_sum = float(batch.row_count)
+    if batch.weights is not None:
+        labels = labels.astype(np.float64) * batch.weights
+        weight_sum = math.fsum(batch.weights.tolist())
+    return Counts(
+        row_count=batch.row_count,
+        label_sum=math.fsum(labels.tolist()),
+        skipped_row_count=batch.skipped_row_count,
+        weight_sum=weight_sum,
+        list_value_count=batch.list_value_count,
     )
 
 
@@ -457,7 +497,13 @@ def _add_counts(counts: Sequence[Counts]) -> Counts:
 
 
 def _scale_counts(counts: Counts, factor: float) -> Counts:
-    """Scale the row count and the text size, and keep the mean label."""
+    """Scale the row count and the text size, and keep the means."""
     row_count = round(counts.row_count * factor)
-    label_sum = counts.label_sum * row_count / max(counts.row_count, 1)
-    return Counts(row_count, label_sum, round(counts.text_size * factor), counts.skipped_row_count)
+    divisor = max(counts.row_count, 1)
+    return counts._replace(
+        row_count=row_count,
+        label_sum=counts.label_sum * row_count / divisor,
+        text_size=round(counts.text_size * factor),
+        weight_sum=counts.weight_sum * row_count / divisor,
+        list_value_count=counts.list_value_count * row_count / divisor,
+    )

@@ -74,9 +74,11 @@ def inspect_files(
     if not counts.row_count:
         raise create_empty_input_error(files)
     observe_samples(sample for _, sample in sorted(inspection.row_samples.items()))
+    mean_list_value_count = counts.list_value_count / counts.row_count
+    parsed_row_size = columns.record_size + 4 * mean_list_value_count
 
     def is_staged(schema: Schema) -> bool:
-        row_group_size = max(schema.row_group_sizes, default=0) * columns.record_size
+        row_group_size = max(schema.row_group_sizes, default=0) * parsed_row_size
         max_size = 0 if choice.order.is_mixed else MAX_DIRECT_ROW_GROUP_SIZE
         is_sequential = schema.is_compressed or row_group_size > max_size
         return inspection.is_exact or is_sequential or choice.order.interleaves_labels
@@ -92,8 +94,11 @@ def inspect_files(
             field_count=columns.field_count,
             numeric_count=columns.numeric_count,
             row_count=counts.row_count,
-            positive_rate=counts.label_sum / counts.row_count,
+            positive_rate=counts.positive_rate,
             list_count=columns.list_count,
+            mean_list_value_count=mean_list_value_count,
+            mean_weight=counts.weight_sum / counts.row_count,
+            **inspection.profile_weights()._asdict(),
         ),
         staged_file_indices=tuple(
             index for index, schema in enumerate(schemas) if files[index].size and is_staged(schema)

@@ -239,10 +239,15 @@ def _append_labels(inspection: Inspection, runs: Sequence[Run]) -> Sequence[Run]
 
 def _list_column_names(inspection: Inspection) -> list[str]:
     label_names = [inspection.config.label] * inspection.columns.options.has_real_labels
-    return inspection.config.list_field_names() + label_names
+    return [field.name for field in inspection.columns.features.fields] + label_names
 
 
 def _find_time_fields(inspection: Inspection) -> Mask:
-    names = inspection.config.list_field_names()
-    is_time = [_TIME_COLUMN.fullmatch(name.strip()) is not None for name in names]
+    """A cross, a struct field or a derived column counts as time if one of its parts does."""
+    is_time = []
+    for field in inspection.columns.features.fields:
+        names = list(field.members or [field.name])
+        expressions = " ".join(inspection.config.derived.get(name, "") for name in names)
+        names += re.findall(r"\w+", expressions)
+        is_time.append(any(_TIME_COLUMN.fullmatch(name.split(".")[-1].strip()) for name in names))
     return np.array(is_time + [False] * inspection.columns.options.has_real_labels)

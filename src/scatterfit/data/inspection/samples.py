@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import compute_field_hashes, select_rows
 
 RUN_ROW_COUNT = 128
 MAX_RUN_COUNT = 128
@@ -22,6 +23,7 @@ class Run(NamedTuple):
     """From 0 to 1 in the input. The runs of one short sample have the same position."""
     labels: NDArray[np.float32]
     hashes: NDArray[np.uint32]
+    """A column for each field of the feature spec, including the lists."""
 
 
 class Samples(NamedTuple):
@@ -90,7 +92,8 @@ def select_evenly(item_count: int, max_count: int) -> list[int]:
 
 
 def _copy_run(batch: RowBatch, rows: slice, file_index: int, position: float) -> Run:
-    return Run(file_index, position, batch.labels[rows].copy(), batch.hashes[rows].copy())
+    run = select_rows(batch, rows)
+    return Run(file_index, position, run.labels.copy(), compute_field_hashes(run).copy())
 
 
 def _space_runs(row_count: int, max_count: int) -> list[slice]:

@@ -11,16 +11,16 @@ import xxhash
 from scatterfit.core.input_files import InputStorage, StagedPart, StagedShard
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import (
+    concatenate_batches,
     create_empty_batch,
-    encode_records,
-    get_record_labels,
+    get_batch_size,
+    select_rows,
 )
 from scatterfit.data.dataset import Dataset, StagingUnit
 from scatterfit.data.files.compression import MAGIC_SIZE, detect_compression, iterate_blocks
 from scatterfit.data.files.reading import FileReader, create_reader, map_ahead
 from scatterfit.data.files.rereading import RecordingSource, retry_damaged_reads
 from scatterfit.data.malformed_rows import check_skipped_row_count
-from scatterfit.data.row_order import RowOrder
 from scatterfit.data.staging.checkpoints import (
     Checkpoint,
     Cursor,
@@ -102,22 +102,21 @@ def _iterate_checkpoints(
     )
 
     def store_part(pending: _PendingPart) -> tuple[StagedPart, int, Cursor]:
-        records = np.concatenate([encode_records(batch) for batch in pending.batches])
+        rows = concatenate_batches(pending.batches)
         separated_count = 0
         if order.interleaves_labels:
-            is_positive = get_record_labels(records) > 0
-            records = np.concatenate([records[~is_positive], records[is_positive]])
+            is_positive = rows.labels > 0
+            rows = select_rows(rows, np.argsort(is_positive, kind="stable"))
             separated_count = int(is_positive.sum())
-        name = write_part(records, storage) if len(records) else ""
+        name = write_part(rows, storage) if rows.row_count else ""
         part_skipped_count = sum(batch.skipped_row_count for batch in pending.batches)
         return (
-            StagedPart(name, len(records), pending.file_index, separated_count),
+            StagedPart(name, rows.row_count, pending.file_index, separated_count),
             part_skipped_count,
             pending.cursor,
         )
 
-    max_row_count = min(PART_SIZE, size_limit) // dataset.columns.record_size
-    pending_parts = _collect_parts(batches, units, max_row_count, order)
+    pending_parts = _collect_parts(batches, units, min(PART_SIZE, size_limit), dataset)
     for part, part_skipped_count, cursor in map_ahead(
         store_part, pending_parts, UPLOAD_CONCURRENCY
     ):
@@ -148,30 +147,31 @@ def _assign_units(dataset: Dataset, shard_index: int, shard_count: int) -> list[
 def _collect_parts(
     batches: Iterable[tuple[RowBatch, Cursor]],
     units: Sequence[StagingUnit],
-    max_row_count: int,
-    order: RowOrder,
+    max_size: int,
+    dataset: Dataset,
 ) -> Iterator[_PendingPart]:
     """End a part when it is full, at the end of a period, and before a gap in the staged files."""
     first_file_indices: list[int] = []
-    period_starts = set(order.period_starts)
+    period_starts = set(dataset.order.period_starts)
+    columns = dataset.columns
     for index, unit in enumerate(units):
         is_consecutive = index > 0 and units[index - 1].file_index + 1 == unit.file_index
         is_consecutive &= unit.file_index not in period_starts
         first_file_indices.append(first_file_indices[-1] if is_consecutive else unit.file_index)
     pending: list[RowBatch] = []
-    row_count = 0
+    size = 0
     for batch, cursor in batches:
         pending.append(batch)
-        row_count += batch.row_count
+        size += get_batch_size(batch, columns)
         is_unit_end = cursor == Cursor(cursor.unit_index)
         file_index = first_file_indices[cursor.unit_index - is_unit_end]
         is_sequence_end = first_file_indices[cursor.unit_index : cursor.unit_index + 1] != [
             file_index
         ]
-        if row_count >= max_row_count or is_sequence_end:
+        if size + columns.record_size > max_size or is_sequence_end:
             yield _PendingPart(pending, file_index, cursor)
             pending = []
-            row_count = 0
+            size = 0
 
 
 class _UnitParser:
