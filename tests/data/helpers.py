@@ -52,12 +52,13 @@ def make_line(label=b"1", number=b"7", token=b"68fd1e64"):
 
 
 def generate_lines(row_count, seed=0):
+    """Return rows without leading zeros, which have the same hashes in every feature version."""
     rng = random.Random(seed)
     return [
         b"\t".join(
             [b"%d" % (rng.random() < 0.25)]
             + [rng.choice([b"", b"%d" % rng.randint(-3, 5000)]) for _ in range(13)]
-            + [rng.choice([b"", b"%08x" % rng.getrandbits(32)]) for _ in range(26)]
+            + [rng.choice([b"", b"%x" % (rng.getrandbits(32) | 1 << 28)]) for _ in range(26)]
         )
         for _ in range(row_count)
     ]

@@ -125,15 +125,19 @@ def test_documented_scorer_reproduces_predict(directory, model_type, tmp_path):
 
 
 def test_documented_vectors_match_the_specification_and_the_parser():
+    from scatterfit.config.features import FeatureSpec
     from scatterfit.core.rows import Columns
     from scatterfit.data.text.criteo import parse_lines
 
+    features = FeatureSpec(fields=Columns(39, 13).features.fields)
+    columns = Columns(39, 13, declared_features=features)
     specification = {}
     exec(read_python_block("reference/feature-hashing.md", "Specification"), specification)
     page = (DOCS / "reference/feature-hashing.md").read_text()
     vectors = re.findall(r"^\| (\d+) \| (?:`(.*)`|\(empty\)) \| `(0x\w+)` \|", page, re.MULTILINE)
     assert len(vectors) > 10
     for index, text, expected in ((int(i), text, int(h, 16)) for i, text, h in vectors):
-        assert specification["hash_field"](index, text, index < 13) == expected
+        field = {"kind": "numeric" if index < 13 else "categorical", "hash_key": index}
+        assert specification["hash_field"](field, text) == expected
         line = "\t" * index + text + "\t" * (38 - index)
-        assert parse_lines(line.encode(), Columns(39, 13), False).hashes[0, index] == expected
+        assert parse_lines(line.encode(), columns, False).hashes[0, index] == expected

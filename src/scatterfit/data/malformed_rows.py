@@ -38,6 +38,11 @@ def describe_invalid_label(value: object, columns: Columns) -> str:
     return f"invalid label {value!r}, expected {expected}"
 
 
+def describe_invalid_text(value: bytes, location: str) -> str:
+    """Return the cause of an error about a categorical value that is not UTF-8."""
+    return f"invalid UTF-8 {value!r:.60} in {location}; convert the file to UTF-8"
+
+
 def create_row_error(position: str, cause: object, config: DataConfig) -> InvalidInputError:
     """Return the error for the malformed row that ends the job."""
     limit = config.max_skipped_row_count

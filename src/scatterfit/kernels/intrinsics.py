@@ -55,6 +55,16 @@ store_word = _define_store(_WORD)
 """`store_byte(address, value)` writes 1 byte, and `store_word(address, value)` writes 8."""
 
 
+@intrinsic(prefer_literal=True)
+def allocate_stack(_typing_context, size):
+    """Return the address of a constant number of bytes, valid until the calling kernel returns."""
+
+    def generate_code(_context, builder, _signature, _arguments):
+        return builder.ptrtoint(cgutils.alloca_once(builder, _BYTE, size.literal_value), _WORD)
+
+    return types.int64(size), generate_code
+
+
 def emit_prefetch(builder: ir.IRBuilder, pointer: ir.Value) -> None:
     """Emit a prefetch of the byte at `pointer`."""
     function_type = ir.FunctionType(ir.VoidType(), [pointer.type] + [cgutils.int32_t] * 3)

@@ -5,29 +5,41 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.data.features import column_kernels
+from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 
 _PADDING = np.zeros(8, np.uint8)
-STRING_TYPES = {
-    *(pa.string(), pa.large_string(), pa.string_view()),
-    *(pa.binary(), pa.large_binary(), pa.binary_view()),
-}
+_BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
+STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *_BINARY_TYPES}
+_PLAIN_EXTENSION_NAMES = {"arrow.uuid", "arrow.json", "arrow.bool8"}
+_UNIT_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+
+Validity = NDArray[np.bool_] | None
+"""Whether each value is valid. None means that all are."""
 
 
 class ColumnTypeError(Exception):
     """A column cannot have the role that the job gives it."""
 
 
-def convert_numbers(array: pa.Array) -> tuple[NDArray[np.float64], NDArray[np.bool_] | None]:
-    """Return the values, NaN where missing, and for strings whether each is a valid number."""
+def convert_numbers(
+    array: pa.Array, version: int = FEATURE_VERSION
+) -> tuple[NDArray[np.float64], Validity]:
+    """Return the values, NaN where missing, and for strings whether each is a valid number.
+
+    From feature version 2, a date, an instant, a time of day or a duration is its seconds.
+    """
+    array = _get_storage(array)
     kind = array.type
     if pa.types.is_dictionary(kind):
         entries, indices = _split_dictionary(array)
-        numbers, is_valid = convert_numbers(entries)
-        numbers = np.append(numbers, np.nan)[indices]
-        return numbers, None if is_valid is None else np.append(is_valid, True)[indices]
+        numbers, is_valid = convert_numbers(entries, version)
+        return np.append(numbers, np.nan)[indices], _expand_validity(is_valid, indices)
     if kind in STRING_TYPES or pa.types.is_decimal(kind):
-        return column_kernels.parse_strings(*_get_strings(array))
+        return column_kernels.parse_strings(*_get_strings(array), version > 1)
+    if version > 1 and _is_time_type(kind):
+        return _convert_seconds(array), None
     is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind)
     if not (is_number or pa.types.is_boolean(kind) or pa.types.is_null(kind)):
         raise ColumnTypeError(f"has type {kind}, expected a number, a boolean or a string")
@@ -35,57 +47,111 @@ def convert_numbers(array: pa.Array) -> tuple[NDArray[np.float64], NDArray[np.bo
     return np.require(values, requirements="W"), None  # One compiled signature per kernel.
 
 
-def hash_categories(field_index: int, array: pa.Array) -> NDArray[np.uint32]:
-    """Return the hashes that the values have as text."""
+def hash_categories(
+    hash_key: int, array: pa.Array, version: int = FEATURE_VERSION
+) -> tuple[NDArray[np.uint32], Validity]:
+    """Return the hashes that the values have as text, and whether each is valid UTF-8."""
+    array = _get_storage(array)
     kind = array.type
-    if isinstance(kind, pa.BaseExtensionType):
-        raise ColumnTypeError(f"has the extension type {kind}; cast it to a string")
     if pa.types.is_nested(kind):
         raise ColumnTypeError(f"has the nested type {kind}, expected one value per row")
     if pa.types.is_dictionary(kind):
         entries, indices = _split_dictionary(array)
-        missing_hash = np.uint32(_hash_missing(field_index))
-        return np.append(hash_categories(field_index, entries), missing_hash).take(indices)
-    if pa.types.is_integer(kind):
-        integers = (array.fill_null(0) if array.null_count else array).to_numpy()
-        hashes = _hash_integers(field_index, integers.astype(np.int64), kind != pa.uint64())
-    elif pa.types.is_floating(kind):
-        return _hash_floats(field_index, array)
-    else:
-        return column_kernels.hash_strings(field_index, *_get_strings(array))
+        hashes, is_valid = hash_categories(hash_key, entries, version)
+        hashes = np.append(hashes, np.uint32(_hash_missing(hash_key))).take(indices)
+        return hashes, _expand_validity(is_valid, indices)
+    if pa.types.is_floating(kind):
+        return _hash_floats(hash_key, array, version), None
+    if version > 1 and pa.types.is_boolean(kind):
+        array = array.cast(pa.int8())
+    if not pa.types.is_integer(array.type):
+        return _hash_text(hash_key, array, version)
+    integers = (array.fill_null(0) if array.null_count else array).to_numpy()
+    hashes = _hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
     if array.null_count:
-        hashes[array.is_null().to_numpy(zero_copy_only=False)] = _hash_missing(field_index)
-    return hashes
+        hashes[array.is_null().to_numpy(zero_copy_only=False)] = _hash_missing(hash_key)
+    return hashes, None
 
 
-def _hash_floats(field_index: int, array: pa.Array) -> NDArray[np.uint32]:
+def get_value_bytes(array: pa.Array, index: int) -> bytes:
+    """Return one value of a string array, which need not be valid UTF-8."""
+    return bytes(_get_storage(array)[index : index + 1].cast(pa.large_binary())[0].as_py())
+
+
+def _get_storage(array: pa.Array) -> pa.Array:
+    """Return a logical type of Parquet, such as UUID, as the plain array that stores it."""
+    kind = array.type
+    if not isinstance(kind, pa.BaseExtensionType):
+        return array
+    if kind.extension_name not in _PLAIN_EXTENSION_NAMES:
+        raise ColumnTypeError(f"has the extension type {kind}; cast it to a string")
+    return array.storage
+
+
+def _is_time_type(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_temporal(kind) and not pa.types.is_interval(kind))
+
+
+def _convert_seconds(array: pa.Array) -> NDArray[np.float64]:
+    """Return the seconds since 1970-01-01 in UTC or since midnight, rounded as for text."""
+    if pa.types.is_date(array.type):
+        array = array.cast(pa.timestamp("ms"))
+    counts = array.view(pa.int32() if array.type.bit_width == 32 else pa.int64())
+    units_per_second = 10 ** _UNIT_DIGIT_COUNTS[array.type.unit]
+    seconds, fractions = np.divmod(counts.fill_null(0).to_numpy(), units_per_second)
+    is_missing = array.is_null().to_numpy(zero_copy_only=False)
+    return np.where(is_missing, np.nan, seconds + fractions / units_per_second)
+
+
+def _hash_text(hash_key: int, array: pa.Array, version: int) -> tuple[NDArray[np.uint32], Validity]:
+    kind = array.type
+    if version == 1:
+        return column_kernels.hash_strings(hash_key, *_get_strings(array)), None
+    if pa.types.is_timestamp(kind):
+        array = array.view(pa.timestamp(kind.unit)).cast(pa.string())  # The stored value is UTC.
+    elif pa.types.is_duration(kind):
+        exponent = f"e-{_UNIT_DIGIT_COUNTS[kind.unit]}"
+        array = pc.binary_join_element_wise(array.view(pa.int64()).cast(pa.string()), exponent, "")
+    is_binary = kind in _BINARY_TYPES or (
+        pa.types.is_fixed_size_binary(kind) and not pa.types.is_decimal(kind)
+    )
+    hashes = column_kernels.hash_canonical_strings(hash_key, *_get_strings(array), is_binary)
+    is_valid = None if hashes.max(initial=0) < INVALID_TEXT else hashes != INVALID_TEXT
+    return hashes.astype(np.uint32), is_valid
+
+
+def _hash_floats(hash_key: int, array: pa.Array, version: int) -> NDArray[np.uint32]:
     """Hash whole numbers as integers: pandas stores an integer column with nulls as floats."""
     values = array.to_numpy(zero_copy_only=False)
-    if (np.abs(values) > 2.0 ** (np.finfo(values.dtype).nmant + 1)).any():
+    # From version 2 the limit itself is refused, because the next integer is rounded to it.
+    if (np.abs(values) > 2 ** (np.finfo(values.dtype).nmant + 1) - (version > 1)).any():
         raise ColumnTypeError(
             f"has type {array.type} and values too large to be exact identifiers; "
             "store it as integers or strings"
         )
     is_missing = np.isnan(values)
     integers = np.where(is_missing, 0, values).astype(np.int64)
-    hashes = _hash_integers(field_index, integers, is_signed=True)
+    hashes = _hash_integers(hash_key, integers, is_signed=True)
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
-        strings = _get_strings(array.filter(is_fraction))
-        hashes[is_fraction] = column_kernels.hash_strings(field_index, *strings)
-    hashes[is_missing] = _hash_missing(field_index)
+        hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version)[0]
+    hashes[is_missing] = _hash_missing(hash_key)
     return hashes
 
 
 def _hash_integers(
-    field_index: int, integers: NDArray[np.int64], is_signed: bool
+    hash_key: int, integers: NDArray[np.int64], is_signed: bool
 ) -> NDArray[np.uint32]:
-    return column_kernels.hash_integers(field_index, integers, is_signed, np.zeros(32, np.uint8))
+    return column_kernels.hash_integers(hash_key, integers, is_signed, np.zeros(32, np.uint8))
 
 
-def _hash_missing(field_index: int) -> int:
+def _hash_missing(hash_key: int) -> int:
     offsets = np.zeros(2, np.int64)
-    return int(column_kernels.hash_strings(field_index, offsets, _PADDING)[0])
+    return int(column_kernels.hash_strings(hash_key, offsets, _PADDING)[0])
+
+
+def _expand_validity(is_entry_valid: Validity, indices: NDArray[np.int64]) -> Validity:
+    return None if is_entry_valid is None else np.append(is_entry_valid, True)[indices]
 
 
 def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:

@@ -17,6 +17,7 @@ from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
     convert_numbers,
+    get_value_bytes,
     hash_categories,
 )
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
@@ -30,7 +31,7 @@ from scatterfit.data.features.lists import (
     interleave_lists,
     wrap_in_lists,
 )
-from scatterfit.data.malformed_rows import describe_invalid_label
+from scatterfit.data.malformed_rows import describe_invalid_label, describe_invalid_text
 from scatterfit.data.schema import MAX_LIST_LENGTH, fold_name
 from scatterfit.errors import InvalidInputError
 
@@ -103,6 +104,7 @@ class RowHasher:
         self._arrays = arrays
         self._row_count = row_count
         self._context = context
+        self._parse_numbers = partial(convert_numbers, version=context.features.version)
         self._member_hashes: dict[str, NDArray[np.uint32]] = {}
         self.checks: list[RowCheck] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
@@ -146,7 +148,7 @@ class RowHasher:
         columns = self._context.columns
         name = self._context.config.label
         array = self._arrays[name]
-        numbers = self._convert_column(name, convert_numbers, array)[0]
+        numbers = self._convert_column(name, self._parse_numbers, array)[0]
         labels = column_kernels.convert_labels(numbers, columns.options.has_real_labels)
         self.checks.append(
             RowCheck(
@@ -167,7 +169,7 @@ class RowHasher:
         return weights
 
     def _convert_numbers(self, name: str) -> NDArray[np.float64]:
-        numbers, is_valid = self._convert_column(name, convert_numbers, self._arrays[name])
+        numbers, is_valid = self._convert_column(name, self._parse_numbers, self._arrays[name])
         if is_valid is not None:
             self._check_values(name, is_valid, "number")
         return numbers
@@ -221,18 +223,48 @@ class RowHasher:
         array = self._arrays[name]
         if is_list_type(array.type):
             offsets, elements = flatten_lists(array)
-            lists = HashLists(offsets, self._hash_values(name, hash_key, elements))
+            lists = HashLists(offsets, self._hash_values(name, hash_key, elements, offsets))
         else:
             self._convert_column(name, _check_not_serialized, array)
             lists = wrap_in_lists(self._hash_values(name, hash_key))
         return lists.remove_hash(self._hash_values(name, hash_key, pa.nulls(1, pa.string()))[0])
 
     def _hash_values(
-        self, name: str, hash_key: int, array: pa.Array | None = None
+        self,
+        name: str,
+        hash_key: int,
+        array: pa.Array | None = None,
+        offsets: NDArray[np.int64] | None = None,
     ) -> NDArray[np.uint32]:
-        """Return the categorical hashes of `array`, which defaults to the column `name`."""
+        """Return the categorical hashes of `array`, which defaults to the column `name`.
+
+        With `offsets`, `array` has the elements of the column's lists.
+        """
         array = self._arrays[name] if array is None else array
-        return self._convert_column(name, partial(hash_categories, hash_key), array)
+        convert = partial(hash_categories, hash_key, version=self._context.features.version)
+        hashes, is_valid = self._convert_column(name, convert, array)
+        if is_valid is not None:
+            self._check_text(name, array, np.flatnonzero(~is_valid), offsets)
+        return hashes
+
+    def _check_text(
+        self,
+        name: str,
+        array: pa.Array,
+        invalid_indices: NDArray[np.intp],
+        offsets: NDArray[np.int64] | None,
+    ) -> None:
+        rows = invalid_indices
+        if offsets is not None:
+            rows = np.searchsorted(offsets, invalid_indices, side="right") - 1
+        is_valid = np.ones(self._row_count, np.bool_)
+        is_valid[rows] = False
+
+        def describe_row(row: int) -> str:
+            value = get_value_bytes(array, int(invalid_indices[np.searchsorted(rows, row)]))
+            return describe_invalid_text(value, self._context.describe_column(name))
+
+        self.checks.append(RowCheck(is_valid, describe_row))
 
     def _check_values(
         self, name: str, is_valid: NDArray[np.bool_], role: str, suffix: str = ""

@@ -7,15 +7,21 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from scatterfit.data.features.canonical_kernels import (
+    hash_binary_value,
+    hash_short_value,
+    hash_value,
+    parse_value,
+)
 from scatterfit.data.features.value_kernels import (
     convert_label,
     hash_bin,
     hash_category,
     hash_number,
     hash_token,
-    parse_number,
 )
 from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.intrinsics import load_word
 
 _MINUS, _ZERO = b"-0"
 _MAX_INTEGER_SIZE = 20
@@ -44,11 +50,32 @@ def hash_numbers(field_index: int, values: NDArray[np.float64], hashes: NDArray[
 def hash_strings(
     field_index: int, offsets: NDArray[np.int64], data: NDArray[np.uint8]
 ) -> NDArray[np.uint32]:
-    """Return the hashes of a categorical field."""
+    """Return the hashes of a categorical field under the rules of feature version 1."""
     base = int(np.int64(data.ctypes.data))
     hashes = np.empty(len(offsets) - 1, np.uint32)
     for row in range(len(hashes)):
         hashes[row] = hash_category(field_index, base + offsets[row], base + offsets[row + 1])
+    return hashes
+
+
+@kernel
+def hash_canonical_strings(
+    hash_key: int, offsets: NDArray[np.int64], data: NDArray[np.uint8], is_binary: bool
+) -> NDArray[uint64]:
+    """Return the hashes of a categorical field. Unless `is_binary`, some can be `INVALID_TEXT`."""
+    base = int(np.int64(data.ctypes.data))
+    hashes = np.empty(len(offsets) - 1, uint64)
+    for row in range(len(hashes)):
+        start = base + offsets[row]
+        end = base + offsets[row + 1]
+        if end - start <= 8:
+            hashes[row], is_correct = hash_short_value(hash_key, load_word(start), end - start)
+            if is_correct:
+                continue
+        if is_binary:
+            hashes[row] = hash_binary_value(hash_key, start, end)
+        else:
+            hashes[row] = hash_value(hash_key, start, end)
     return hashes
 
 
@@ -76,14 +103,15 @@ def hash_integers(
 
 @kernel
 def parse_strings(
-    offsets: NDArray[np.int64], data: NDArray[np.uint8]
+    offsets: NDArray[np.int64], data: NDArray[np.uint8], is_canonical: bool
 ) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
     """Return the number that each string spells, and whether it is valid."""
     base = int(np.int64(data.ctypes.data))
     values = np.empty(len(offsets) - 1, np.float64)
     is_valid = np.empty(len(values), np.bool_)
     for row in range(len(values)):
-        values[row], is_valid[row] = parse_number(base + offsets[row], base + offsets[row + 1])
+        start = base + offsets[row]
+        values[row], is_valid[row] = parse_value(start, base + offsets[row + 1], is_canonical)
     return values, is_valid
 
 

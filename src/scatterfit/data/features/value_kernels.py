@@ -30,7 +30,7 @@ def truncate_word(word: uint64, size: int) -> uint64:
 
 
 @inline_kernel
-def _hash_first_word(field_index: int, size: int, word: uint64) -> uint64:
+def hash_first_word(field_index: int, size: int, word: uint64) -> uint64:
     return mix_bits(
         (uint64(field_index + 1) * SPLITMIX_INCREMENT + uint64(size) * _SIZE_MULTIPLIER) ^ word
     )
@@ -38,7 +38,7 @@ def _hash_first_word(field_index: int, size: int, word: uint64) -> uint64:
 
 @inline_kernel
 def hash_token(field_index: int, start: int, end: int) -> uint64:
-    state = _hash_first_word(field_index, end - start, truncate_word(load_word(start), end - start))
+    state = hash_first_word(field_index, end - start, truncate_word(load_word(start), end - start))
     while end - start > 8:
         start += 8
         state = mix_bits(state ^ truncate_word(load_word(start), end - start))
@@ -73,16 +73,16 @@ def _is_keyword(start: int, end: int, keyword: uint64, size: int) -> bool:
 
 
 @inline_kernel
-def _parse_sign(start: int, end: int) -> tuple[int, int]:
+def parse_sign(start: int, end: int) -> tuple[int, int]:
     """Return 1 or -1, and the address after the optional sign."""
     byte = load_byte(start) if start < end else 0
     return (-1 if byte == _MINUS else 1), start + int(byte == _MINUS) + int(byte == _PLUS)
 
 
 @inline_kernel
-def _parse_exponent(start: int, end: int) -> tuple[int, bool]:
+def parse_exponent(start: int, end: int) -> tuple[int, bool]:
     """Return (value, is valid) for a suffix such as `e-3`."""
-    sign, first_digit = _parse_sign(start + 1, end)
+    sign, first_digit = parse_sign(start + 1, end)
     is_valid = load_byte(start) | 0x20 == _LETTER_E and first_digit < end
     exponent = 0
     for address in range(first_digit, end):
@@ -95,7 +95,7 @@ def _parse_exponent(start: int, end: int) -> tuple[int, bool]:
 @inline_kernel
 def _parse_decimal(start: int, end: int) -> tuple[float, bool]:
     """Return (value, is valid) for any decimal number, `nan` or `inf`."""
-    sign, start = _parse_sign(start, end)
+    sign, start = parse_sign(start, end)
     if _is_keyword(start, end, _NAN, 3):
         return np.nan, True
     if _is_keyword(start, end, _INF, 3) or _is_keyword(start, end, _INFINITY, 8):
@@ -114,7 +114,7 @@ def _parse_decimal(start: int, end: int) -> tuple[float, bool]:
         elif byte == _POINT and not has_point:
             has_point = True
         else:
-            suffix, is_suffix_valid = _parse_exponent(address, end)
+            suffix, is_suffix_valid = parse_exponent(address, end)
             exponent += suffix
             is_valid &= is_suffix_valid
             break
@@ -127,7 +127,7 @@ def _parse_decimal(start: int, end: int) -> tuple[float, bool]:
 
 
 @inline_kernel
-def _trim_spaces(start: int, end: int) -> tuple[int, int]:
+def trim_spaces(start: int, end: int) -> tuple[int, int]:
     while start < end and load_byte(start) == _SPACE:
         start += 1
     while start < end and load_byte(end - 1) == _SPACE:
@@ -135,17 +135,25 @@ def _trim_spaces(start: int, end: int) -> tuple[int, int]:
     return start, end
 
 
+@inline_kernel
+def parse_boolean(start: int, end: int) -> tuple[float, bool]:
+    """Return (value, is valid) for `true` or `false` in any letter case."""
+    is_true = _is_keyword(start, end, _TRUE, 4)
+    return (1.0 if is_true else 0.0), is_true or _is_keyword(start, end, _FALSE, 5)
+
+
 @kernel
 def parse_number(start: int, end: int) -> tuple[float, bool]:
     """Return (value, is valid) for a number, a boolean or a missing value, which is NaN."""
-    start, end = _trim_spaces(start, end)
+    start, end = trim_spaces(start, end)
     if start == end:
         return np.nan, True
     value, is_valid = _parse_decimal(start, end)
     if is_valid:
         return value, True
-    if _is_keyword(start, end, _TRUE, 4) or _is_keyword(start, end, _FALSE, 5):
-        return (1.0 if end - start == 4 else 0.0), True
+    value, is_valid = parse_boolean(start, end)
+    if is_valid:
+        return value, True
     return np.nan, (
         _is_keyword(start, end, _NULL, 4)
         or _is_keyword(start, end, _NONE, 4)
@@ -167,7 +175,7 @@ def convert_label(value: float, is_real: bool) -> float:
 def hash_number(field_index: int, value: float) -> uint64:
     """Return the hash of a numeric field."""
     size, code = (8, _get_bucket_code(value)) if value == value else (0, uint64(0))
-    return _hash_first_word(field_index, size, code) >> uint64(32)
+    return hash_first_word(field_index, size, code) >> uint64(32)
 
 
 @inline_kernel_without_refcounts
@@ -181,7 +189,7 @@ def hash_bin(hash_key: int, boundaries: NDArray[np.float64], value: float) -> ui
         index += half * uint64(boundaries[index + half] <= rounded)
         length -= half
     index += uint64(boundaries[index] <= rounded)
-    return _hash_first_word(hash_key, 4 if value == value else 0, index) >> uint64(32)
+    return hash_first_word(hash_key, 4 if value == value else 0, index) >> uint64(32)
 
 
 @inline_kernel
@@ -201,11 +209,11 @@ def _strip_zero_fraction(start: int, end: int) -> int:
 
 @inline_kernel
 def hash_category(field_index: int, start: int, end: int) -> uint64:
-    """Return the hash of a categorical field, after normalizing its spelling."""
-    start, end = _trim_spaces(start, end)
+    """Return the hash of a categorical field under the rules of feature version 1."""
+    start, end = trim_spaces(start, end)
     if _is_keyword(start, end, _TRUE, 4) or _is_keyword(start, end, _FALSE, 5):
         keyword = _TRUE if end - start == 4 else _FALSE
-        return _hash_first_word(field_index, end - start, keyword) >> uint64(32)
+        return hash_first_word(field_index, end - start, keyword) >> uint64(32)
     return hash_token(field_index, start, _strip_zero_fraction(start, end))
 
 
@@ -214,7 +222,7 @@ def hash_short_number(field_index: int, word: uint64, size: int) -> tuple[uint64
     """Like `hash_short_category` for a numeric field, where an integer's hash is correct."""
     value, is_integer = _parse_short_integer(word, size)
     code = _get_bucket_code(value)
-    return _hash_first_word(field_index, 8 if size else 0, code) >> uint64(32), is_integer
+    return hash_first_word(field_index, 8 if size else 0, code) >> uint64(32), is_integer
 
 
 @inline_kernel
@@ -229,5 +237,5 @@ def hash_short_category(field_index: int, word: uint64, size: int) -> tuple[uint
     has_symbol = (difference - _ALL_BYTES) & ~difference & (_ALL_BYTES << uint64(7)) != 0
     lowercase = word | uint64(0x20202020)
     is_boolean = (lowercase == _TRUE) | (lowercase | uint64(0x20 << 32) == _FALSE)
-    state = _hash_first_word(field_index, size & 15, word)
+    state = hash_first_word(field_index, size & 15, word)
     return state >> uint64(32), not (has_symbol | is_boolean | (size > 8))

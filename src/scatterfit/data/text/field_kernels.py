@@ -9,6 +9,12 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from scatterfit.data.features.canonical_kernels import (
+    INVALID_TEXT,
+    hash_short_value,
+    hash_value,
+    parse_value,
+)
 from scatterfit.data.features.value_kernels import (
     convert_label,
     hash_bin,
@@ -16,13 +22,13 @@ from scatterfit.data.features.value_kernels import (
     hash_number,
     hash_short_category,
     hash_short_number,
-    parse_number,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.data.text.text_kernels import (
     BLOCK_ROW_COUNT,
     INVALID_LABEL,
     INVALID_NUMBER,
+    INVALID_UTF8,
     PADDING_SIZE,
     REPEATED_HEADER,
     STOPPED,
@@ -51,6 +57,8 @@ class Workspace(NamedTuple):
     """-1 without a label."""
     token_indices: NDArray[np.int64]
     """The token of each field."""
+    is_canonical: bool
+    """Whether values follow the rules of feature version 2."""
     hash_keys: NDArray[np.int64]
     boundaries: NDArray[np.float64]
     """The bin boundaries of all fields, one field after the other."""
@@ -157,7 +165,7 @@ def _parse_labels(workspace: Workspace, is_real: bool, labels: NDArray[np.float3
         if (end - start == 1) & (digit >> 1 == 0):
             labels[row] = digit
             continue
-        labels[row] = convert_label(parse_number(start, end)[0], is_real)
+        labels[row] = convert_label(parse_value(start, end, workspace.is_canonical)[0], is_real)
         if np.isnan(labels[row]):
             return row
     return len(labels)
@@ -174,16 +182,19 @@ def _load_words(workspace: Workspace, row_count: int) -> None:
 
 @inline_kernel_without_refcounts
 def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_count: int) -> int:
-    """Replace one field's words by hashes. Return the row count before the first invalid number."""
+    """Replace one field's words by hashes. Return the row count before the first invalid value."""
     separators = workspace.separators
     words = workspace.words[field_index]
     token_index = workspace.token_indices[field_index]
     hash_key = workspace.hash_keys[field_index]
+    is_canonical = workspace.is_canonical
     flags = uint64(0)
     for row in range(row_count):
         start, end = get_token(separators, token_index, row)
         if is_numeric:
             word, is_correct = hash_short_number(hash_key, words[row], end - start)
+        elif is_canonical:
+            word, is_correct = hash_short_value(hash_key, words[row], end - start)
         else:
             word, is_correct = hash_short_category(hash_key, words[row], end - start)
         words[row] = word if is_correct else _INCORRECT
@@ -191,10 +202,14 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     for row in range(row_count if flags & _INCORRECT else 0):
         start, end = get_token(separators, token_index, row)
         if words[row] == _INCORRECT and is_numeric:
-            value, is_valid = parse_number(start, end)
+            value, is_valid = parse_value(start, end, workspace.is_canonical)
             if not is_valid:
                 return row
             words[row] = hash_number(hash_key, value)
+        elif words[row] == _INCORRECT and is_canonical:
+            words[row] = hash_value(hash_key, start, end)
+            if words[row] == INVALID_TEXT:
+                return row
         elif words[row] == _INCORRECT:
             words[row] = hash_category(hash_key, start, end)
     return row_count
@@ -210,7 +225,7 @@ def _hash_numeric_field(workspace: Workspace, field_index: int, row_count: int) 
     words = workspace.words[field_index]
     for row in range(row_count):
         start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
-        value, is_valid = parse_number(start, end)
+        value, is_valid = parse_value(start, end, workspace.is_canonical)
         if not is_valid:
             return row
         words[row] = hash_bin(workspace.hash_keys[field_index], boundaries, value)
@@ -267,19 +282,20 @@ def parse_rows(
             row_count = valid_count
             detail = workspace.label_token_index * BLOCK_ROW_COUNT + row_count
         _load_words(workspace, row_count)
-        for index in range(numeric_count):
-            valid_count = _hash_numeric_field(workspace, index, row_count)
+        for index in range(hashes.shape[1]):
+            if index < numeric_count:
+                valid_count = _hash_numeric_field(workspace, index, row_count)
+            else:
+                valid_count = _hash_field(workspace, index, False, row_count)
             if valid_count < row_count:
-                status = INVALID_NUMBER
+                status = INVALID_NUMBER if index < numeric_count else INVALID_UTF8
                 row_count = valid_count
                 detail = workspace.token_indices[index] * BLOCK_ROW_COUNT + row_count
-        for index in range(numeric_count, hashes.shape[1]):
-            _hash_field(workspace, index, False, row_count)
         _store_hashes(workspace, hashes[first : first + row_count])
         for index in range(values.shape[1]):
             for row in range(row_count):
                 start, end = get_token(workspace.separators, workspace.token_indices[index], row)
-                values[first + row, index] = parse_number(start, end)[0]
+                values[first + row, index] = parse_value(start, end, workspace.is_canonical)[0]
         offset, next_offset = workspace.row_offsets[row_count]
         first += row_count
     return status, first, offset, next_offset, detail

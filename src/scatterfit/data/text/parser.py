@@ -16,6 +16,7 @@ from scatterfit.data.malformed_rows import (
     OverlongRowError,
     describe_invalid_label,
     describe_invalid_number,
+    describe_invalid_text,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
 from scatterfit.data.text import field_kernels, text_kernels
@@ -68,6 +69,7 @@ class TextParser:
             first_token_index=len(tokens) + 1,
             label_token_index=-1 if schema.label is None else get_token_index(schema.label),
             token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            is_canonical=columns.features.version > 1,
             hash_keys=np.array([field.hash_key for field in fields], np.int64),
             boundaries=np.array([value for field in fields for value in field.boundaries]),
             boundary_offsets=np.cumsum([0, *(len(field.boundaries) for field in fields)]),
@@ -149,11 +151,14 @@ class TextParser:
         token_index, row = divmod(detail, BLOCK_ROW_COUNT)
         start, end = self.workspace.separators[token_index : token_index + 2, row].tolist()
         size = min(end - start - 1, MAX_QUOTED_SIZE)
-        token = ctypes.string_at(start + 1, size).decode(errors="replace")
+        token_bytes = ctypes.string_at(start + 1, size)
+        token = token_bytes.decode(errors="replace")
         if status == text_kernels.INVALID_LABEL:
             return describe_invalid_label(token, self._columns)
         column = token_index - self.workspace.first_token_index + 1
         location = f"column {column}" if column > 0 else "a partition directory"
+        if status == text_kernels.INVALID_UTF8:
+            return describe_invalid_text(token_bytes, location)
         return describe_invalid_number(token, location)
 
 

@@ -46,7 +46,8 @@ A vector has up to 64 delimiters, which are stored in whole groups.
     INVALID_LABEL,
     INVALID_NUMBER,
     REPEATED_HEADER,
-) = range(9)
+    INVALID_UTF8,
+) = range(10)
 _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED = range(6)
 
 _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'

@@ -1,0 +1,218 @@
+"""Kernels for feature version 2, which hashes the canonical text of a value in every format.
+
+docs/reference/feature-hashing.md has the rules. Tokens are as in `value_kernels.py`.
+"""
+
+import numpy as np
+from numpy import uint64
+
+from scatterfit.data.features.number_kernels import MAX_NUMBER_SIZE, write_number
+from scatterfit.data.features.time_kernels import (
+    NANOSECONDS_PER_SECOND,
+    NOT_A_TIME,
+    parse_time,
+    write_time,
+)
+from scatterfit.data.features.value_kernels import (
+    hash_first_word,
+    hash_token,
+    parse_boolean,
+    parse_number,
+    trim_spaces,
+    truncate_word,
+)
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.intrinsics import allocate_stack, load_byte, load_word, store_byte
+
+INVALID_TEXT = uint64(2**32)
+"""Takes the place of the hash of a token that is not UTF-8."""
+
+# Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
+_NULL_MARKERS = (
+    rb"\N,NULL,null,None,NA,N/A,n/a,<NA>,NaT,NaN,nan,-NaN,-nan,"
+    rb"#NA,#N/A,#N/A N/A,1.#IND,-1.#IND,1.#QNAN,-1.#QNAN"
+).split(b",")
+_NULL_WORDS = tuple(np.frombuffer(b"".join(m.ljust(8, b"\0") for m in _NULL_MARKERS), uint64))
+_KEYWORD_INITIALS = uint64(sum(1 << (byte & 31) for byte in b"tfn\\"))
+_MAX_KEYWORD_SIZE = len("false")
+
+_SPACE, _MINUS, _ZERO, _NINE, _LETTER_A, _LETTER_F, _LETTER_T = b" -09aft"
+_MINUS_ONE = uint64(int.from_bytes(b"-1", "little"))
+_HIGH_BITS = uint64(0x8080808080808080)
+_ZEROS = uint64(0x3030303030303030)
+_OUTPUT_SIZE = 4 * MAX_NUMBER_SIZE
+_UUID_SIZE = 36
+_UUID_BYTE_COUNT = 16
+_UUID_HYPHEN_OFFSETS = (8, 13, 18, 23)
+
+
+@inline_kernel
+def _find_non_digits(word: uint64, size: int) -> uint64:
+    """Return the high bit of each of the first `size` bytes that is no digit, for ASCII text."""
+    return uint64((truncate_word(word ^ _ZEROS, size) + uint64(0x7676767676767676)) & _HIGH_BITS)
+
+
+@inline_kernel
+def hash_short_value(hash_key: int, word: uint64, size: int) -> tuple[uint64, bool]:
+    """Return (hash, is correct) without branches, from the first 8 bytes of a categorical token.
+
+    The hash is correct if the token is no longer than that and is evidently canonical.
+    """
+    word = truncate_word(word, size)
+    non_digits = _find_non_digits(word, size)
+    symbols = (non_digits & ~(word << uint64(1))) | (word & _HIGH_BITS)
+    has_symbol = (symbols != 0) & (word != _MINUS_ONE)
+    initial = (_KEYWORD_INITIALS >> (word & uint64(31))) << uint64(7)
+    may_be_keyword = (initial & non_digits & uint64(0x80) != 0) & (size <= _MAX_KEYWORD_SIZE)
+    has_leading_zero = (non_digits == 0) & (word & uint64(0xFF) == uint64(_ZERO)) & (size > 1)
+    state = hash_first_word(hash_key, size & 15, word)
+    return state >> uint64(32), not (has_symbol | may_be_keyword | has_leading_zero | (size > 8))
+
+
+@inline_kernel
+def _is_evidently_canonical(start: int, end: int) -> bool:
+    """Recognize most long names and identifiers, a word at a time."""
+    size = end - start
+    if size <= 8 or load_byte(start) == _SPACE or load_byte(end - 1) == _SPACE:
+        return False
+    bits = non_digits = capitals = uint64(0)
+    for address in range(start, end, 8):
+        word = load_word(min(address, end - 8))
+        bits |= word
+        non_digits |= _find_non_digits(word, 8)
+        capitals |= (word << uint64(1)) & ~(word << uint64(2))
+    if bits & _HIGH_BITS or (size == _UUID_SIZE and capitals & _HIGH_BITS):
+        return False
+    if non_digits == 0:
+        return bool(load_byte(start) != _ZERO)
+    # No number or time starts with a letter or has two among its first 8 bytes.
+    word = load_word(start)
+    letters = (word << uint64(1)) & _HIGH_BITS
+    return bool(letters & uint64(0x80) or letters & (letters - uint64(1)))
+
+
+@kernel
+def _is_utf8(start: int, end: int) -> bool:
+    """Return whether a token is UTF-8, which excludes overlong forms and surrogates."""
+    while start < end:
+        byte = load_byte(start)
+        start += 1
+        if byte < 0x80:
+            continue
+        stop = start + 1 + int(byte >= 0xE0) + int(byte >= 0xF0)
+        if not 0xC2 <= byte <= 0xF4 or stop > end:
+            return False
+        minimum = 0xA0 if byte == 0xE0 else 0x90 if byte == 0xF0 else 0x80
+        maximum = 0x9F if byte == 0xED else 0x8F if byte == 0xF4 else 0xBF
+        if not minimum <= load_byte(start) <= maximum:
+            return False
+        for address in range(start + 1, stop):
+            if load_byte(address) & 0xC0 != 0x80:
+                return False
+        start = stop
+    return True
+
+
+@kernel
+def _parse_keyword(start: int, end: int) -> tuple[float, bool]:
+    """Return (value, is valid) for a boolean or a missing value, which is NaN."""
+    size = end - start
+    word = truncate_word(load_word(start), size)
+    if size == 0 or (size <= 8 and load_byte(end - 1) != 0 and word in _NULL_WORDS):
+        return np.nan, True
+    if size == 1:
+        byte = load_byte(start)
+        return (1.0 if byte == _LETTER_T else 0.0), byte in (_LETTER_T, _LETTER_F)
+    return parse_boolean(start, end)
+
+
+@inline_kernel
+def _write_uuid(start: int, end: int, output: int) -> int:
+    """Write a UUID in lowercase and return its end, or 0 if the token is none."""
+    if end - start != _UUID_SIZE:
+        return 0
+    for offset in range(_UUID_SIZE):
+        byte = load_byte(start + offset)
+        is_digit = _ZERO <= byte <= _NINE or _LETTER_A <= byte | 0x20 <= _LETTER_F
+        if not (byte == _MINUS if offset in _UUID_HYPHEN_OFFSETS else is_digit):
+            return 0
+        store_byte(output + offset, byte | 0x20)
+    return output + _UUID_SIZE
+
+
+@kernel
+def _hash_canonical_text(hash_key: int, start: int, end: int) -> uint64:
+    start, end = trim_spaces(start, end)
+    value, is_keyword = _parse_keyword(start, end)
+    if is_keyword:
+        size = int(value == value)
+        word = uint64(size * _ZERO + int(value == 1))
+        return hash_first_word(hash_key, size, word) >> uint64(32)
+    if not _is_utf8(start, end):
+        return INVALID_TEXT
+    output = allocate_stack(_OUTPUT_SIZE)
+    output_end = _write_uuid(start, end, output)
+    if output_end == 0 and load_byte(start) <= _NINE:
+        output_end = write_number(start, end, output)
+        if output_end == 0:
+            kind, seconds, nanoseconds = parse_time(start, end)
+            output_end = 0 if kind == NOT_A_TIME else write_time(kind, seconds, nanoseconds, output)
+    if output_end:
+        start = output
+        end = output_end
+    return hash_token(hash_key, start, end)
+
+
+@inline_kernel
+def hash_value(hash_key: int, start: int, end: int) -> uint64:
+    """Return the hash of a categorical token, or `INVALID_TEXT`."""
+    if _is_evidently_canonical(start, end):
+        return hash_token(hash_key, start, end)
+    return _hash_canonical_text(hash_key, start, end)
+
+
+@kernel
+def hash_binary_value(hash_key: int, start: int, end: int) -> uint64:
+    """Return the hash of bytes, which are text, a UUID or an opaque identifier.
+
+    The value decides, because readers of Parquet drop the annotations that tell these apart.
+    """
+    may_be_uuid = end - start == _UUID_BYTE_COUNT
+    is_uuid = False
+    for address in range(start, end if may_be_uuid else start):
+        is_uuid |= load_byte(address) < _SPACE
+    if not is_uuid:
+        text_hash = hash_value(hash_key, start, end)
+        if text_hash != INVALID_TEXT:
+            return text_hash
+    if not may_be_uuid:
+        return hash_token(hash_key, start, end)
+    output = allocate_stack(_OUTPUT_SIZE)
+    index = 0
+    for offset in range(_UUID_SIZE):
+        if offset in _UUID_HYPHEN_OFFSETS:
+            store_byte(output + offset, _MINUS)
+            continue
+        digit = load_byte(start + index // 2) >> (0 if index % 2 else 4) & 15
+        store_byte(output + offset, _ZERO + digit if digit < 10 else _LETTER_A + digit - 10)
+        index += 1
+    return hash_token(hash_key, output, output + _UUID_SIZE)
+
+
+@kernel
+def _parse_other_number(start: int, end: int) -> tuple[float, bool]:
+    start, end = trim_spaces(start, end)
+    kind, seconds, nanoseconds = parse_time(start, end)
+    if kind != NOT_A_TIME:
+        return seconds + nanoseconds / NANOSECONDS_PER_SECOND, True
+    value, is_valid = _parse_keyword(start, end)
+    return (value if is_valid else np.nan), is_valid
+
+
+@inline_kernel
+def parse_value(start: int, end: int, is_canonical: bool) -> tuple[float, bool]:
+    """Like `parse_number`. With `is_canonical`, also accept all keywords, and times as seconds."""
+    value, is_valid = parse_number(start, end)
+    if is_valid or not is_canonical:
+        return value, is_valid
+    return _parse_other_number(start, end)
