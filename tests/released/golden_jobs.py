@@ -116,9 +116,9 @@ def write_log(directory, log_name):
         (directory / name).write_text("".join(lines))
 
 
-def load_version_1_job(source):
+def load_version_1_job(source, date=None):
     """Return a job with the feature spec of release 0.1.0, which inspection then keeps."""
-    job = scatterfit.load_job(source)
+    job = scatterfit.load_job(source, date)
     return replace(job, data=replace(job.data, features=get_features(job.data)))
 
 

@@ -134,14 +134,15 @@ def resolve_sources(
     A string is the value of all rows: that of a partition directory, or "" for a missing value.
     """
     partitions = parse_partitions(file_name)
+    folded_partitions = {fold_name(key): value for key, value in partitions.items()}
     finder = ColumnFinder(names, file_name)
     sources: dict[str, ColumnPath | str] = {}
     for name in selected_names:
         path = finder.find_path(name)
         if path is not None and path.field_name is None:
             sources[name] = path
-        elif name in partitions:
-            sources[name] = partitions[name]
+        elif fold_name(name) in folded_partitions:
+            sources[name] = partitions.get(name, folded_partitions[fold_name(name)])
         elif path is not None and has_structs:
             sources[name] = path
         elif name in config.optional_columns:

@@ -18,6 +18,7 @@ def compile_other_kernels() -> None:
     import pyarrow as pa
 
     from scatterfit.config.data import DataConfig
+    from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.arrow.tables import TableConverter
     from scatterfit.data.features import lists
     from scatterfit.data.text.boundaries import find_row_start
@@ -30,6 +31,7 @@ def compile_other_kernels() -> None:
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)
     list(converter.convert_batches([batch], 0, 0))
+    hash_categories(0, batch["label"])
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
     lists.cross_hashes(0, [members[0].hashes])
     lists.interleave_lists([lists.cross_lists(0, members)])

@@ -154,7 +154,7 @@ def test_dictionary_entries_are_not_repeated_in_memory(entry_count, is_numeric):
 def test_dictionary_and_stepped_columns_stay_aligned(monkeypatch, kind, row_group_size):
     monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.arrow.parquet_decoding.MAX_STRING_BATCH_SIZE", 20_000)
-    values = [(row % 2, b"%d" % (10_000 + row % 7), b"%d" % (10_000 + row)) for row in range(18_000)]
+    values = [(row % 2, b"x%04d" % (row % 7), b"x%04x" % row) for row in range(18_000)]
     labels, few, many = zip(*values, strict=True)
     table = pa.table({"many": pa.array(many, kind), "label": labels, "few": pa.array(few, kind)})
     storage = MemoryStorage(formats.encode_table(table, row_group_size=row_group_size))

@@ -137,5 +137,7 @@ def _convert_column(values: Any) -> pa.Array:
         raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
     try:
         return pa.array(values, from_pandas=True)
-    except OverflowError:  # Arrow infers int64, and identifiers can have all 64 bits.
-        return pa.array(values, pa.uint64(), from_pandas=True)
+    except (OverflowError, pa.ArrowInvalid, pa.ArrowTypeError):
+        # Identifiers can exceed int64, and pandas can leave them as a mix of integers and strings.
+        texts = [str(value) if isinstance(value, int | np.integer) else value for value in values]
+        return pa.array(texts, from_pandas=True)
