@@ -216,7 +216,7 @@ def test_list_elements_are_equal_as_text_and_as_typed_values(tmp_path, name):
         path = tmp_path / "rows"
         pq.write_table(pa.table({"x": pa.ListArray.from_arrays(offsets, elements)}), path)
         # The default backend of pandas cannot read a list of UUIDs.
-        frame = pd.read_parquet(path, **{"dtype_backend": "pyarrow"} if kind == pa.uuid() else {})
+        frame = pd.read_parquet(path, **{"dtype_backend": "pyarrow"} if name == "device" else {})
         for source in (path, frame, pl.read_parquet(path), pq.read_table(path)):
             np.testing.assert_array_equal(model.predict(source), expected)
 
