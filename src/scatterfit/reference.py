@@ -9,6 +9,7 @@ from queue import SimpleQueue
 from typing import TypeVar
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import SegmentColumn
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
@@ -32,8 +33,11 @@ from scatterfit.core.schedule import (
     list_shard_intervals,
     sum_first_epoch,
 )
+from scatterfit.core.segments import SegmentMetrics, combine_segments
 from scatterfit.core.skipped_rows import SkippedRowCounter
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.staging.shards import stage_shard
@@ -63,6 +67,7 @@ class ReferenceResult:
     metrics: Metrics
     model_digest: str
     holdout_skipped_row_count: int
+    segment_metrics: tuple[SegmentMetrics, ...]
 
 
 def run_reference(
@@ -111,14 +116,18 @@ def run_rounds(
                 totals = sum_first_epoch(run.history, training)
                 check_skipped_row_count(totals.skipped_row_count, data)
             run.check_divergence(read_train, training)
-            metrics, skipped_count = (
-                run.evaluate_holdout(read_holdout) if read_holdout else (Metrics(), 0)
+            metrics, segments, skipped_count = (
+                run.evaluate_holdout(read_holdout, get_features(data).segments)
+                if read_holdout
+                else (Metrics(), (), 0)
             )
         finally:
             trainers.shutdown(cancel_futures=True)
     check_skipped_row_count(skipped_count, data)
     replica = run.replicas[0]
-    return ReferenceResult(replica, run.history, metrics, replica.compute_digest(), skipped_count)
+    return ReferenceResult(
+        replica, run.history, metrics, replica.compute_digest(), skipped_count, segments
+    )
 
 
 def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_count: int) -> int:
@@ -193,17 +202,26 @@ class _Run:
         if intervals := list_check_intervals(training, self._grid.shard_count - 1):
             self.replicas[0].evaluate_shard(map(RowBatch.mark_divergence_check, read(intervals)))
 
-    def evaluate_holdout(self, read: Reader) -> tuple[Metrics, int]:
-        """Return the metrics and the number of skipped rows."""
+    def evaluate_holdout(
+        self, read: Reader, columns: Sequence[SegmentColumn]
+    ) -> tuple[Metrics, tuple[SegmentMetrics, ...], int]:
+        """Return the metrics, those of the segments and the number of skipped rows."""
         shard_count = self._grid.shard_count
 
         def evaluate_shard(replica: Replica, shard_index: int) -> Buffer:
-            batches = read([get_holdout_interval(shard_count, shard_index)])
+            batches = assign_segments(
+                read([get_holdout_interval(shard_count, shard_index)]), columns
+            )
             return replica.evaluate_shard(skipped[shard_index].observe_batches(batches))
 
         skipped = [SkippedRowCounter() for _ in range(shard_count)]
-        metrics = self._model.compute_metrics(list(self._map_shards(evaluate_shard)))
-        return metrics, sum(counter.count for counter in skipped)
+        evaluations = list(self._map_shards(evaluate_shard))
+        sums, segments = combine_segments(self._model, evaluations, columns)
+        return (
+            self._model.compute_metrics(sums),
+            segments,
+            sum(counter.count for counter in skipped),
+        )
 
     def _map_shards(self, task: Callable[[Replica, int], Result]) -> Iterator[Result]:
         """Start `task` for each shard, with exclusive use of a replica."""

@@ -2,9 +2,13 @@
 
 import logging
 import sys
+import time
 
 from scatterfit.cli.escaping import EscapingFormatter, escape_stream, print_error
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS, ScatterfitError
+
+START_TIME = time.monotonic()
+"""The start of the command, before its slow imports."""
 
 
 def main() -> None:

@@ -13,13 +13,15 @@ import typer
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
+from scatterfit.cli import START_TIME
 from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
+from scatterfit.core.segments import tabulate_segments
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
 from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
-from scatterfit.service.runs.status import RunResult
+from scatterfit.service.runs.status import RunResult, add_total_seconds
 
 DISK_USAGE_NOTE_BYTES = 10**9
 
@@ -162,6 +164,8 @@ def format_result(result: RunResult) -> str:
     ]
     if result.wall_seconds is not None:
         rows.append(("time", f"{result.wall_seconds:.1f} s"))
+    if result.total_seconds is not None:
+        rows.append(("total time", f"{result.total_seconds:.1f} s"))
     if result.requests is not None and result.cost_usd is not None:
         rows += [
             ("invocations", f"{result.invocation_count:,}"),
@@ -175,9 +179,15 @@ def format_result(result: RunResult) -> str:
 
 def print_result(result: RunResult, is_json: bool) -> None:
     print(result.encode_json().decode() if is_json else format_result(result))
+    if not is_json:
+        for table in tabulate_segments(result.segment_metrics):
+            print()
+            print_table(table)
 
 
 def exit_with_result(result: RunResult, is_json: bool) -> NoReturn:
+    if result.total_seconds is not None:
+        result = add_total_seconds(result, START_TIME)
     print_result(result, is_json)
     if result.reason is not None:
         print_error(f"the run is {result.state}: {result.reason}")

@@ -77,6 +77,8 @@ class Columns(NamedTuple):
     segment_count: int = 0
     declared_features: FeatureSpec | None = None
     """Read it through `features`."""
+    has_segment_names: bool = False
+    """Whether batches have `segment_names`, which only inspection needs."""
 
     @property
     def features(self) -> FeatureSpec:
@@ -123,6 +125,8 @@ class RowBatch:
     """Shape (row_count, segment_count), C order, if the job has `data.segments`."""
     segment_indices: "NDArray[np.uint8] | None" = None
     """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
+    segment_names: dict[int, str | None] | None = None
+    """The text of the frequent `segment_hashes`, if `Columns.has_segment_names`."""
 
     @property
     def row_count(self) -> int:

@@ -71,6 +71,23 @@ def combine_segments(
     return totals, tuple(results)
 
 
+def tabulate_segments(segments: Sequence[SegmentMetrics]) -> list[list[list[str]]]:
+    """Return a table of text for each column: a header, and then one row per segment."""
+    names = [
+        name
+        for name in Metrics.__struct_fields__
+        if any(getattr(segment.metrics, name) is not None for segment in segments)
+    ]
+    header = ["rows", *(name.replace("_", " ") for name in names)]
+    tables: dict[str, list[list[str]]] = {}
+    for segment in segments:
+        values = (getattr(segment.metrics, name) for name in names)
+        cells = ["-" if value is None else f"{value:.4f}" for value in values]
+        table = tables.setdefault(segment.column, [[segment.column, *header]])
+        table.append([segment.format_value(), f"{segment.row_count:,}", *cells])
+    return list(tables.values())
+
+
 def _compute_segment(
     model: Model, column: SegmentColumn, value_index: int, shard_sums: Sequence[SegmentSums]
 ) -> SegmentMetrics:

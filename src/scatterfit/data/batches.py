@@ -6,6 +6,7 @@ whichever the job has of the numeric values (float32), the weight (float32), the
 values of the lists are stored separately.
 """
 
+from collections import ChainMap
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -73,6 +74,7 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
     }
     if batch.list_hashes is not None:
         selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
+    selected["segment_names"] = batch.segment_names
     return RowBatch(**selected, skipped_row_count=skipped_row_count)
 
 
@@ -106,6 +108,8 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
         for name in (*_ROW_ARRAY_NAMES, "list_hashes")
         if getattr(batches[0], name) is not None
     }
+    if names := [batch.segment_names for batch in batches if batch.segment_names]:
+        arrays["segment_names"] = dict(ChainMap(*names))
     return RowBatch(**arrays, skipped_row_count=sum(batch.skipped_row_count for batch in batches))
 
 

@@ -23,6 +23,8 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.profile_checks import check_prediction_rows
 from scatterfit.data.prediction import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
@@ -80,9 +82,14 @@ class TrainedModel:
         return cast("Network", self.predictor)
 
     def iterate_predictions(self, source: PredictionInput) -> Iterator[NDArray[np.float64]]:
-        """Yield the predictions for the rows of `source`, in batches, in input order."""
+        """Yield the predictions for the rows of `source`, in batches, in input order.
+
+        After the last batch, logs one note if fields have mostly unseen or missing values.
+        """
         options = get_row_options(self.description.model)
-        return self._predict_batches(iterate_input_batches(source, self.description.data, options))
+        data = self.description.data
+        batches = iterate_input_batches(source, data, options)
+        return self._predict_batches(check_prediction_rows(batches, get_features(data)))
 
     def predict(self, source: PredictionInput) -> NDArray[np.float64]:
         """Return one prediction per row of local files, an Arrow table or a data frame, in order.

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from scatterfit.core.model import Metrics, ReliabilityBin, Statistics
+from scatterfit.core.segments import SegmentMetrics
 from scatterfit.protocol.sections import PayloadSizes
 
 
@@ -13,6 +14,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     metrics: Metrics
     reliability: tuple[ReliabilityBin, ...] = ()
     skipped_row_count: int = 0
+    segments: tuple[SegmentMetrics, ...] = ()
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

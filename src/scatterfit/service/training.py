@@ -41,7 +41,13 @@ from scatterfit.service.runs.export import export_run, write_export
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
-from scatterfit.service.runs.status import RunResult, add_bill, summarize_history
+from scatterfit.service.runs.status import (
+    RunResult,
+    add_bill,
+    add_total_seconds,
+    describe_settings,
+    summarize_history,
+)
 from scatterfit.warmup import compile_kernels
 
 OutputDirectory = str | os.PathLike[str] | None
@@ -59,6 +65,7 @@ def train(
     A job or input that is found invalid before the run starts raises `InvalidJobError` or
     `InvalidInputError`. After that, the result's `state` and `reason` tell the outcome.
     """
+    start_time = time.monotonic()
     job = load_job(job)
     if output_directory is not None:
         check_export_directory(output_directory)
@@ -68,7 +75,7 @@ def train(
         return await finish_run(connection, run, output_directory, on_progress)
 
     with open_connection(platform, job) as connection:
-        return run_coroutine(submit_and_finish(connection))
+        return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
 
 
 def submit(job: JobSource, *, platform: PlatformSource = None) -> RunResult:
@@ -97,6 +104,7 @@ def resume(
     failed returns its result. Damaged records and versions are repaired first, also those of a run
     that has succeeded, which raises `RepairError` if that is impossible.
     """
+    start_time = time.monotonic()
     if output_directory is not None:
         if detach:
             raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
@@ -115,7 +123,8 @@ def resume(
         if detach:
             return await read_billed_status(connection, run)
         await follow_replay(launcher, run, control)
-        return await finish_run(connection, run, output_directory, on_progress)
+        result = await finish_run(connection, run, output_directory, on_progress)
+        return add_total_seconds(result, start_time)
 
     return operate_on_run(run_id, platform, resume_and_finish, keep_running=detach)
 
@@ -124,6 +133,7 @@ def train_reference(
     job: JobSource, output_directory: OutputDirectory = None, *, platform: PlatformSource = None
 ) -> RunResult:
     """Do the computation of `job` in this process. s3:// input and warm starts need a store."""
+    start_time = time.monotonic()
     job = load_job(job)
     if output_directory is not None:
         check_export_directory(output_directory)
@@ -133,7 +143,10 @@ def train_reference(
         if has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))
         part_directory = stack.enter_context(tempfile.TemporaryDirectory())
-        return run_coroutine(_compute_reference(job, connection, part_directory, output_directory))
+        result = run_coroutine(
+            _compute_reference(job, connection, part_directory, output_directory)
+        )
+    return add_total_seconds(result, start_time)
 
 
 async def submit_job(connection: Connection, job: Job) -> Run:
@@ -220,5 +233,7 @@ async def _compute_reference(
         result,
         model_digest=reference.model_digest,
         metrics=reference.metrics,
+        segment_metrics=reference.segment_metrics,
+        settings=describe_settings(job),
         holdout_skipped_row_count=reference.holdout_skipped_row_count,
     )

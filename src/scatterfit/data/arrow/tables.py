@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from scatterfit.data.arrow.row_hashing import (
     check_list_columns,
     split_rows,
 )
+from scatterfit.data.arrow.segment_names import name_segment_values
 from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
@@ -93,6 +95,10 @@ class TableConverter:
             arrays = {name: array[rows] for name, array in arrays.items()}
         hasher = RowHasher(arrays, rows.stop - rows.start, self._context)
         batch = hasher.hash_rows()
+        if self._context.columns.has_segment_names and batch.segment_hashes is not None:
+            segment_arrays = [arrays[name] for name in self._config.segments]
+            names = name_segment_values(segment_arrays, batch.segment_hashes)
+            batch = replace(batch, segment_names=names)
         is_valid = np.logical_and.reduce([check.is_valid for check in hasher.checks])
         if is_valid.all():
             return select_rows(batch, slice(None))

@@ -36,6 +36,7 @@ class RowSample(NamedTuple):
 
     file_name: str
     fingerprints: Fingerprints
+    batches: Sequence[RowBatch]
 
 
 def create_row_sample(file: InputFile, batches: Sequence[RowBatch]) -> RowSample:
@@ -46,7 +47,7 @@ def create_row_sample(file: InputFile, batches: Sequence[RowBatch]) -> RowSample
         multipliers = _create_multipliers(1 + hashes.shape[1])
         label_terms = batch.labels.view(np.uint32) * multipliers[:1]
         fingerprints.append(label_terms + np.einsum("ij,j->i", hashes, multipliers[1:]))
-    return RowSample(file.name, np.concatenate(fingerprints))
+    return RowSample(file.name, np.concatenate(fingerprints), batches)
 
 
 def find_copied_rows(train: Sequence[RowSample], holdout: Sequence[RowSample]) -> set[str]:
@@ -59,7 +60,7 @@ def find_copied_rows(train: Sequence[RowSample], holdout: Sequence[RowSample]) -
         copied_rows = _RowIndex(copied_samples)
         names |= {
             name
-            for name, rows in holdout
+            for name, rows, _ in holdout
             if np.count_nonzero(copied_rows.count_occurrences(rows) == 1) >= MIN_EVIDENCE_ROW_COUNT
         }
     return names

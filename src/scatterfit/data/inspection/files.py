@@ -51,7 +51,8 @@ def inspect_files(
         cache = CachingSource(source, SMALL_INPUT_SIZE)
 
         def create_inspection(config: DataConfig) -> Inspection:
-            return Inspection(files, config, get_columns(config, options), cache, SMALL_INPUT_SIZE)
+            columns = get_columns(config, options)._replace(has_segment_names=True)
+            return Inspection(files, config, columns, cache, SMALL_INPUT_SIZE)
 
         inspection, counts = inspect_features(create_inspection, config, base)
         if isinstance(order, OrderRequest):

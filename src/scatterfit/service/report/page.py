@@ -9,6 +9,7 @@ from xml.etree.ElementTree import Element, tostring
 
 import msgspec
 
+from scatterfit.core.segments import tabulate_segments
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.service.operations import operate_on_run
@@ -52,6 +53,7 @@ def render_page(history: RunHistory) -> str:
         "body",
         *_create_summary(history, claim_intervals),
         create_element("div", loss, calibration, class_="columns"),
+        *_create_segments(history),
         _create_section("Bill by cause", *_create_bill(history, steps)),
         _create_section("Steps", *_create_steps(history, steps)),
         _create_section("Workers", *workers, _create_events(history, claim_intervals)),
@@ -106,6 +108,13 @@ def _create_summary(history: RunHistory, claim_intervals: list[ClaimInterval]) -
         *([create_element("pre", status.reason, class_="reason")] if status.reason else []),
         create_element("dl", *cards),
     ]
+
+
+def _create_segments(history: RunHistory) -> list[Element]:
+    tables = tabulate_segments(history.status.segment_metrics)
+    elements = [create_table(header, rows) for header, *rows in tables]
+    note = create_note("Holdout metrics for the most frequent values of each column.")
+    return [_create_section("Segments", *elements, note)] if tables else []
 
 
 def _create_bar(fraction: float, cause: str) -> Element:

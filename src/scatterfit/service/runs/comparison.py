@@ -2,10 +2,12 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.model import Metrics
@@ -44,21 +46,27 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
 
 def _has_same_features(job: Job, other: Job) -> bool:
     has_same_options = get_row_options(job.model) == get_row_options(other.model)
-    return has_same_options and all(
-        getattr(job.data, key) == getattr(other.data, key) for key in FEATURE_KEYS
-    )
+    return has_same_options and _get_feature_keys(job.data) == _get_feature_keys(other.data)
+
+
+def _get_feature_keys(config: DataConfig) -> dict[str, Any]:
+    """Leave out the profiles and the segments, which differ from night to night."""
+    keys = {key: getattr(config, key) for key in FEATURE_KEYS}
+    if config.features is not None:
+        keys["features"] = replace(config.features, profiles=(), segments=())
+    return keys
 
 
 async def _parse_holdout_twice(run: Run, other_job: Job) -> list[list[RowBatch]]:
     """Return the same rows with the features of `run`, and with those of `other_job`."""
     holdout = msgspec.json.decode(run.spec.inputs, type=Inputs).holdout
     assert holdout is not None
-    features = {key: getattr(other_job.data, key) for key in FEATURE_KEYS}
+    features = _get_feature_keys(other_job.data)
     # The filter and the weight are those of `run`, and may use its derived columns.
     features["derived"] = holdout.config.derived | other_job.data.derived
     features["optional_columns"] = holdout.config.optional_columns + other_job.data.optional_columns
     try:
-        other_config = replace(holdout.config, **features)
+        other_config = replace(holdout.config, **features, segments=())
     except ValueError as error:
         raise InvalidInputError(str(error)) from None
     feature_sets = [

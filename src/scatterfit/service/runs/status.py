@@ -1,14 +1,17 @@
 """The state of a run, derived from the store alone."""
 
 import datetime
-from typing import Literal
+import time
+from typing import Any, Literal
 
 import msgspec
 
+from scatterfit.config.job import Job
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
+from scatterfit.core.segments import SegmentMetrics
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.fleet.watchdog import read_activity, read_write_time
@@ -46,9 +49,14 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     holdout_skipped_row_count: int = 0
     metrics: Metrics | None = None
     """The quality of the final model on the holdout."""
+    segment_metrics: tuple[SegmentMetrics, ...] = ()
+    """The same for the 20 most frequent values of each column of `data.segments`, and the rest."""
     progressive_losses: tuple[float | None, ...] = ()
     """For each round, the mean loss of its rows before they were trained on."""
     wall_seconds: float | None = None
+    """The time from the submission of the run to its end, or until now."""
+    total_seconds: float | None = None
+    """The duration of the command or call that trained, with inspection, uploads and the export."""
     invocation_count: int | None = None
     requests: RequestCounts | None = None
     """The number of store requests of each kind."""
@@ -59,6 +67,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The id of the run whose model this run continued from."""
     promotion: Promotion | None = None
     """The outcome of the gate, for a job with a registry, once it is decided."""
+    settings: dict[str, Any] | None = None
+    """The tables of the job, with every default filled in."""
     exit_status: int
     """The exit status of the command for this result."""
 
@@ -90,6 +100,19 @@ def summarize_history(
     )
 
 
+def describe_settings(job: Job) -> dict[str, Any]:
+    """Return `job` as JSON values, without the feature spec, which is not a setting."""
+    job = msgspec.structs.replace(job, data=msgspec.structs.replace(job.data, features=None))
+    settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
+    settings["data"].pop("features", None)
+    return settings
+
+
+def add_total_seconds(result: RunResult, start_time: float) -> RunResult:
+    """Return `result` with the time since `start_time`, a value of `time.monotonic`."""
+    return msgspec.structs.replace(result, total_seconds=round(time.monotonic() - start_time, 3))
+
+
 def describe_run(run: Run, control: Control, now: float) -> RunResult:
     """Return the status that follows from `control` and the latest commit that `run` has seen."""
     manifest = run.latest and run.latest.manifest
@@ -110,6 +133,8 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         reason=control.reason if has_ended_early else None,
         model_digest=evaluation and evaluation.model_digest,
         metrics=evaluation and evaluation.metrics,
+        segment_metrics=evaluation.segments if evaluation else (),
+        settings=describe_settings(run.spec.job),
         holdout_skipped_row_count=evaluation.skipped_row_count if evaluation else 0,
         wall_seconds=round(
             (control.time if has_ended_early else end_time) - run.spec.submit_time, 3

@@ -4,9 +4,12 @@ from collections.abc import Iterable
 
 import msgspec
 
+from scatterfit.config.features import SegmentColumn
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import ProbabilisticModel, Replica, Statistics
 from scatterfit.core.rows import RowBatch
+from scatterfit.core.segments import combine_segments
+from scatterfit.data.features.columns import get_features
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import RunComplete
@@ -32,6 +35,10 @@ class EvaluationRound(Round):
     async def _evaluate_holdout(self, task: Task) -> None:
         def evaluate_shard(replica: Replica, rows: Iterable[RowBatch]) -> bytes:
             digest = replica.compute_digest() if task.shard_index == 0 else ""
+            if columns := self._get_segment_columns():
+                from scatterfit.data.features.segments import assign_segments  # Loads NumPy.
+
+                rows = assign_segments(rows, columns)
             return msgspec.msgpack.encode((digest, replica.evaluate_shard(rows)))
 
         payload, skipped = await self._operations.consume_rows(task, evaluate_shard)
@@ -52,9 +59,15 @@ class EvaluationRound(Round):
         pairs = [msgspec.msgpack.decode(payload, type=tuple[str, bytes]) for payload in payloads]
         model = self._worker.model
         model_digest = pairs[0][0]
-        sums = [sums for _, sums in pairs]
+        evaluations = [evaluation for _, evaluation in pairs]
+        sums, segments = combine_segments(model, evaluations, self._get_segment_columns())
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
-        return Evaluation(model_digest, model.compute_metrics(sums), bins, skipped_row_count)
+        return Evaluation(
+            model_digest, model.compute_metrics(sums), bins, skipped_row_count, segments
+        )
+
+    def _get_segment_columns(self) -> tuple[SegmentColumn, ...]:
+        return get_features(self._worker.run.spec.job.data).segments
 
     def _can_exit_early(self) -> bool:
         """The core workers stay to take over whatever the evaluation still lacks."""
