@@ -68,11 +68,12 @@ def _draw_logs(random: Random, row_count: int) -> LogSettings:
         workload=workload,
         row_count=row_count,
         file_count=random.choice([1, 2, 5]),
-        format=random.choice([name for name in get_args(Format) if name != "jsonl"]),
+        format=random.choice(get_args(Format)),
         compression=random.choice(["none", *get_args(Compression)]),
         label_name=random.choice(["label", "clicked"]),
         is_sorted_by_label=random.random() < 0.15,
         malformed_row_count=random.choice([0, 0, 2]),
+        has_header=random.random() < 0.7,
     )
 
 
@@ -89,9 +90,12 @@ def _draw_data(random: Random, logs: LogSettings, input_prefix: str) -> Table:
             "numeric_field_count": logs.workload.numeric_field_count,
             "categorical_field_count": logs.workload.categorical_field_count,
         }
-    if logs.format != "parquet":
-        data["quoting"] = random.choice(get_args(Quoting))
     numeric, categorical = logs.list_column_names()
+    if logs.format in ("csv", "tsv"):
+        data["quoting"] = random.choice(get_args(Quoting))
+        data |= draw_optional_keys(random, delimiter=["," if logs.format == "csv" else "\t"])
+        if not logs.has_header:
+            data["column_names"] = [logs.label_name, *numeric, *categorical]
     return data | {
         "label": logs.label_name,
         "numeric": random.sample(numeric, random.randint(0, len(numeric))),

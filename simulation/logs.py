@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import json
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Literal
@@ -29,6 +30,8 @@ class LogSettings:
     is_sorted_by_label: bool = False
     malformed_row_count: int = 0
     """They end the last training file, unless that is Parquet."""
+    has_header: bool = True
+    """Applies to CSV and TSV."""
 
     def list_column_names(self) -> tuple[list[str], list[str]]:
         """Return the names of the numeric columns and of the categorical ones."""
@@ -61,9 +64,12 @@ def _generate_lines(workload: Workload, row_count: int, is_holdout: bool) -> lis
 
 def _encode_file(lines: list[bytes], settings: LogSettings) -> bytes:
     numeric, categorical = settings.list_column_names()
+    names = [settings.label_name, *numeric, *categorical]
+    if settings.format == "jsonl":
+        lines = [_encode_json_line(line, names) for line in lines]
+    elif settings.format == "parquet" or (settings.format != "criteo" and settings.has_header):
+        lines = ["\t".join(names).encode() + b"\n", *lines]
     text = b"".join(lines)
-    if settings.format != "criteo":
-        text = "\t".join([settings.label_name, *numeric, *categorical]).encode() + b"\n" + text
     if settings.format == "parquet":
         return _encode_parquet(text, categorical, settings.compression)
     if settings.format == "csv":
@@ -71,6 +77,13 @@ def _encode_file(lines: list[bytes], settings: LogSettings) -> bytes:
     if settings.compression == "gzip":
         return gzip.compress(text, compresslevel=1, mtime=0)
     return zstandard.compress(text) if settings.compression == "zstd" else text
+
+
+def _encode_json_line(line: bytes, names: list[str]) -> bytes:
+    if line == MALFORMED_ROW:
+        return line
+    pairs = zip(names, line.decode().removesuffix("\n").split("\t"), strict=True)
+    return json.dumps({name: value or None for name, value in pairs}).encode() + b"\n"
 
 
 def _encode_parquet(text: bytes, string_columns: list[str], compression: Compression) -> bytes:

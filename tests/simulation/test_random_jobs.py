@@ -22,8 +22,6 @@ EXCLUDED_KEYS = {
     "emulator.record_history": "the checker needs the history",
     "data.features": "inspection sets it",
     "data.holdout_fraction": "it is not drawn yet",
-    "data.column_names": "it is not drawn yet",
-    "data.delimiter": "it is not drawn yet",
     "data.weight": "it is not drawn yet",
     "data.filter": "it is not drawn yet",
     "data.derived": "it is not drawn yet",
