@@ -27,6 +27,34 @@ def test_malformed_template_is_an_error(pattern):
         expand_date_templates(pattern, date(2024, 3, 1))
 
 
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("dt={date-2..date-1}", ["dt=2024-02-28", "dt=2024-02-29"]),
+        ("{date-1..date:%Y/%m/%d}", ["2024/02/29", "2024/03/01"]),
+        ("{date:%Y}/{date-1..date:%m}/{date-1..date:%d}", ["2024/02/29", "2024/03/01"]),
+        ("{date-20..date+1:%m}", ["02", "03"]),
+    ],
+)
+def test_date_range_repeats_the_path(pattern, expected):
+    job = load_job({"data": {"train": f"s3://b/{pattern}"}}, date(2024, 3, 1))
+    assert job.data.train == tuple(f"s3://b/{path}" for path in expected)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "message"),
+    [
+        ("{date-1..date-7}", "start with its earlier date"),
+        ("{date-366..date}", "at most 366 days"),
+        ("{date-2..date}/{date-1..date}", "same length"),
+        ("{date-7..-1}", "invalid date template"),
+    ],
+)
+def test_invalid_date_range_is_an_error(pattern, message):
+    with pytest.raises(InvalidJobError, match=message):
+        load_job({"data": {"train": pattern}})
+
+
 def test_date_comes_from_the_argument_then_the_job_and_loading_is_idempotent():
     source = {"date": "2024-03-01", "data": {"train": "s3://b/{date}"}}
     assert load_job(source).data.train == ("s3://b/2024-03-01",)

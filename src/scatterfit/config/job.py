@@ -17,7 +17,7 @@ from scatterfit.config.model_types import check_type_keys, load_model_type
 from scatterfit.config.nightly import (
     RegistryConfig,
     ScheduleConfig,
-    expand_date_templates,
+    expand_date_ranges,
     get_utc_date,
     has_date_template,
 )
@@ -171,10 +171,24 @@ def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
         raise InvalidJobError(f"date {date} is in the future: its model would block earlier dates")
     data = replace(
         job.data,
-        train=tuple(expand_date_templates(pattern, date) for pattern in train),
-        holdout=tuple(expand_date_templates(pattern, date) for pattern in holdout),
+        train=expand_date_ranges(train, date),
+        holdout=expand_date_ranges(holdout, date),
     )
     return replace(job, date=date, data=data)
+
+
+def is_frame(value: object) -> bool:
+    """Return whether `value` is a pandas or Polars data frame, or an Arrow table or reader."""
+    return hasattr(value, "__arrow_c_stream__")
+
+
+def _convert_to_text(value: object) -> str:
+    if is_frame(value):
+        raise InvalidJobError(
+            "only train, submit, plan and train_reference accept a data frame, as data.train or "
+            "data.holdout of a dict"
+        )
+    return str(value)
 
 
 def load_job_template(source: JobSource) -> Job:
@@ -187,7 +201,7 @@ def load_job_template(source: JobSource) -> Job:
         directory = Path(source).absolute().parent
     else:
         _check_nesting_depth(source, "job")
-        job = convert_table(msgspec.to_builtins(source, enc_hook=str), Job, "job")
+        job = convert_table(msgspec.to_builtins(source, enc_hook=_convert_to_text), Job, "job")
         directory = Path.cwd()
     check_type_keys(job.model, job.training)
     if job.data.features is not None:

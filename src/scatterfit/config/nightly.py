@@ -2,6 +2,7 @@
 
 import datetime
 import re
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
@@ -11,7 +12,12 @@ from scatterfit.errors import InvalidJobError
 
 Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
-_TEMPLATE = re.compile(r"\{date(?P<offset>[+-]\d{1,4})?(?::(?P<format>[^{}]+))?\}")
+MAX_DATE_RANGE_DAYS = 366
+
+_TEMPLATE = re.compile(
+    r"\{date(?P<first>[+-]\d{1,4})?(?P<range>\.\.date(?P<last>[+-]\d{1,4})?)?"
+    r"(?::(?P<format>[^{}]+))?\}"
+)
 
 
 class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
@@ -56,12 +62,42 @@ def has_date_template(pattern: str) -> bool:
     return "{date" in pattern
 
 
-def expand_date_templates(pattern: str, date: datetime.date) -> str:
-    """Replace `{date}`, `{date-1}` and `{date-1:%Y/%m/%d}`. The offset is in days."""
+def expand_date_ranges(patterns: Iterable[str], date: datetime.date) -> tuple[str, ...]:
+    """Return `patterns` without templates. One with `{date-7..date-1}` repeats for each day."""
+    return tuple(
+        path
+        for pattern in patterns
+        # With a format such as %Y/%m, several days have the same path.
+        for path in dict.fromkeys(
+            expand_date_templates(pattern, date, index) for index in range(_count_days(pattern))
+        )
+    )
+
+
+def _count_days(pattern: str) -> int:
+    counts = {
+        int(match["last"] or 0) - int(match["first"] or 0) + 1
+        for match in _TEMPLATE.finditer(pattern)
+        if match["range"]
+    }
+    if len(counts) > 1:
+        raise InvalidJobError(f"{pattern}: the date ranges of one path must have the same length")
+    day_count = next(iter(counts), 1)
+    if not 1 <= day_count <= MAX_DATE_RANGE_DAYS:
+        raise InvalidJobError(
+            f"{pattern}: a date range must start with its earlier date and have at most "
+            f"{MAX_DATE_RANGE_DAYS} days"
+        )
+    return day_count
+
+
+def expand_date_templates(pattern: str, date: datetime.date, day_index: int = 0) -> str:
+    """Replace `{date}`, `{date-1}` and `{date-1:%Y/%m/%d}`, and a range by its day `day_index`."""
 
     def format_date(match: re.Match[str]) -> str:
+        offset = int(match["first"] or 0) + (day_index if match["range"] else 0)
         try:
-            shifted = date + datetime.timedelta(int(match["offset"] or 0))
+            shifted = date + datetime.timedelta(offset)
         except OverflowError:
             raise InvalidJobError(f"{pattern}: {match[0]} is out of range for {date}") from None
         return shifted.strftime(match["format"] or "%Y-%m-%d")
@@ -69,6 +105,7 @@ def expand_date_templates(pattern: str, date: datetime.date) -> str:
     expanded = _TEMPLATE.sub(format_date, pattern)
     if has_date_template(expanded):
         raise InvalidJobError(
-            f"{pattern}: invalid date template; expected {{date}}, {{date-1}} or {{date-1:%Y%m%d}}"
+            f"{pattern}: invalid date template; expected {{date}}, {{date-1}}, {{date-1:%Y%m%d}} "
+            "or {date-7..date-1}"
         )
     return expanded

@@ -11,12 +11,19 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True):
     """One input file, frozen at submission."""
 
     name: str
-    """The path or s3:// URL that the user knows. Error messages use it."""
+    """The path or s3:// URL that the user knows. Error messages use it, and its `key=value`
+    directories are columns. A table's file whose path lacks them has `#/key=value/` appended."""
     size: int
     bucket: str = ""
-    """Empty for a local file, whose path is `name`."""
+    """Empty for a local file."""
     key: str = ""
+    """For a local file, its path if that is not `name`."""
     etag: str = ""
+
+    @property
+    def path(self) -> str:
+        """The path of a local file."""
+        return self.key or self.name
 
 
 class StagedPart(msgspec.Struct, frozen=True, array_like=True):

@@ -1,6 +1,7 @@
 import pytest
 
-from scatterfit.data.files.listing import get_listing_prefix, list_local_files, select_keys
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.patterns import get_listing_prefix, select_keys
 from scatterfit.errors import InvalidInputError
 
 DAYS = ["logs/day_2.gz", "logs/day_10.gz"]

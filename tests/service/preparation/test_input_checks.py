@@ -25,10 +25,8 @@ ENCODERS = {
     "parquet": lambda rows: encode_table(pa.Table.from_pylist(rows)),
 }
 TABLES = {
-    "Delta Lake": ("_delta_log/00000000000000000012.json", "day=1"),
     "Hudi": (".hoodie/hoodie.properties", "2024/01"),
     "Spark Structured Streaming": ("_spark_metadata/9.compact", "day=1"),
-    "Iceberg": ("metadata/00001-3f2504e0-4f89-41d3-9a0c-0305e82c3301.metadata.json", "data/day=1"),
     "Paimon": ("schema/schema-0", "day=1/bucket-0"),
     "Hive ACID": ("day=1/base_0000005/_metadata_acid", "day=1/delta_0000006_0000006_0000"),
 }
@@ -94,9 +92,9 @@ def test_table_is_refused_by_name(root, name):
 
 
 def test_link_to_a_partition_of_a_table_is_refused(tmp_path):
-    write_files({"table/_delta_log/0.json": b"{}", "table/day=1/part-0": b""})
+    write_files({"table/.hoodie/0.commit": b"{}", "table/day=1/part-0": b""})
     Path("latest").symlink_to("table/day=1")
-    with pytest.raises(InvalidInputError, match="Delta Lake"):
+    with pytest.raises(InvalidInputError, match="Hudi"):
         list_local_files(str(tmp_path / "latest"))
 
 
@@ -106,6 +104,31 @@ def test_similar_names_are_not_tables(root):
     others = {"metadata/day_1.metadata.json": b"{}", "data_old/_delta_log/0.json": b"{}"}
     client = write_files({"data/delta_20240101_20240102/part-0": content, **others})
     assert inspect_job(client, root + "data").train.summary.row_count == 100
+
+
+@pytest.mark.parametrize("root", ["", "s3://logs/"], ids=["disk", "bucket"])
+def test_sidecar_files_are_left_out_but_data_with_their_names_is_not(root):
+    content = ENCODERS["csv"](generate_rows(100))
+    sidecars = {
+        "a.csv.metadata": b"\n\x1b20260301_101010_00001_abcde\x22\x22\n\x04hive",
+        "a-manifest.csv": b"s3://logs/out/a.csv\n",
+        "part_manifest": b'{\n  "entries": [\n    {"url":"s3://logs/out/a.csv"}\n  ]\n}\n',
+        "day=1_$folder$": b"folder",
+    }
+    files = {f"out/{name}": sidecar for name, sidecar in sidecars.items()}
+    files |= {f"out/data/{name}": content for name in sidecars}
+    dataset = inspect_job(write_files(files), root + "out").train
+    assert (len(dataset.files), dataset.summary.row_count) == (4, 400)
+
+
+@pytest.mark.parametrize("root", ["", "s3://logs/"], ids=["disk", "bucket"])
+def test_missing_day_of_a_date_range_is_named(root):
+    content = ENCODERS["csv"](generate_rows(100))
+    client = write_files({f"dt=2026-03-0{day}/part-0": content for day in (1, 3, 4)})
+    inputs = inspect_job(client, root + "dt={date-2..date-1}", date="2026-03-05")
+    assert inputs.train.summary.row_count == 200
+    with pytest.raises(InvalidInputError, match="dt=2026-03-02: no input file"):
+        inspect_job(client, root + "dt={date-4..date-1}", date="2026-03-05")
 
 
 def test_shared_parent_directories_are_listed_once_and_need_no_permission():

@@ -1,96 +1,79 @@
-"""Expansion of paths, directories and globs, with the same rules on disk and in a bucket."""
+"""Expansion of local paths, directories and globs."""
 
 import glob
 import os
-import re
 import stat
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from fnmatch import fnmatchcase
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.table_formats import check_outside_tables, list_marker_directories
-from scatterfit.errors import InvalidInputError
-
-_WILDCARD = re.compile(r"[*?\[]")
-_DIGITS = re.compile(r"([0-9]+)")
-
-
-@contextmanager
-def translate_os_errors(name: str) -> Iterator[None]:
-    """Raise an `OSError` from the input `name` as an `InvalidInputError`."""
-    try:
-        yield
-    except OSError as error:
-        raise InvalidInputError(f"{error.filename or name}: {error.strerror or error}") from error
+from scatterfit.data.files.local import LocalStorage, translate_os_errors
+from scatterfit.data.files.patterns import is_hidden, match_key, select_keys
+from scatterfit.data.files.selection import FileSelector, Listing
+from scatterfit.data.files.table_formats import list_marker_directories
+from scatterfit.errors import InvalidInputError, InvalidJobError
 
 
-def list_local_files(pattern: str) -> list[InputFile]:
-    """Return the files that an absolute path, directory or glob selects, in natural order.
+def list_local_files(pattern: str, column_names: Sequence[str] = ()) -> list[InputFile]:
+    """Return the data files that an absolute path, directory or glob selects, in reading order.
 
-    Raises `InvalidInputError` if a directory or glob selects files of a table format.
+    Raises `InvalidInputError` if there is none, or for a table whose rows, or whose columns
+    `column_names`, cannot be read from its files alone.
     """
+    return list_local_patterns([pattern], column_names)[0]
+
+
+def list_local_patterns(
+    patterns: Sequence[str], column_names: Sequence[str]
+) -> list[list[InputFile]]:
+    """Like `list_local_files` for each pattern, with one snapshot of each table."""
+    listings = list(map(_list_pattern, patterns))
+    names = [name for listing in listings for name in listing.list_probed_names()]
+    for directory in list_marker_directories(names):
+        with suppress(OSError), os.scandir(directory) as entries:  # Nearly all do not exist.
+            names += (entry.path for entry in entries)
+    selector = FileSelector(_LocalFileSystem(""), names, column_names)
+    return list(map(selector.select_files, listings))
+
+
+def _list_pattern(pattern: str) -> Listing:
     path = Path(pattern)
     with translate_os_errors(pattern):
         if path.exists() and not path.is_dir():
-            return [_describe_file(path)]
+            return Listing(pattern, "", "", {str(path): _describe_file(path)}, is_single_file=True)
         # The part of the pattern that exists is literal, even if it contains brackets.
         root = next(ancestor for ancestor in (path, *path.parents) if ancestor.exists())
         key_pattern = "/".join(path.relative_to(root).parts)
         keys = select_keys(key_pattern, _iterate_candidates(root, key_pattern))
-        if not keys:
-            raise InvalidInputError(f"{pattern}: no input file matches this path")
-        files = [_describe_file(root / key) for key in keys]
-    _check_local_tables(files)
-    return files
+        paths = [root / key for key in keys]
+        # A symbolic link may lead into a table.
+        parents = {parent: parent.resolve() for parent in {path.parent for path in paths}}
+        files = {}
+        for path in paths:
+            name = str(parents[path.parent] / path.name)
+            if name in files:
+                raise create_repetition_error(files[name].name, str(path))
+            files[name] = _describe_file(path)
+        return Listing(pattern, str(root.resolve()).rstrip("/") + "/", key_pattern, files)
 
 
-def get_listing_prefix(key_pattern: str) -> str:
-    """Return the prefix, empty or ending in "/", of all keys that `key_pattern` can select."""
-    literal = _WILDCARD.split(key_pattern, maxsplit=1)[0]
-    return literal[: literal.rfind("/") + 1]
+def create_repetition_error(first_name: str, second_name: str) -> InvalidJobError:
+    """Return the error for a file that an input selects under both names."""
+    return InvalidJobError(
+        f"{first_name} is selected again as {second_name}, so its rows would repeat"
+    )
 
 
-def select_keys(key_pattern: str, keys: Iterable[str]) -> list[str]:
-    """Return the keys that match `key_pattern` or are under a match, in natural order.
+class _LocalFileSystem(LocalStorage):
+    def list_directory(self, directory: str) -> list[InputFile]:
+        with translate_os_errors(directory):
+            return [_describe_file(path) for path in Path(directory).rglob("*") if path.is_file()]
 
-    `*`, `?` and `[...]` match within one path component, and `**` matches any number of
-    components. A hidden component is selected only by a pattern with the same first character.
-    """
-    patterns = key_pattern.rstrip("/").split("/") if key_pattern else []
-    selected = {key for key in keys if not key.endswith("/") and _match(patterns, key.split("/"))}
-    return sorted(selected, key=_get_natural_sort_key)
-
-
-def _match(patterns: Sequence[str], components: Sequence[str]) -> bool:
-    if not patterns:
-        return not any(map(_is_hidden, components))
-    if patterns[0] == "**" and _match(patterns[1:], components):
-        return True
-    if not components:
-        return False
-    pattern = patterns[0]
-    component = components[0]
-    if _is_hidden(component) and pattern[:1] != component[0]:
-        return False
-    if pattern == "**":
-        return _match(patterns, components[1:])
-    is_match = component == pattern or fnmatchcase(component, pattern)
-    return is_match and _match(patterns[1:], components[1:])
-
-
-def _is_hidden(component: str) -> bool:
-    """Follow Spark: `_SUCCESS` is a marker, but `_date=1` is a partition directory."""
-    return component.startswith(".") or (component.startswith("_") and "=" not in component)
-
-
-def _get_natural_sort_key(key: str) -> tuple[list[list[int | str]], str]:
-    components = [_DIGITS.split(component) for component in key.split("/")]
-    return [
-        [int(run) if index % 2 else run for index, run in enumerate(runs)] for runs in components
-    ], key
+    def describe_file(self, name: str) -> InputFile:
+        with translate_os_errors(name):
+            return _describe_file(Path(name))
 
 
 def _iterate_candidates(root: Path, key_pattern: str) -> Iterator[str]:
@@ -98,23 +81,12 @@ def _iterate_candidates(root: Path, key_pattern: str) -> Iterator[str]:
     for match in glob.iglob(key_pattern or "*", root_dir=root, recursive=True):  # noqa: PTH207
         if not (root / match).is_dir():
             yield match
-        elif _match(key_pattern.split("/") if key_pattern else [], Path(match).parts):
+        elif match_key(key_pattern, Path(match).as_posix()):
             for directory, children, names in os.walk(
                 root / match, onerror=_raise_error, followlinks=True
             ):
-                children[:] = [child for child in children if not _is_hidden(child)]
+                children[:] = [child for child in children if not is_hidden(child)]
                 yield from (Path(directory, name).relative_to(root).as_posix() for name in names)
-
-
-def _check_local_tables(files: Sequence[InputFile]) -> None:
-    """Refuse files in the directory of a table format, also behind a symbolic link."""
-    parents = {file.name.rpartition("/")[0] + "/" for file in files}
-    directories = [os.path.realpath(parent).rstrip("/") + "/" for parent in parents]
-    listed_names = list(directories)
-    for directory in list_marker_directories(directories):
-        with suppress(OSError), os.scandir(directory) as entries:  # Nearly all do not exist.
-            listed_names += (entry.path for entry in entries)
-    check_outside_tables(directories, listed_names)
 
 
 def _raise_error(error: OSError) -> NoReturn:

@@ -1,22 +1,32 @@
 """`InputStorage` on the local file system."""
 
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.listing import translate_os_errors
 from scatterfit.errors import InvalidInputError
 
 
+@contextmanager
+def translate_os_errors(name: str) -> Iterator[None]:
+    """Raise an `OSError` from the input `name` as an `InvalidInputError`."""
+    try:
+        yield
+    except OSError as error:
+        raise InvalidInputError(f"{error.filename or name}: {error.strerror or error}") from error
+
+
 class LocalStorage:
-    """Reads each input file at its `name`, and keeps parts under `part_directory`."""
+    """Reads each input file at its `path`, and keeps parts under `part_directory`."""
 
     def __init__(self, part_directory: str | Path) -> None:
         self._part_directory = Path(part_directory)
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        path = Path(file.name)
+        path = Path(file.path)
         with translate_os_errors(file.name):
             data = _read_range(path, start, end)
             size = path.stat().st_size

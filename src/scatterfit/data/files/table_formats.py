@@ -1,14 +1,13 @@
-"""Rejects the directories of table formats, such as Delta Lake and Iceberg, as input.
+"""Recognizes the directories of table formats, such as Delta Lake and Iceberg.
 
 Such a directory also has files that were replaced or never committed, so reading all of its files
 gives rows that the table does not have. Names are absolute paths or s3:// URLs.
 """
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from scatterfit.errors import InvalidInputError
 
 
 class TableFormat(NamedTuple):
@@ -29,20 +28,23 @@ class Table(NamedTuple):
     """Ends with "/"."""
 
 
+DELTA = TableFormat("Delta Lake", r"_delta_log/.", "_delta_log/")
+ICEBERG = TableFormat(
+    "Iceberg",
+    r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",
+    "metadata/",
+    data_pattern="data/|[^/]*=",
+)
+# Of several formats with the same root, the first one counts: the others are derived from it.
 TABLE_FORMATS = (
-    TableFormat("Delta Lake", r"_delta_log/.", "_delta_log/"),
     TableFormat("Hudi", r"\.hoodie/.", ".hoodie/"),
-    TableFormat("Spark Structured Streaming", r"_spark_metadata/.", "_spark_metadata/"),
-    TableFormat(
-        "Iceberg",
-        r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",
-        "metadata/",
-        data_pattern="data/",
-    ),
     TableFormat(
         "Paimon", r"schema/schema-\d+$", "schema/", data_pattern=r"(?:[^/]*=[^/]*/)*bucket-\d+/"
     ),
     TableFormat("Hive ACID", r"(?:base|(?:delete_)?delta_\d{7})_\d{7}(?:_v?\d+)*/", None),
+    DELTA,
+    ICEBERG,
+    TableFormat("Spark Structured Streaming", r"_spark_metadata/.", "_spark_metadata/"),
 )
 
 _MARKER = re.compile("/(?:" + "|".join(f"({f.marker_pattern})" for f in TABLE_FORMATS) + ")")
@@ -60,24 +62,15 @@ def list_marker_directories(names: Iterable[str]) -> set[str]:
     }
 
 
-def find_table(names: Sequence[str], listed_names: Iterable[str]) -> Table | None:
-    """Return a table that contains one of the files `names` and has a marker in `listed_names`."""
-    tables = {
-        Table(TABLE_FORMATS[match.lastindex - 1], match.string[: match.start() + 1])
+def find_tables(listed_names: Iterable[str]) -> list[Table]:
+    """Return the tables that have a marker in `listed_names`, ordered by root."""
+    markers = {
+        (match.string[: match.start() + 1], match.lastindex - 1)
         for match in map(_MARKER.search, listed_names)
         if match and match.lastindex
     }
-    return next((t for t in sorted(tables) if any(n.startswith(t.root) for n in names)), None)
-
-
-def check_outside_tables(names: Sequence[str], listed_names: Iterable[str]) -> None:
-    """Raise `InvalidInputError` if `find_table` finds a table."""
-    if table := find_table(names, listed_names):
-        raise InvalidInputError(
-            f"{table.root}: {table.format.name} tables are not supported, because their "
-            "directories also have replaced and uncommitted files; export the current rows to a "
-            "plain directory, or list the path of each current data file"
-        )
+    indices_by_root = dict(sorted(markers, reverse=True))
+    return [Table(TABLE_FORMATS[index], root) for root, index in sorted(indices_by_root.items())]
 
 
 def _iterate_ancestors(directory: str) -> Iterator[str]:

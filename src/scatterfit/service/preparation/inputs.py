@@ -14,10 +14,11 @@ from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.dataset import Dataset, skip_optional_staging
+from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import SMALL_INPUT_SIZE, inspect_files
 from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
-from scatterfit.data.schema import HEADER_READ_SIZE
+from scatterfit.data.schema import HEADER_READ_SIZE, list_source_names
 from scatterfit.errors import (
     InvalidJobError,
 )
@@ -79,7 +80,8 @@ async def inspect_inputs(
     """
 
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
-        return _index_files(await list_input_files(list_patterns(patterns), client))
+        column_names = list_source_names(job.data, has_label=True)
+        return _index_files(await list_input_files(list_patterns(patterns), client, column_names))
 
     async def inspect_selection(
         selection: dict[str, InputFile],
@@ -132,11 +134,9 @@ def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
     """Return `files` by their URL or by their path without symbolic links, which must be unique."""
     selection: dict[str, InputFile] = {}
     for file in files:
-        name = file.name if file.bucket else os.path.realpath(file.name)
+        name = file.name if file.bucket else os.path.realpath(file.path)
         if name in selection:
-            raise InvalidJobError(
-                f"{selection[name].name} is selected again as {file.name}, so its rows would repeat"
-            )
+            raise create_repetition_error(selection[name].name, file.name)
         selection[name] = file
     return selection
 

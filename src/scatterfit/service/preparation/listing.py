@@ -1,12 +1,17 @@
 """Expands the paths and s3:// URLs of a job to files."""
 
-from collections.abc import Iterator, Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 
-from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.listing import get_listing_prefix, list_local_files, select_keys
-from scatterfit.data.files.table_formats import check_outside_tables, list_marker_directories
+from scatterfit.data.files.listing import list_local_patterns
+from scatterfit.data.files.patterns import get_listing_prefix, select_keys
+from scatterfit.data.files.selection import FileSelector, Listing
+from scatterfit.data.files.table_formats import list_marker_directories
 from scatterfit.errors import (
     BucketNotFoundError,
     InvalidInputError,
@@ -14,29 +19,40 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.platforms.selection import PLATFORM_VARIABLE
+from scatterfit.protocol.inputs import StoreFileSource
+from scatterfit.service.preparation.frames import FRAME_PREFIX, describe_frame_file
 from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Location, ObjectInfo
 
 URL_PREFIX = "s3://"
 LISTING_CONCURRENCY = 128
 
 
-async def list_input_files(patterns: Sequence[str], client: StoreClient | None) -> list[InputFile]:
-    """Return the files of each pattern in turn. `client` may be None if no pattern is a URL.
+async def list_input_files(
+    patterns: Sequence[str], client: StoreClient | None, column_names: Sequence[str] = ()
+) -> list[InputFile]:
+    """Return the data files of each pattern in turn, by the rules of `list_local_files`.
 
-    Raises `InvalidInputError` if a directory or glob selects files of a table format.
+    `client` may be None if no pattern is a URL.
     """
-    lister = _ObjectLister(client) if client else None
+    files = {p: [describe_frame_file(p)] for p in patterns if p.startswith(FRAME_PREFIX)}
+    urls = [pattern for pattern in patterns if pattern.startswith(URL_PREFIX)]
+    paths = [pattern for pattern in patterns if not pattern.startswith((FRAME_PREFIX, URL_PREFIX))]
+    files.update(zip(paths, list_local_patterns(paths, column_names), strict=True))
+    if client and urls:
+        files.update(zip(urls, await _list_urls(urls, client, column_names), strict=True))
+    return [file for pattern in patterns for file in files[pattern]]
 
-    async def list_files(pattern: str) -> list[InputFile]:
-        if lister and pattern.startswith(URL_PREFIX):
-            return await lister.list_confirmed_files(pattern)
-        return list_local_files(pattern)
 
-    listings = await map_concurrently(list_files, patterns, LISTING_CONCURRENCY)
-    if lister:
-        await lister.check_tables()
-    return [file for listing in listings for file in listing]
+async def _list_urls(
+    urls: Sequence[str], client: StoreClient, column_names: Sequence[str]
+) -> list[list[InputFile]]:
+    lister = _ObjectLister(client)
+    listings = await map_concurrently(lister.list_pattern, urls, LISTING_CONCURRENCY)
+    listed_urls = await lister.list_markers(listings)
+    with ThreadBridge() as bridge:
+        selector = FileSelector(_StoreFileSystem(client, bridge), listed_urls, column_names)
+        return await asyncio.to_thread(lambda: list(map(selector.select_files, listings)))
 
 
 class _ObjectLister:
@@ -44,25 +60,14 @@ class _ObjectLister:
 
     def __init__(self, client: StoreClient) -> None:
         self._client = client
-        self._expanded_urls: list[str] = []
         self._listed_urls: list[str] = []
-        self._marker_urls: set[str] = set()
+        self._listed_prefixes: set[str] = set()
 
-    async def list_confirmed_files(self, url: str) -> list[InputFile]:
-        """Like `_list_files`. An altered key or size would silently drop rows."""
-        files = await self._list_files(url)
-        sample = max(files, key=lambda file: file.size)
-        if self._client.store.needs_confirmation(sample.bucket):
-            # Only the response to a GET tells whether the store is the emulator.
-            await self._client.get(Location(sample.bucket, sample.key), range(1))
-        if not self._client.store.needs_confirmation(sample.bucket):
-            return files
-        for _ in range(MAX_CONFIRMATION_COUNT):
-            previous_files = set(files)
-            files = await self._list_files(url)
-            if previous_files.issubset(files):  # New files may arrive at any time.
-                return files
-        raise StoreUnavailableError(f"{url}: consecutive listings differ")
+    async def list_pattern(self, url: str) -> Listing:
+        bucket, pattern = _split_url(url)
+        files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
+        by_name = {file.name: file for file in files}
+        return Listing(url, f"{URL_PREFIX}{bucket}/", pattern, by_name, url in by_name)
 
     async def _list_files(self, url: str) -> list[InputFile]:
         bucket, pattern = _split_url(url)
@@ -72,38 +77,82 @@ class _ObjectLister:
             is_key = pattern and not pattern.endswith("/")
             info = await self._client.head(Location(bucket, pattern)) if is_key else None
             objects = [info] if info else await self._client.list_objects(Location(bucket, prefix))
-        by_key = {info.key: info for info in objects}
-        root = f"{URL_PREFIX}{bucket}/"
-        files = [
-            InputFile(root + key, by_key[key].size, bucket, key, by_key[key].etag)
-            for key in select_keys(pattern, by_key)
-        ]
-        if not files:
-            raise InvalidInputError(f"{url}: no input file matches this URL")
+        files = {info.key: _describe_object(bucket, info) for info in objects}
         if not info:
-            self._record_listing(root + prefix, [root + key for key in by_key], files)
-        return files
+            self._listed_prefixes.add(f"{URL_PREFIX}{bucket}/{prefix}")
+            self._listed_urls += (file.name for file in files.values())
+        return [files[key] for key in select_keys(pattern, files)]
 
-    async def check_tables(self) -> None:
-        """Raise `InvalidInputError` if a listed directory or glob selected files of a table."""
-        await map_concurrently(self._list_markers, sorted(self._marker_urls), LISTING_CONCURRENCY)
-        check_outside_tables(self._expanded_urls, self._listed_urls)
+    async def list_markers(self, listings: Sequence[Listing]) -> list[str]:
+        """Return URLs that include the markers of all tables that `listings` reach into."""
+        names = (name for listing in listings for name in listing.list_probed_names())
+        # A listing has the markers under its prefix. Those of its ancestors need requests.
+        prefixes = tuple(self._listed_prefixes)
+        urls = [url for url in list_marker_directories(names) if not url.startswith(prefixes)]
+        await map_concurrently(self._list_marker_directory, sorted(urls), LISTING_CONCURRENCY)
+        return self._listed_urls
 
-    def _record_listing(self, prefix: str, urls: list[str], files: list[InputFile]) -> None:
-        """A listing has the markers under its `prefix`. Those of its ancestors need requests."""
-        selected_urls = [file.name for file in files]
-        self._expanded_urls += selected_urls
-        self._listed_urls += urls
-        self._marker_urls |= {
-            url for url in list_marker_directories(selected_urls) if not url.startswith(prefix)
-        }
-
-    async def _list_markers(self, url: str) -> None:
-        location = _split_url(url)
+    async def _list_marker_directory(self, url: str) -> None:
         # The credentials may allow listing only the prefix of the logs.
-        with suppress(InvalidInputError), _translate_store_errors(url):
-            objects = await self._client.list_objects(location)
-            self._listed_urls += (f"{URL_PREFIX}{location.bucket}/{info.key}" for info in objects)
+        with suppress(InvalidInputError):
+            files = await _list_directory(self._client, url)
+            self._listed_urls += (file.name for file in files)
+
+
+class _StoreFileSystem:
+    """Implements `FileSystem` for threads other than the event loop's."""
+
+    def __init__(self, client: StoreClient, bridge: ThreadBridge) -> None:
+        self._client = client
+        self._bridge = bridge
+        self._source = StoreFileSource(client, bridge)
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        return self._source.read_file(file, start, end)
+
+    def list_directory(self, directory: str) -> list[InputFile]:
+        list_files = partial(_list_directory, self._client, directory)
+        return self._bridge.run(_confirm_listing(self._client, directory, list_files))
+
+    def describe_file(self, name: str) -> InputFile:
+        location = _split_url(name)
+        with _translate_store_errors(name):
+            info = self._bridge.run(self._client.head(location))
+        if info is None:
+            raise InvalidInputError(f"{name}: the table refers to this file, which does not exist")
+        return _describe_object(location.bucket, info)
+
+
+async def _confirm_listing(
+    client: StoreClient, url: str, list_files: Callable[[], Awaitable[list[InputFile]]]
+) -> list[InputFile]:
+    """Return the result of `list_files`. An altered key or size would silently drop rows."""
+    files = await list_files()
+    if not files:
+        return files
+    sample = max(files, key=lambda file: file.size)
+    if client.store.needs_confirmation(sample.bucket):
+        # Only the response to a GET tells whether the store is the emulator.
+        await client.get(Location(sample.bucket, sample.key), range(1))
+    if not client.store.needs_confirmation(sample.bucket):
+        return files
+    for _ in range(MAX_CONFIRMATION_COUNT):
+        previous_files = set(files)
+        files = await list_files()
+        if previous_files.issubset(files):  # New files may arrive at any time.
+            return files
+    raise StoreUnavailableError(f"{url}: consecutive listings differ")
+
+
+async def _list_directory(client: StoreClient, url: str) -> list[InputFile]:
+    location = _split_url(url)
+    with _translate_store_errors(url):
+        objects = await client.list_objects(location)
+    return [_describe_object(location.bucket, info) for info in objects]
+
+
+def _describe_object(bucket: str, info: ObjectInfo) -> InputFile:
+    return InputFile(f"{URL_PREFIX}{bucket}/{info.key}", info.size, bucket, info.key, info.etag)
 
 
 def _split_url(url: str) -> Location:

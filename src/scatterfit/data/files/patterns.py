@@ -1,0 +1,60 @@
+"""Matches and orders keys, with the same rules on disk and in a bucket."""
+
+import re
+from collections.abc import Iterable, Sequence
+from fnmatch import fnmatchcase
+
+_WILDCARD = re.compile(r"[*?\[]")
+_DIGITS = re.compile(r"([0-9]+)")
+
+
+def get_listing_prefix(key_pattern: str) -> str:
+    """Return the prefix, empty or ending in "/", of all keys that `key_pattern` can select."""
+    literal = _WILDCARD.split(key_pattern, maxsplit=1)[0]
+    return literal[: literal.rfind("/") + 1]
+
+
+def select_keys(key_pattern: str, keys: Iterable[str]) -> list[str]:
+    """Return the keys for which `match_key` is true, in natural order."""
+    return sorted({key for key in keys if match_key(key_pattern, key)}, key=get_natural_sort_key)
+
+
+def match_key(key_pattern: str, key: str) -> bool:
+    """Return whether `key` matches `key_pattern` or is under a match.
+
+    `*`, `?` and `[...]` match within one path component, and `**` matches any number of
+    components. A hidden component is selected only by a pattern with the same first character.
+    """
+    patterns = key_pattern.rstrip("/").split("/") if key_pattern else []
+    return not key.endswith("/") and _match(patterns, key.split("/"))
+
+
+def _match(patterns: Sequence[str], components: Sequence[str]) -> bool:
+    if not patterns:
+        return not any(map(is_hidden, components))
+    if patterns[0] == "**" and _match(patterns[1:], components):
+        return True
+    if not components:
+        return False
+    pattern = patterns[0]
+    component = components[0]
+    if is_hidden(component) and pattern[:1] != component[0]:
+        return False
+    if pattern == "**":
+        return _match(patterns, components[1:])
+    is_match = component == pattern or fnmatchcase(component, pattern)
+    return is_match and _match(patterns[1:], components[1:])
+
+
+def is_hidden(component: str) -> bool:
+    """Follow Spark: `_SUCCESS` is a marker, but `_date=1` is a partition directory."""
+    return component.startswith(".") or (component.startswith("_") and "=" not in component)
+
+
+def get_natural_sort_key(key: str) -> tuple[list[list[int | str]], str]:
+    components = [_DIGITS.split(component) for component in key.split("/")]
+    return [
+        [int(run) if index % 2 else run for index, run in enumerate(runs)] for runs in components
+    ], key
+
+

@@ -1,0 +1,66 @@
+"""What the readers of Delta Lake and Iceberg snapshots have in common."""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple, Protocol, TypeVar
+from urllib.parse import quote
+
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.errors import InvalidInputError
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_THREAD_COUNT = 32
+_HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+
+
+class FileSystem(FileSource, Protocol):
+    """Blocking, thread-safe access to the disk or to the job's store, by path or s3:// URL."""
+
+    def list_directory(self, directory: str) -> list[InputFile]:
+        """Return the files under `directory`, which ends with "/"."""
+
+    def describe_file(self, name: str) -> InputFile:
+        """Return the file `name`. Raises `InvalidInputError` if it does not exist."""
+
+
+class LiveFile(NamedTuple):
+    """A data file of a table's current snapshot."""
+
+    name: str
+    """An absolute path or an s3:// URL."""
+    partition: dict[str, str | None]
+    """The value of each partition field, in the table's order."""
+    commit_order: tuple[int, ...]
+    """Ascends with the time at which the file was added."""
+    unsupported_feature: str | None = None
+    """What the file's rows cannot be read without. It matters only if the file is selected."""
+
+    def format_partition(self) -> str:
+        """Return the partition as Hive directories, each ending with "/"."""
+        return "".join(
+            f"{quote(key, safe='')}={_HIVE_NULL if value is None else quote(value, safe='')}/"
+            for key, value in self.partition.items()
+        )
+
+
+def read_whole_file(file: InputFile, source: FileSource) -> bytes:
+    return bytes(source.read_file(file, 0, file.size)) if file.size else b""
+
+
+def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
+    """Like `map`, for calls that wait for the store."""
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        return list(executor.map(function, items))
+
+
+def resolve_location(location: str, root: str) -> str:
+    """Return the path or s3:// URL for an absolute location in the metadata of the table `root`."""
+    scheme, _, rest = location.partition(":")
+    if root.startswith("s3://"):
+        if scheme in ("s3", "s3a", "s3n"):
+            return f"s3:{rest}"
+    elif location.startswith("/") or scheme == "file":
+        return "/" + location.removeprefix("file:").lstrip("/")
+    raise InvalidInputError(f"{root}: the table refers to {location}, which is in other storage")
