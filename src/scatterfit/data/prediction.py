@@ -13,11 +13,12 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.compression import MAGIC_SIZE, detect_compression, iterate_blocks
-from scatterfit.data.files.listing import list_local_files, translate_os_errors
-from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.inspection.detection import detect_schema
 from scatterfit.data.inspection.json_keys import check_keys
+from scatterfit.data.schema import list_source_names
 from scatterfit.data.stream import StreamParser
 from scatterfit.errors import InvalidInputError
 
@@ -48,8 +49,8 @@ def iterate_input_batches(
         return
     paths = _convert_paths(source)
     is_empty = True
-    for name in [name for path in paths for name in _expand_path(path)]:
-        for batch in _iterate_file_batches(name, config, columns):
+    for file in [file for path in paths for file in _expand_path(path, config)]:
+        for batch in _iterate_file_batches(file, config, columns):
             if batch.row_count:
                 is_empty = False
                 yield batch
@@ -67,18 +68,21 @@ def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
         ) from None
 
 
-def _expand_path(path: Path) -> list[str]:
-    """Return absolute paths, in which all partition directories are visible."""
+def _expand_path(path: Path, config: DataConfig) -> list[InputFile]:
+    """Return files with absolute paths, in which all partition directories are visible."""
     if path.parts[:1] == ("s3:",):
         raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
     name = str(path.absolute())
-    if path.exists() and not path.is_dir():
-        return [name]
-    return [file.name for file in list_local_files(name)]
+    if path.exists() and not (path.is_dir() or path.is_file()):  # A pipe.
+        return [InputFile(name, 0)]
+    return list_local_files(name, list_source_names(config, has_label=False))
 
 
-def _iterate_file_batches(name: str, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:
-    path = Path(name)
+def _iterate_file_batches(
+    file: InputFile, config: DataConfig, columns: Columns
+) -> Iterator[RowBatch]:
+    name = file.name
+    path = Path(file.path)
     with translate_os_errors(name), path.open("rb") as stream:
         has_random_access = path.is_file() and not detect_compression(stream.peek(MAGIC_SIZE))
         remaining_blocks = iterate_blocks(stream, name)
@@ -93,7 +97,7 @@ def _iterate_file_batches(name: str, config: DataConfig, columns: Columns) -> It
         from scatterfit.data.arrow import parquet
 
         if has_random_access:
-            reader = FileReader(InputFile(name, path.stat().st_size), LocalStorage(""))
+            reader = FileReader(file, LocalStorage(""))
         else:
             reader = parquet.load_into_memory(blocks, name)
         yield from parquet.iterate_parquet_batches(

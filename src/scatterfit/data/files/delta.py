@@ -57,7 +57,9 @@ def list_live_files(root: str, file_system: FileSystem) -> list[LiveFile]:
 
 
 def _copy_log(log_directory: str, destination: Path, file_system: FileSystem) -> None:
-    files = {f.name.removeprefix(log_directory): f for f in file_system.list_directory(log_directory)}
+    files = {
+        f.name.removeprefix(log_directory): f for f in file_system.list_directory(log_directory)
+    }
     matches = list(filter(None, map(_LOG_FILE.fullmatch, files)))
     first_version = _find_checkpoint_version(matches)
     keys = [match.string for match in matches if match["version"] >= first_version]

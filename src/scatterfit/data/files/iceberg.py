@@ -2,6 +2,7 @@
 
 import io
 import re
+import zlib
 from collections.abc import Sequence
 from typing import NoReturn
 
@@ -43,16 +44,24 @@ def list_live_files(
         snapshot = metadata.current_snapshot()
         manifests = snapshot.manifests(file_io) if snapshot else []
         groups = map_in_threads(lambda manifest: manifest.fetch_manifest_entry(file_io), manifests)
-    except (ValidationError, ValueError, EOFError, OSError, NotImplementedError) as error:
+    except (ValidationError, ValueError, EOFError, OSError, zlib.error) as error:
         reason = " ".join(str(error).split())[:300]
         raise InvalidInputError(f"{metadata_name}: invalid Iceberg metadata: {reason}") from None
     entries = [entry for group in groups for entry in group]
     converter = _EntryConverter(metadata, entries, column_names)
-    return [
+    files = [
         converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
         for entry in entries
         if entry.data_file.content == DataFileContent.DATA
     ]
+    # The library takes the end of a truncated manifest for its regular end.
+    file_count = snapshot.summary["total-data-files"] if snapshot and snapshot.summary else None
+    if file_count is not None and len(entries) < int(file_count):
+        raise InvalidInputError(
+            f"{metadata_name}: invalid Iceberg metadata: the manifests have {len(entries)} files, "
+            f"but the snapshot has {file_count}"
+        )
+    return files
 
 
 def _find_metadata(root: str, file_system: FileSystem) -> str:

@@ -50,7 +50,7 @@ def _list_pattern(pattern: str) -> Listing:
         paths = [root / key for key in keys]
         # A symbolic link may lead into a table.
         parents = {parent: parent.resolve() for parent in {path.parent for path in paths}}
-        files = {}
+        files: dict[str, InputFile] = {}
         for path in paths:
             name = str(parents[path.parent] / path.name)
             if name in files:

@@ -56,5 +56,3 @@ def get_natural_sort_key(key: str) -> tuple[list[list[int | str]], str]:
     return [
         [int(run) if index % 2 else run for index, run in enumerate(runs)] for runs in components
     ], key
-
-

@@ -37,7 +37,7 @@ class Listing(NamedTuple):
         if self.is_single_file:
             return []
         prefix = get_listing_prefix(self.key_pattern.rstrip("/") + "/").lstrip("/")
-        return list(self.files) or [self.directory + prefix]
+        return list(self.files) or [f"{self.directory}{prefix}data/"]  # Iceberg needs "data/".
 
     def matches(self, name: str) -> bool:
         """Return whether the pattern would select a file `name`."""

@@ -9,7 +9,6 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 
-
 class TableFormat(NamedTuple):
     """How the tables of one format are recognized. Paths are relative to a table's root."""
 
