@@ -2,7 +2,7 @@
 
 Run `scatterfit generate DIRECTORY --workload retail`, and then
 `python benchmarks/feature_throughput.py DIRECTORY/train`. The time is that of reading and hashing
-local Parquet files on one core, without inspection. `--jobs plain` also runs on release 0.1.0.
+local Parquet files on one core, without inspection.
 """
 
 import argparse
@@ -49,9 +49,8 @@ def read_dataset(dataset):
         reader = create_reader(file, STORAGE, 1 << 20)
         schema = dataset.get_schema(index)
         for batch in iterate_stored_batches(reader, schema, dataset.config, dataset.columns, 0):
-            list_hashes = getattr(batch, "list_hashes", None)
             row_count += batch.row_count
-            value_count += batch.hashes.size + (0 if list_hashes is None else len(list_hashes))
+            value_count += batch.hashes.size + batch.list_value_count
     return row_count, value_count
 
 

@@ -173,6 +173,12 @@ def test_cross_of_lists_is_the_cross_of_each_combination():
         assert row[-1] == tuple(convert_frame(f, create_config(**keys))[0][-1] for f in flat)
 
 
+def test_cross_of_lists_is_empty_if_a_member_is_missing():
+    config = create_config(["a"], categorical=("c",), crosses=(("a", "b"),))
+    for a, b in [(None, "x"), ([], "x"), ([1], None)]:
+        assert convert_frame({"a": [a], "b": [b], "c": [0]}, config)[0][-1] == ()
+
+
 @pytest.mark.parametrize(
     ("lengths", "message"),
     [

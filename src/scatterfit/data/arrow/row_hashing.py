@@ -105,7 +105,8 @@ class RowHasher:
         self._row_count = row_count
         self._context = context
         self._parse_numbers = partial(convert_numbers, version=context.features.version)
-        self._member_hashes: dict[str, NDArray[np.uint32]] = {}
+        self._bin_hashes: dict[str, NDArray[np.uint32]] = {}
+        self._shared_hashes: dict[str, NDArray[np.uint32]] = {}
         self.checks: list[RowCheck] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
 
@@ -126,7 +127,7 @@ class RowHasher:
             else:
                 numbers = self._convert_numbers(field.name)
                 hashes[index] = hash_numeric_field(field, numbers)
-                self._member_hashes[field.name] = hashes[index]
+                self._bin_hashes[field.name] = hashes[index]
                 if context.columns.value_count:
                     with np.errstate(over="ignore"):
                         values[:, index] = numbers
@@ -178,20 +179,15 @@ class RowHasher:
         config = self._context.config
         if not config.segments or not self._context.has_label:
             return None
-        # The hash of a numeric member is that of its bin, and a segment is one exact value.
-        hashes = [
-            self._hash_values(name, SHARED_HASH_KEY)
-            if name
-            in self._context.config.list_field_names()[: self._context.columns.numeric_count]
-            else self._hash_member(name)
-            for name in config.segments
-        ]
-        return np.stack(hashes, axis=1)
+        return np.stack([self._hash_shared(name) for name in config.segments], axis=1)
+
+    def _hash_shared(self, name: str) -> NDArray[np.uint32]:
+        if name not in self._shared_hashes:
+            self._shared_hashes[name] = self._hash_values(name, SHARED_HASH_KEY)
+        return self._shared_hashes[name]
 
     def _hash_member(self, name: str) -> NDArray[np.uint32]:
-        if name not in self._member_hashes:
-            self._member_hashes[name] = self._hash_values(name, SHARED_HASH_KEY)
-        return self._member_hashes[name]
+        return self._bin_hashes[name] if name in self._bin_hashes else self._hash_shared(name)
 
     def _hash_list_field(self, field: Field) -> HashLists:
         if field.kind == "cross":
@@ -199,6 +195,7 @@ class RowHasher:
             lists = cross_lists(field.hash_key, members)
             lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
         else:
+            self._convert_column(field.name, _check_not_serialized, self._arrays[field.name])
             lists = self._hash_lists(field.name, field.hash_key)
             lengths = lists.lengths
         self.checks.append(
@@ -213,10 +210,10 @@ class RowHasher:
         return lists
 
     def _hash_list_member(self, name: str) -> HashLists:
-        list_names = [field.name for field in self._context.features.list_fields]
-        if name in list_names or is_list_type(self._arrays[name].type):
-            return self._hash_lists(name, SHARED_HASH_KEY)
-        return wrap_in_lists(self._hash_member(name))
+        """A missing value counts as an empty list, because a batch of nulls may have no type."""
+        if name in self._bin_hashes:
+            return wrap_in_lists(self._bin_hashes[name])
+        return self._hash_lists(name, SHARED_HASH_KEY)
 
     def _hash_lists(self, name: str, hash_key: int) -> HashLists:
         """A single value is a list of length 1. Missing values are left out."""
@@ -225,7 +222,6 @@ class RowHasher:
             offsets, elements = flatten_lists(array)
             lists = HashLists(offsets, self._hash_values(name, hash_key, elements, offsets))
         else:
-            self._convert_column(name, _check_not_serialized, array)
             lists = wrap_in_lists(self._hash_values(name, hash_key))
         return lists.remove_hash(self._hash_values(name, hash_key, pa.nulls(1, pa.string()))[0])
 

@@ -11,7 +11,14 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     """Return the hash of the bin of each value. NaN is missing."""
     hashes = np.empty(len(values), np.uint32)
     if field.boundaries:
-        column_kernels.hash_bins(field.hash_key, np.array(field.boundaries), values, hashes)
+        column_kernels.hash_bins(field.hash_key, _round_up(field.boundaries), values, hashes)
     else:
         column_kernels.hash_numbers(field.hash_key, values, hashes)
     return hashes
+
+
+def _round_up(boundaries: tuple[float, ...]) -> NDArray[np.float32]:
+    """Return the float32 boundaries that put each float32 value into the same bin."""
+    exact = np.array(boundaries)
+    rounded = exact.astype(np.float32)
+    return np.where(rounded < exact, np.nextafter(rounded, np.float32(np.inf)), rounded)

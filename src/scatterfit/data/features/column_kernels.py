@@ -15,28 +15,37 @@ from scatterfit.data.features.canonical_kernels import (
 )
 from scatterfit.data.features.value_kernels import (
     convert_label,
-    hash_bin,
     hash_category,
+    hash_first_word,
     hash_number,
     hash_token,
 )
-from scatterfit.kernels.decorators import kernel
-from scatterfit.kernels.intrinsics import load_word
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.intrinsics import count_trailing_zeros, load_word
 
 _MINUS, _ZERO = b"-0"
 _MAX_INTEGER_SIZE = 20
+_BLOCK_ROW_COUNT = 1024
 
 
 @kernel
 def hash_bins(
     hash_key: int,
-    boundaries: NDArray[np.float64],
+    boundaries: NDArray[np.float32],
     values: NDArray[np.float64],
     hashes: NDArray[np.uint32],
 ) -> None:
-    """Hash the values of a numeric field that has `boundaries`."""
-    for row in range(len(values)):
-        hashes[row] = hash_bin(hash_key, boundaries, values[row])
+    """Like `hash_bin` for each value. Counting boundaries vectorizes, unlike a binary search."""
+    for start in range(0, len(values), _BLOCK_ROW_COUNT):
+        block = values[start : start + _BLOCK_ROW_COUNT].astype(np.float32)
+        indices = np.zeros(len(block), np.int32)
+        for boundary in boundaries:
+            for row in range(len(block)):
+                indices[row] += np.int32(boundary <= block[row])
+        output = hashes[start : start + _BLOCK_ROW_COUNT]
+        for row in range(len(block)):
+            size = 4 if block[row] == block[row] else 0
+            output[row] = hash_first_word(hash_key, size, uint64(indices[row])) >> uint64(32)
 
 
 @kernel
@@ -79,6 +88,23 @@ def hash_canonical_strings(
     return hashes
 
 
+@inline_kernel
+def _hash_short_integer(hash_key: int, value: uint64) -> uint64:
+    """Hash the decimal form of a value below 10**8, which is computed in one word.
+
+    Each step divides all lanes of the word by a multiplication, and splits each lane in two.
+    """
+    high = value // uint64(10_000)
+    word = high | (value - high * uint64(10_000)) << uint64(32)
+    high = (word * uint64(10486) >> uint64(20)) & uint64(0x0000007F0000007F)
+    word = high | (word - high * uint64(100)) << uint64(16)
+    high = (word * uint64(103) >> uint64(10)) & uint64(0x000F000F000F000F)
+    word = high | (word - high * uint64(10)) << uint64(8)
+    zero_count = count_trailing_zeros(word | uint64(1 << 56)) >> 3
+    text = (word | uint64(0x3030303030303030)) >> uint64(8 * zero_count)
+    return hash_first_word(hash_key, 8 - zero_count, text) >> uint64(32)
+
+
 @kernel
 def hash_integers(
     field_index: int, values: NDArray[np.int64], is_signed: bool, digits: NDArray[np.uint8]
@@ -87,10 +113,13 @@ def hash_integers(
     base = int(np.int64(digits.ctypes.data))
     hashes = np.empty(len(values), np.uint32)
     for row in range(len(values)):
+        if uint64(values[row]) < uint64(10**8):
+            hashes[row] = _hash_short_integer(field_index, uint64(values[row]))
+            continue
         is_negative = is_signed and values[row] < 0
         magnitude = uint64(0) - uint64(values[row]) if is_negative else uint64(values[row])
         start = _MAX_INTEGER_SIZE
-        while magnitude or start == _MAX_INTEGER_SIZE:
+        while magnitude:
             start -= 1
             digits[uint64(start)] = magnitude % uint64(10) + uint64(_ZERO)
             magnitude //= uint64(10)
