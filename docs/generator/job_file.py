@@ -75,7 +75,10 @@ def format_section(title, section):
     rows = []
     subsections = []
     for field in section.fields:
-        if field.name == "features":  # Inspection sets it, and a job file must not.
+        if field.name in (
+            "features",
+            "is_holdout",
+        ):  # Inspection sets them, and a job file must not.
             continue
         options = list_alternatives(field.type)
         item = getattr(options[0], "item_type", None)

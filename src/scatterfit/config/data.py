@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from scatterfit.config.features import FeatureSpec
+from scatterfit.config.features import ColumnType, FeatureSpec
 from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
@@ -47,6 +47,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     derived columns."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
     """Further columns by name, each a SQL expression on one row."""
+    column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
+    """The types of columns that expressions read. The default follows from the sampled rows."""
     crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
@@ -66,8 +68,12 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     order unless the rows are grouped by the label or by a feature other than time."""
     features: FeatureSpec | None = None
     """Set by inspection, never by a job file. None in what release 0.1.0 stored."""
+    is_holdout: bool = False
+    """Set by inspection, never by a job file. Selects the rows of `holdout_fraction`."""
 
     def __post_init__(self) -> None:
+        if self.holdout and self.holdout_fraction is not None:
+            raise ValueError("holdout and holdout_fraction exclude each other")
         counts = (self.numeric_field_count, self.categorical_field_count)
         if self.has_column_names and counts != CRITEO_FIELD_COUNTS:
             raise ValueError("numeric and categorical exclude the two keys that end in field_count")
@@ -89,7 +95,13 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     @property
     def has_only_plain_columns(self) -> bool:
         """Whether a row is just its label and one column per feature."""
-        return not (self.weight or self.filter or self.derived or self.crosses or self.segments)
+        has_expressions = self.filter is not None or self.derived
+        return not (has_expressions or self.weight or self.crosses or self.segments)
+
+    @property
+    def has_holdout(self) -> bool:
+        """Whether the job evaluates its model."""
+        return bool(self.holdout or self.holdout_fraction)
 
     @property
     def has_column_names(self) -> bool:

@@ -9,6 +9,12 @@ import msgspec
 FEATURE_VERSION = 2
 """Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
 
+ColumnType = Literal[
+    "boolean", "integer", "float", "date", "timestamp", "string", "verbatim",
+    "boolean[]", "integer[]", "float[]", "date[]", "timestamp[]", "string[]", "verbatim[]",
+]  # fmt: skip
+"""How an expression sees a column. Unlike a string, verbatim text cannot be given as a number."""
+
 
 class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One feature of a row: a column, a struct field, a derived column or a cross."""
@@ -61,6 +67,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """In the order of a batch: numeric fields, categorical ones, crosses, and then all lists."""
     hash_key_count: int = 0
     """The keys that this spec and its warm-start chain have used, also for dropped fields."""
+    column_types: dict[str, str] = {}
+    """The `ColumnType` of each column of the input that an expression reads."""
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()

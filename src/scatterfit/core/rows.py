@@ -113,6 +113,8 @@ class RowBatch:
     a value can be infinite."""
     skipped_row_count: int = 0
     """Malformed rows that were left out. Each is counted in exactly one batch of an input."""
+    excluded_row_count: int = 0
+    """Rows that the filter left out, and rows of a table on the other side of a holdout split."""
     is_divergence_check: bool = False
     """Marks training rows among the holdout's batches. They are not part of the metrics."""
     weights: "NDArray[np.float32] | None" = None

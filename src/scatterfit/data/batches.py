@@ -110,7 +110,11 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
     }
     if names := [batch.segment_names for batch in batches if batch.segment_names]:
         arrays["segment_names"] = dict(ChainMap(*names))
-    return RowBatch(**arrays, skipped_row_count=sum(batch.skipped_row_count for batch in batches))
+    return RowBatch(
+        **arrays,
+        skipped_row_count=sum(batch.skipped_row_count for batch in batches),
+        excluded_row_count=sum(batch.excluded_row_count for batch in batches),
+    )
 
 
 def collect_batches(batches: Sequence[RowBatch], columns: Columns) -> RowBatch:

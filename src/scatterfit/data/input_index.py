@@ -149,7 +149,7 @@ def build_input_index(dataset: Dataset, staged: Sequence[bytes]) -> InputIndex:
     parts, skipped_row_count = _decode_parts(dataset, staged)
     segments = [*_iterate_part_segments(parts), *_iterate_direct_segments(dataset)]
     if not segments:
-        raise create_empty_input_error(dataset.files)
+        raise create_empty_input_error(dataset.files, dataset.config)
     segments.sort(key=lambda segment: (locate_stream(segment), segment.file_index))
     offsets = (0, *accumulate(map(get_size, segments)))
     stream_sizes: dict[int, list[int]] = {}
@@ -319,7 +319,8 @@ def _prefetch_text(
     dataset: Dataset, segment: Segment, chunk: Chunk, source: FileSource
 ) -> FileSource:
     """Return a source that holds the bytes that `read_text_range` reads first."""
-    if isinstance(segment, TextFile) and dataset.get_schema(segment.file_index).quoting == "none":
+    is_whole_text = isinstance(segment, TextFile) and not dataset.config.is_holdout
+    if is_whole_text and dataset.get_schema(segment.file_index).quoting == "none":
         source = reader = FileReader(dataset.files[segment.file_index], source)
         reader.prefetch_ranges([range(max(chunk.start - 1, 0), chunk.end + OVERLAP_SIZE)])
     return source

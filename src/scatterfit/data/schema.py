@@ -7,6 +7,7 @@ from urllib.parse import unquote
 import msgspec
 
 from scatterfit.config.data import DataConfig, Format, Quoting
+from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.errors import InvalidInputError
 
 HEADER_READ_SIZE = 4 << 10
@@ -53,6 +54,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text. Empty in what release 0.1.0 stored."""
+    has_large_holdout_blocks: bool = False
+    """Whether `data.holdout_fraction` holds out a few long byte ranges of this plain text."""
 
     @property
     def is_text(self) -> bool:
@@ -109,7 +112,18 @@ class ColumnFinder:
 
 
 def list_source_names(config: DataConfig, has_label: bool) -> list[str]:
-    """Return the columns that a job reads. Without the label, it needs no weight or segment."""
+    """Return the columns that a job reads. Without the label, it applies no filter."""
+    names = [name for name in _list_used_names(config, has_label) if name not in config.derived]
+    return list(dict.fromkeys(names + list_input_names(list_job_steps(config, has_label))))
+
+
+def list_job_steps(config: DataConfig, has_label: bool) -> list[Step]:
+    """Return the expressions that a job evaluates."""
+    return list_steps(config, _list_used_names(config, has_label), has_filter=has_label)
+
+
+def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
+    """Return the columns that are hashed. Without the label, it needs no weight or segment."""
     names = [*config.list_field_names(), *(name for cross in config.crosses for name in cross)]
     if has_label:
         names = [config.label, *names, *filter(None, [config.weight]), *config.segments]

@@ -21,6 +21,7 @@ from safetensors import SafetensorError, safe_open
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.sql.program import check_expressions
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
@@ -136,7 +137,7 @@ def export_model(
 ) -> None:
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     check_export_directory(directory)
-    data = msgspec.structs.replace(data_config, train=(), holdout=())
+    data = msgspec.structs.replace(data_config, train=(), holdout=(), holdout_fraction=None)
     version = 1 if data.features is None else FORMAT_VERSION
     description = ModelDescription(
         version, replica.compute_digest(), model, training, summary, data, metadata
@@ -159,6 +160,7 @@ def load_model(path: PathLike) -> TrainedModel:
     file = Path(path) if Path(path).is_file() else Path(path, TENSOR_FILE_NAME)
     try:
         description = _decode_description(_read_description(file))
+        check_expressions(description.data)
         trained = TrainedModel(description, safetensors.numpy.load_file(file))
         _check_parameters(trained)
     except FileNotFoundError as error:

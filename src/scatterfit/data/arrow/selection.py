@@ -1,9 +1,11 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
@@ -86,6 +88,25 @@ class ColumnSelector:
             kind = kind.field(found.column_index).type
             field_name = found.field_name
         return path
+
+
+def take_rows(arrays: Mapping[str, pa.Array], indices: NDArray[np.int64]) -> dict[str, pa.Array]:
+    """Return the rows `indices` of each array."""
+    selection = pa.array(indices)
+    return {
+        name: array.cast(_replace_views(array.type)).take(selection)
+        for name, array in arrays.items()
+    }
+
+
+def _replace_views(kind: pa.DataType) -> pa.DataType:
+    """Arrow's `take` has no kernel for string views."""
+    if isinstance(kind, pa.ListType | pa.LargeListType) and not pa.types.is_map(kind):
+        element_type = _replace_views(kind.value_type)
+        return kind if element_type == kind.value_type else pa.large_list(element_type)
+    if pa.types.is_string_view(kind):
+        return pa.large_string()
+    return pa.large_binary() if pa.types.is_binary_view(kind) else kind
 
 
 def _extract_field(array: pa.Array, path: FieldPath) -> pa.Array:

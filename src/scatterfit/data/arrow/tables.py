@@ -19,15 +19,18 @@ from scatterfit.data.arrow.row_hashing import (
     split_rows,
 )
 from scatterfit.data.arrow.segment_names import name_segment_values
-from scatterfit.data.arrow.selection import ColumnSelector
+from scatterfit.data.arrow.selection import ColumnSelector, take_rows
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.holdout_split import create_split
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
-from scatterfit.data.schema import list_source_names
+from scatterfit.data.schema import list_job_steps, list_source_names
 from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
 TABLE_NAME = "the table"
+
+Indices = NDArray[np.int64]
 
 
 class TableConverter:
@@ -43,6 +46,7 @@ class TableConverter:
         self._context = HashingContext(
             config, columns, features, has_label, name, self.selector.describe_column
         )
+        self._steps = list_job_steps(config, has_label)
         self.column_names = self.selector.column_names
         """The top-level columns that `convert_batches` needs."""
         self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
@@ -51,11 +55,14 @@ class TableConverter:
         self, batches: Iterable[pa.RecordBatch], first_row: int, max_skipped_count: int
     ) -> Iterator[RowBatch]:
         """Yield the rows of `batches`, the first of which is row `first_row` of the source."""
+        split = create_split(self._name, self._config, schema=None)
         for batch in batches:
             for start in range(0, batch.num_rows, self.batch_row_count):
                 try:
                     part = batch.slice(start, self.batch_row_count)
-                    for rows in self._convert(part, max_skipped_count):
+                    first = first_row + start
+                    indices = split.list_positions(first, first + len(part)) if split else None
+                    for rows in self._convert(part, max_skipped_count, indices):
                         max_skipped_count -= rows.skipped_row_count
                         yield rows
                 except MalformedRowError as error:
@@ -67,26 +74,43 @@ class TableConverter:
         """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them."""
         return concatenate_batches(list(self._convert(batch, max_skipped_count)))
 
-    def _convert(self, batch: pa.RecordBatch, max_skipped_count: int) -> Iterator[RowBatch]:
-        selected = self.selector.select_columns(batch)
-        arrays, source_rows = self._apply_expressions(selected, batch.num_rows)
-        row_count = batch.num_rows if source_rows is None else len(source_rows)
-        check_list_columns(arrays, self._context)
-        for rows in split_rows(arrays, row_count, self._context.features):
-            try:
-                converted = self._hash_rows(arrays, rows, row_count, max_skipped_count)
-            except MalformedRowError as error:
-                row = rows.start + error.offset
-                error.offset = row if source_rows is None else int(source_rows[row])
-                raise
-            max_skipped_count -= converted.skipped_row_count
-            yield converted
+    def _convert(
+        self, batch: pa.RecordBatch, max_skipped_count: int, indices: Indices | None = None
+    ) -> Iterator[RowBatch]:
+        """Convert the rows `indices`. Each result accounts for consecutive rows of `batch`."""
+        offset = 0
+        for arrays, source_rows in self._select_rows(batch, indices):
+            row_count = len(source_rows) - 1
+            check_list_columns(arrays, self._context)
+            for rows in split_rows(arrays, row_count, self._context.features):
+                try:
+                    converted = self._hash_rows(arrays, rows, row_count, max_skipped_count)
+                except MalformedRowError as error:
+                    error.offset = int(source_rows[rows.start + error.offset])
+                    raise
+                max_skipped_count -= converted.skipped_row_count
+                end = int(source_rows[rows.stop])
+                yield replace(converted, excluded_row_count=end - offset - (rows.stop - rows.start))
+                offset = end
 
-    def _apply_expressions(
-        self, arrays: Arrays, row_count: int
-    ) -> tuple[Arrays, NDArray[np.int64] | None]:
-        """Return the columns to hash, and the indices of their rows unless all rows remain."""
-        return arrays, None
+    def _select_rows(
+        self, batch: pa.RecordBatch, indices: Indices | None
+    ) -> Iterator[tuple[Arrays, Indices]]:
+        """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
+        arrays = self.selector.select_columns(batch)
+        source_rows = np.arange(len(batch) + 1)
+        if indices is not None:
+            arrays = take_rows(arrays, indices)
+            source_rows = np.append(indices, len(batch))
+        if not self._steps:
+            yield arrays, source_rows
+            return
+        from scatterfit.data.arrow.expressions.evaluation import evaluate_steps
+
+        types = self._context.features.column_types
+        rows = range(len(source_rows) - 1)
+        for evaluated in evaluate_steps(self._steps, types, arrays, rows, self._name):
+            yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _hash_rows(
         self, arrays: Arrays, rows: slice, row_count: int, max_skipped_count: int

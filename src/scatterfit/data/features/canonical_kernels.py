@@ -28,11 +28,11 @@ INVALID_TEXT = uint64(2**32)
 """Takes the place of the hash of a token that is not UTF-8."""
 
 # Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
-_NULL_MARKERS = (
+NULL_MARKERS = (
     rb"\N,NULL,null,None,NA,N/A,n/a,<NA>,NaT,NaN,nan,-NaN,-nan,"
     rb"#NA,#N/A,#N/A N/A,1.#IND,-1.#IND,1.#QNAN,-1.#QNAN"
 ).split(b",")
-_NULL_WORDS = tuple(np.frombuffer(b"".join(m.ljust(8, b"\0") for m in _NULL_MARKERS), uint64))
+_NULL_WORDS = tuple(np.frombuffer(b"".join(m.ljust(8, b"\0") for m in NULL_MARKERS), uint64))
 _KEYWORD_INITIALS = uint64(sum(1 << (byte & 31) for byte in b"tfn\\"))
 _MAX_KEYWORD_SIZE = len("false")
 

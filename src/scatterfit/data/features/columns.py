@@ -1,6 +1,7 @@
 """The feature columns of a row."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from typing import Any
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_released_spec
@@ -20,6 +21,18 @@ class ListColumnError(InvalidInputError):
             "but it has one value per row in the training input"
         )
         self.column_names = column_names
+
+
+class ExpressionError(InvalidInputError):
+    """An expression failed on `sample`, the Arrow arrays of the columns that expressions read.
+
+    Inspection of the training input handles this by choosing other column types.
+    """
+
+    def __init__(self, message: str, step_index: int, sample: Mapping[str, Any]) -> None:
+        super().__init__(message)
+        self.step_index = step_index
+        self.sample = sample
 
 
 def get_features(config: DataConfig) -> FeatureSpec:

@@ -44,6 +44,8 @@ SAMPLE_ROW_COUNT = 4096
 PARSER_COUNT = 4
 SURVEY_SAMPLE_COUNT = 256
 """The samples of an input that looks sorted."""
+MIN_KEPT_ROW_COUNT = 2000
+"""If the filter keeps fewer sampled rows, or none of some sample, there are as many samples."""
 SURVEY_CONCURRENCY = 32
 SCANNED_UNIT_COUNT = 4
 """A compressed file or a row group can be sampled only at its head. A survey scans this many."""
@@ -63,6 +65,7 @@ class Counts(NamedTuple):
     text_size: int = 0
     """For Parquet, the size of the parsed rows."""
     skipped_row_count: int = 0
+    excluded_row_count: int = 0
     weight_sum: float = 0.0
     list_value_count: float = 0.0
 
@@ -176,9 +179,14 @@ class Inspection:
     def estimate_large_input(self) -> Counts:
         """Extrapolate from samples at evenly spaced offsets of the stored bytes."""
         size = self._offsets[-1]
-        offsets = [size * index // SAMPLE_COUNT for index in range(SAMPLE_COUNT)]
-        locations = self._locate_samples(range(len(self.files)), offsets, is_aligned=False)
-        samples = self._read_samples(locations)
+        for sample_count in (SAMPLE_COUNT, SURVEY_SAMPLE_COUNT):
+            offsets = [size * index // sample_count for index in range(sample_count)]
+            locations = self._locate_samples(range(len(self.files)), offsets, is_aligned=False)
+            samples = self._read_samples(locations)
+            row_counts = [sample.counts.row_count for sample in samples.values()]
+            is_representative = all(row_counts) and sum(row_counts) >= MIN_KEPT_ROW_COUNT
+            if self.config.filter is None or is_representative:
+                break
         self.samples = _join_samples(samples.values())
         self._sampled_file_indices = {location.file_index for location in locations}
         return self._correct_row_count(_extrapolate([samples[key] for key in locations], size))
@@ -360,7 +368,7 @@ class Inspection:
         )
         if is_declared and total.row_count:
             row_count = sum(sum(schema.row_group_sizes) for schema in self.schemas)
-            return _scale_counts(total, row_count / total.row_count)
+            return _scale_counts(total, row_count / (total.row_count + total.excluded_row_count))
         return total
 
     def _read_file(self, index: int) -> list[RowBatch]:
@@ -413,7 +421,7 @@ class Inspection:
             rows = slice(start, None if schema.is_compressed else start + SAMPLE_ROW_COUNT)
             batches = list(self._iterate_rows(index, rows))
             counts = _count_rows(batches)
-            read_count = counts.row_count + counts.skipped_row_count
+            read_count = counts.row_count + counts.skipped_row_count + counts.excluded_row_count
             total_count = sum(schema.row_group_sizes)
             stored_size = file.size * (read_count / total_count if total_count else 1)
             size = sum(get_batch_size(batch, self.columns) for batch in batches)
@@ -487,6 +495,7 @@ def _count_batch(batch: RowBatch) -> Counts:
         row_count=batch.row_count,
         label_sum=math.fsum(labels.tolist()),
         skipped_row_count=batch.skipped_row_count,
+        excluded_row_count=batch.excluded_row_count,
         weight_sum=weight_sum,
         list_value_count=batch.list_value_count,
     )
@@ -504,6 +513,7 @@ def _scale_counts(counts: Counts, factor: float) -> Counts:
         row_count=row_count,
         label_sum=counts.label_sum * row_count / divisor,
         text_size=round(counts.text_size * factor),
+        excluded_row_count=round(counts.excluded_row_count * factor),
         weight_sum=counts.weight_sum * row_count / divisor,
         list_value_count=counts.list_value_count * row_count / divisor,
     )

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.data.features.bin_choice import choose_bins
-from scatterfit.data.features.columns import ListColumnError
+from scatterfit.data.features.columns import ExpressionError, ListColumnError
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection.counts import Counts, Inspection
+from scatterfit.data.schema import list_job_steps
 
 InspectionFactory = Callable[[DataConfig], Inspection]
 
@@ -38,11 +39,14 @@ def _sample_with_lists(
     """Return an inspection, its counts, and the numeric values of the rows that it has read.
 
     Only decoding tells the type of a JSON or a derived column. So every field starts with one
-    value per row, and inspection starts again whenever it finds lists in more columns.
+    value per row, and inspection starts again whenever it finds lists in more columns. Likewise,
+    it starts again whenever an expression fails on rows that suggest other column types.
     """
     list_names: set[str] = set()
+    column_types: dict[str, str] = {}
+    failures: list[ExpressionError] = []
     while True:
-        features = create_feature_spec(config, base, list_names)
+        features = replace(create_feature_spec(config, base, list_names), column_types=column_types)
         try:
             inspection = create_inspection(replace(config, features=features))
             return inspection, *inspection.sample_numeric_values()
@@ -50,6 +54,17 @@ def _sample_with_lists(
             if list_names.issuperset(error.column_names):
                 raise
             list_names.update(error.column_names)
+        except ExpressionError as error:
+            from scatterfit.data.arrow.expressions.inference import infer_column_types
+
+            if not error.sample:
+                raise
+            failures.append(error)
+            previous_types = column_types
+            steps = list_job_steps(config, has_label=True)
+            column_types = infer_column_types(steps, config.column_types, failures)
+            if column_types == previous_types:
+                raise
 
 
 def _list_boundaries(features: FeatureSpec) -> list[tuple[float, ...]]:

@@ -73,7 +73,7 @@ def inspect_files(
     if inspection.is_exact:
         check_skipped_row_count(counts.skipped_row_count, config)
     if not counts.row_count:
-        raise create_empty_input_error(files)
+        raise create_empty_input_error(files, config, is_sampled=not inspection.is_exact)
     observe_samples(sample for _, sample in sorted(inspection.row_samples.items()))
     mean_list_value_count = counts.list_value_count / counts.row_count
     parsed_row_size = columns.record_size + 4 * mean_list_value_count
@@ -82,7 +82,10 @@ def inspect_files(
         row_group_size = max(schema.row_group_sizes, default=0) * parsed_row_size
         max_size = 0 if choice.order.is_mixed else MAX_DIRECT_ROW_GROUP_SIZE
         is_sequential = schema.is_compressed or row_group_size > max_size
-        return inspection.is_exact or is_sequential or choice.order.interleaves_labels
+        # Positions in staged parts count kept rows, so shards and rounds get equal shares.
+        is_selective = config.filter is not None and counts.excluded_row_count > counts.row_count
+        needs_row_indices = inspection.is_exact or is_selective or choice.order.interleaves_labels
+        return needs_row_indices or is_sequential
 
     indices = {schema: index for index, schema in enumerate(dict.fromkeys(schemas))}
     return Dataset(

@@ -67,6 +67,7 @@ def stage_shard(
     task_name = xxhash.xxh3_128_hexdigest(
         msgspec.msgpack.encode((identity, order) if order.is_mixed else identity)
     )
+    task_name += "-holdout" * dataset.config.is_holdout
     checkpoint = read_latest_checkpoint(task_name, storage) if units else Checkpoint()
     size_limit = int(lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
 
@@ -215,7 +216,7 @@ class _UnitParser:
         for batch in iterate_stored_batches(
             reader, schema, dataset.config, columns, self._max_skipped_count, rows
         ):
-            offset += batch.row_count + batch.skipped_row_count
+            offset += batch.row_count + batch.skipped_row_count + batch.excluded_row_count
             yield batch, Cursor(cursor.unit_index, offset)
         yield create_empty_batch(columns), Cursor(cursor.unit_index + 1)
 

@@ -6,10 +6,11 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.batches import collect_batches
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema
-from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import TERMINATOR, create_tokenizer, view_bytes
+from scatterfit.data.text.selection import SelectingParser
 from scatterfit.data.text.text_kernels import PADDING_SIZE
 from scatterfit.errors import InvalidInputError
 
@@ -32,12 +33,30 @@ def read_text_range(
     """Return the rows that start in the bytes `start` to `end`, where `start < end`.
 
     This is one read, unless the last row extends about `OVERLAP_SIZE` bytes past `end` or the
-    quotes before `start` are ambiguous.
+    quotes before `start` are ambiguous. The holdout of a large file takes one read per block.
     """
-    parser = create_parser(file.name, schema, config, columns)
+    parser = SelectingParser(file.name, schema, config, columns)
     start = max(start, schema.header_size)
-    if start >= end:
-        return parser.parse_text(b"", 0, is_final=False)[0]
+    bounds = [start, end]
+    if parser.split is not None and config.is_holdout and schema.has_large_holdout_blocks:
+        bounds = parser.split.list_bounds(start, max(start, end)).tolist()
+    batches = [
+        _parse_range(file, schema, parser, first, last, config, storage)
+        for first, last in zip(bounds[::2], bounds[1::2], strict=True)
+        if first < last
+    ]
+    return collect_batches(batches, columns)
+
+
+def _parse_range(
+    file: InputFile,
+    schema: Schema,
+    parser: SelectingParser,
+    start: int,
+    end: int,
+    config: DataConfig,
+    storage: FileSource,
+) -> RowBatch:
     if schema.quoting != "none":
         text, first = _read_quoted_text(file, schema, start, end, storage)
     else:
@@ -46,7 +65,7 @@ def read_text_range(
         while True:
             text_end = first + len(text)
             batch, size = parser.parse_text(
-                text, end - first, text_end >= file.size, config.max_skipped_row_count
+                text, first, end - first, text_end >= file.size, config.max_skipped_row_count
             )
             if first + size >= end:
                 return batch

@@ -1,12 +1,13 @@
 """Parses text through Arrow, for JSON lines and for jobs that need more than plain columns."""
 
 from bisect import bisect_left
+from dataclasses import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.tables import TableConverter
-from scatterfit.data.batches import collect_batches, select_rows
+from scatterfit.data.batches import collect_batches
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
 from scatterfit.data.schema import Schema, list_source_names, parse_partitions
 from scatterfit.data.text.decoding import DecodedRows, Decoder
@@ -68,4 +69,4 @@ class TableParser:
             raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
         if skipped_count < len(errors):
             raise errors[skipped_count]
-        return select_rows(batch, slice(None), batch.skipped_row_count + skipped_count)
+        return replace(batch, skipped_row_count=batch.skipped_row_count + skipped_count)

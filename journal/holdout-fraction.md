@@ -1,0 +1,30 @@
+# Which rows `holdout_fraction` holds out
+
+## Problem
+
+The choice must not depend on shards, order, features or other files, and evaluation should not read
+a large input a second time.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A hash of the row's values | Equal rows land on one side, and a new column moves rows |
+| Whole files | Fails for one file, and holds out whole hours or campaigns |
+| The head of each file or row group | Cheap in every format, but wrong for sorted files |
+| The row number | A shard that starts in the middle of plain text does not know it |
+| A rule that depends on the size of the input | A warm start would have trained on the next night's holdout |
+
+Chosen: the position in the file, which is the row index of Parquet and the uncompressed byte offset of
+text. One pseudorandom block of every `1 / fraction` is held out, so the holdout is stratified over
+a sorted file. Text is cut before it is parsed, so both parsers select the same rows.
+
+## Block size
+
+A block is one row of Parquet or 64 bytes of text. In a plain file of more than 64 MiB, one block is held
+out of every 4 MiB, and evaluation downloads only those. For 401 GB that is about 96,000 requests, or
+$0.04 (projected, at list prices). Strata of 2 MiB would cost as much as reading everything. The price is
+a coarser sample, with as few as 16 blocks from one file.
+
+Compressed text and Parquet row groups cannot be entered in the middle. They are downloaded and decoded
+twice, and hashed once.

@@ -1,0 +1,125 @@
+"""Orders the expressions that some columns need. Only a job that has one imports the engine."""
+
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, NamedTuple
+
+from scatterfit.config.data import DataConfig
+
+if TYPE_CHECKING:
+    from scatterfit.config.sql.syntax import Expression
+
+MAX_DERIVED_COUNT = 100
+MAX_GROWTH_FACTOR = 1024
+MAX_CONSTANT_SIZE = 256 << 10
+
+
+class SizeBound(NamedTuple):
+    """An upper bound on the bytes of one row, as a function of the largest input value."""
+
+    growth_factor: int
+    constant_size: int
+
+
+class Step(NamedTuple):
+    """The evaluation of one expression."""
+
+    name: str | None
+    """The derived column, or None for the filter."""
+    expression: "Expression"
+    derived_names: tuple[str | None, ...]
+    """For each column of the expression, the derived column that it is, or None for an input."""
+    input_names: tuple[str, ...]
+    """The columns of the input that it depends on, also through other derived columns."""
+    size_bound: SizeBound
+
+    @property
+    def key(self) -> str:
+        """The key of the expression in a job file."""
+        return _format_key(self.name)
+
+
+def list_steps(config: DataConfig, names: Iterable[str], has_filter: bool) -> list[Step]:
+    """Return the steps that yield the derived columns among `names`, each after those it reads.
+
+    The filter comes as early as possible, so that other steps see only the rows that it keeps.
+    Raises `ValueError`, which names the key, for an expression that is not allowed.
+    """
+    steps: dict[str | None, Step] = {}
+    if has_filter and config.filter is not None:
+        _add_step(None, config.filter, config.derived, steps, ())
+    for name in names:
+        if name in config.derived:
+            _add_step(name, config.derived[name], config.derived, steps, ())
+    return list(steps.values())
+
+
+def list_input_names(steps: Iterable[Step]) -> list[str]:
+    """Return the columns of the input that `steps` read."""
+    return list(dict.fromkeys(name for step in steps for name in step.input_names))
+
+
+def check_expressions(config: DataConfig) -> None:
+    """Raise `ValueError` unless every expression is allowed and no feature reads the label."""
+    if len(config.derived) > MAX_DERIVED_COUNT:
+        raise ValueError(f"data.derived has more than the limit of {MAX_DERIVED_COUNT} columns")
+    input_names = list_input_names(list_steps(config, config.derived, has_filter=True))
+    for name in config.column_types:
+        if name not in input_names:
+            raise ValueError(f"data.column_types: no expression reads {name!r}")
+    members = [name for cross in config.crosses for name in cross]
+    for step in list_steps(config, [*config.list_field_names(), *members], has_filter=False):
+        if config.label.casefold() in map(str.casefold, step.expression.column_names):
+            raise ValueError(f"{step.key}: a feature must not read the label {config.label!r}")
+
+
+def _add_step(
+    name: str | None,
+    text: str,
+    derived: Mapping[str, str],
+    steps: dict[str | None, Step],
+    dependents: tuple[str | None, ...],
+) -> None:
+    from scatterfit.config.sql.syntax import parse_expression
+
+    if name in steps:
+        return
+    key = _format_key(name)
+    if name in dependents:
+        raise ValueError(f"{key}: the column depends on itself through {dependents[-1]!r}")
+    try:
+        expression = parse_expression(text)
+    except ValueError as error:
+        raise ValueError(f"{key}: {error}") from None
+    derived_names = tuple(_find_derived(other, name, derived) for other in expression.column_names)
+    input_names: list[str] = []
+    growth_factor = 0
+    constant_size = expression.constant_size
+    columns = zip(expression.column_names, derived_names, expression.growth_factors, strict=True)
+    for column_name, other, factor in columns:
+        bound = SizeBound(1, 0)
+        if other is None:
+            input_names.append(column_name)
+        else:
+            _add_step(other, derived[other], derived, steps, (*dependents, name))
+            input_names += steps[other].input_names
+            bound = steps[other].size_bound
+        growth_factor += factor * bound.growth_factor
+        constant_size += factor * bound.constant_size
+    if growth_factor > MAX_GROWTH_FACTOR or constant_size > MAX_CONSTANT_SIZE:
+        raise ValueError(
+            f"{key}: a row could take {growth_factor} times the size of an input value plus "
+            f"{constant_size} bytes; the limits are {MAX_GROWTH_FACTOR} and {MAX_CONSTANT_SIZE}"
+        )
+    bound = SizeBound(growth_factor, constant_size)
+    steps[name] = Step(name, expression, derived_names, tuple(dict.fromkeys(input_names)), bound)
+
+
+def _find_derived(name: str, own_name: str | None, derived: Mapping[str, str]) -> str | None:
+    """In its own expression, the name of a derived column means the column that it replaces."""
+    matches = [other for other in derived if other.casefold() == name.casefold()]
+    match = name if name in derived else next(iter(matches), None)
+    return None if match == own_name else match
+
+
+def _format_key(name: str | None) -> str:
+    return "data.filter" if name is None else f"data.derived.{name}"

@@ -1,0 +1,1 @@
+"""Evaluates `data.filter` and `data.derived`. Only imported for jobs that have them."""
