@@ -21,6 +21,8 @@ EXCLUDED_KEYS = {
     "emulator.rules": "they are faults, not settings",
     "emulator.record_history": "the checker needs the history",
     "data.features": "inspection sets it",
+    "data.is_holdout": "inspection sets it",
+    "data.column_types": "only expressions use it",
     "data.holdout_fraction": "it is not drawn yet",
     "data.weight": "it is not drawn yet",
     "data.filter": "it is not drawn yet",

@@ -23,6 +23,7 @@ from scatterfit.config.nightly import (
 )
 from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
+from scatterfit.config.sql.program import check_expressions
 from scatterfit.config.validation import describe_validation_error
 from scatterfit.errors import InvalidJobError
 
@@ -80,8 +81,13 @@ class Job(ConfigSection, frozen=True, kw_only=True):
     registry: RegistryConfig | None = None
 
     def __post_init__(self) -> None:
-        if self.registry is not None and not (self.data.holdout and self.model.task == "binary"):
-            raise ValueError("the [registry] table requires data.holdout and binary labels")
+        if self.registry is not None and not (
+            self.data.has_holdout and self.model.task == "binary"
+        ):
+            raise ValueError(
+                "the [registry] table requires data.holdout or data.holdout_fraction, "
+                "and binary labels"
+            )
 
 
 class ResolvedJob(Job, frozen=True, kw_only=True):
@@ -204,8 +210,13 @@ def load_job_template(source: JobSource) -> Job:
         job = convert_table(msgspec.to_builtins(source, enc_hook=_convert_to_text), Job, "job")
         directory = Path.cwd()
     check_type_keys(job.model, job.training)
-    if job.data.features is not None:
-        raise InvalidJobError("data.features is set by inspection: remove it from the job")
+    for key in ("features", "is_holdout"):
+        if getattr(job.data, key):
+            raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
+    try:
+        check_expressions(job.data)
+    except ValueError as error:
+        raise InvalidJobError(str(error)) from None
 
     def resolve_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
         if "" in list_patterns(patterns):
