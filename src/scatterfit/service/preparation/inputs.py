@@ -122,6 +122,7 @@ async def inspect_inputs(
             if (name in train and file.size) or file.name in copy_names
         ],
     )
+    inputs = await asyncio.to_thread(_add_profiles, inputs, train_samples, holdout_samples)
     if job.data.shuffle is None and inputs.train.order.is_mixed:
         _logger.warning("note: the training order is: %s", inputs.train.order.describe())
     if inputs.holdout is None or inputs.train.needs_staging:
@@ -160,6 +161,14 @@ async def _find_copies(
                 find_copied_bytes, inputs.train, inputs.holdout, storage
             )
     return names
+
+
+def _add_profiles(
+    inputs: Inputs, train_samples: list["RowSample"], holdout_samples: list["RowSample"]
+) -> Inputs:
+    from scatterfit.data.inspection.profiling import add_profiles
+
+    return replace(inputs, train=add_profiles(inputs.train, train_samples, holdout_samples))
 
 
 def _check_holdout(job: Job, shared_files: list[InputFile]) -> None:

@@ -8,6 +8,7 @@ import msgspec
 
 from scatterfit.config.job import Job
 from scatterfit.config.model import ResolvedTraining
+from scatterfit.config.model_types import BUILT_IN_TYPES, list_unused_keys
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
@@ -101,10 +102,14 @@ def summarize_history(
 
 
 def describe_settings(job: Job) -> dict[str, Any]:
-    """Return `job` as JSON values, without the feature spec, which is not a setting."""
+    """Return `job` as JSON values, without the feature spec and the keys that its type ignores."""
     job = msgspec.structs.replace(job, data=msgspec.structs.replace(job.data, features=None))
     settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
     settings["data"].pop("features", None)
+    if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
+        for name in ("model", "training"):
+            for key in list_unused_keys(getattr(job, name), job.model.type):
+                del settings[name][key]
     return settings
 
 
