@@ -10,7 +10,7 @@ FROM python:3.11-slim
 ARG EXTRAS=""
 # The version of every package. `make lock` writes this file.
 COPY image.lock /build/
-RUN if [ "$EXTRAS" = torch ]; then \
+RUN if echo "$EXTRAS" | grep -qw torch; then \
         pip install --no-cache-dir --constraint /build/image.lock --no-deps torch \
             --index-url https://download.pytorch.org/whl/cpu; \
     fi

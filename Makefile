@@ -34,8 +34,8 @@ test-lowest: install
 # Keeps the locked versions that still fit pyproject.toml, unless LOCK_ARGS=--upgrade.
 # The image has PyTorch's CPU build, which needs no CUDA package.
 lock: install
-	$(UV) pip compile --quiet pyproject.toml --extra torch --no-annotate $(LOCK_ARGS) \
-		--python-version 3.11 --python-platform x86_64-manylinux_2_34 \
+	$(UV) pip compile --quiet pyproject.toml --extra torch --extra delta --extra iceberg \
+		--no-annotate $(LOCK_ARGS) --python-version 3.11 --python-platform x86_64-manylinux_2_34 \
 		--custom-compile-command 'make lock' --output-file image.lock
 	sed -i -E '/^(nvidia-|cuda-|triton=)/d' image.lock
 

@@ -2,7 +2,7 @@
 
 from contextlib import ExitStack
 
-from scatterfit.config.job import Job, JobSource, load_job
+from scatterfit.config.job import Job, JobSource
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.environment import Environment
@@ -10,6 +10,7 @@ from scatterfit.planner.plans import Plan, create_plan
 from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.preparation.defaults import resolve_job
+from scatterfit.service.preparation.frames import open_job
 from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import has_store_input
 
@@ -20,9 +21,9 @@ def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
     Only s3:// input and warm starts need a store. An invalid job or input raises as in `train`,
     and a job that `train` would refuse for its limits has `refusals`.
     """
-    job = load_job(job)
-    environment = describe_environment(find_platform(platform, job), job.emulator)
     with ExitStack() as stack:
+        job = stack.enter_context(open_job(job))
+        environment = describe_environment(find_platform(platform, job), job.emulator)
         connection = None
         if has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))

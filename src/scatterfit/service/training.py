@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from scatterfit.config.job import Job, JobSource, load_job
+from scatterfit.config.job import Job, JobSource
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
@@ -32,6 +32,7 @@ from scatterfit.service.preparation.defaults import (
     resolve_computation,
     resolve_job,
 )
+from scatterfit.service.preparation.frames import open_job
 from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
@@ -62,30 +63,32 @@ def train(
 ) -> RunResult:
     """Run `job` to its end, and export the model if it succeeded.
 
+    In a `dict`, `data.train` and `data.holdout` may be pandas or Polars frames or Arrow tables.
     A job or input that is found invalid before the run starts raises `InvalidJobError` or
     `InvalidInputError`. After that, the result's `state` and `reason` tell the outcome.
     """
     start_time = time.monotonic()
-    job = load_job(job)
     if output_directory is not None:
         check_export_directory(output_directory)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
-        run = await submit_job(connection, job)
+        run = await submit_job(connection, loaded_job)
         return await finish_run(connection, run, output_directory, on_progress)
 
-    with open_connection(platform, job) as connection:
+    with open_job(job) as loaded_job, open_connection(platform, loaded_job) as connection:
         return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
 
 
 def submit(job: JobSource, *, platform: PlatformSource = None) -> RunResult:
     """Start `job` and return its first status. The run continues without this process."""
-    job = load_job(job)
 
     async def submit_and_describe(connection: Connection) -> RunResult:
-        return await read_billed_status(connection, await submit_job(connection, job))
+        return await read_billed_status(connection, await submit_job(connection, loaded_job))
 
-    with open_connection(platform, job, keep_running=True) as connection:
+    with (
+        open_job(job) as loaded_job,
+        open_connection(platform, loaded_job, keep_running=True) as connection,
+    ):
         return run_coroutine(submit_and_describe(connection))
 
 
@@ -134,11 +137,11 @@ def train_reference(
 ) -> RunResult:
     """Do the computation of `job` in this process. s3:// input and warm starts need a store."""
     start_time = time.monotonic()
-    job = load_job(job)
     if output_directory is not None:
         check_export_directory(output_directory)
-    start_compilation(job.model)
     with ExitStack() as stack:
+        job = stack.enter_context(open_job(job))
+        start_compilation(job.model)
         connection = None
         if has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))

@@ -38,6 +38,10 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         selected_names = list_source_names(config, has_label)
         return ColumnSelector(names, name, config, selected_names).column_names
 
+    polars = sys.modules.get("polars")
+    if polars and isinstance(frame, polars.DataFrame):
+        # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
+        return frame[select_names(frame.columns)].to_arrow().to_reader()
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(frame, pandas.DataFrame):
         index_names = [key for key in frame.index.names if key and key not in frame]
