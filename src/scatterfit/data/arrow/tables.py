@@ -145,11 +145,9 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
             # Other columns may hold objects that Arrow cannot convert.
             keys = list(table)
             converter = TableConverter(list(map(str, keys)), TABLE_NAME, config, columns, False)
-            arrays = {
-                str(key): _convert_column(table[key])
-                for key in keys
-                if str(key) in converter.column_names
-            }
+            # If no column is needed, one still gives the number of rows.
+            needed_keys = [key for key in keys if str(key) in converter.column_names] or keys[:1]
+            arrays = {str(key): _convert_column(table[key]) for key in needed_keys}
             batches = pa.table(arrays).to_batches()
         else:
             batches = pa.RecordBatchReader.from_stream(table)

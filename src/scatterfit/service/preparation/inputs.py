@@ -13,7 +13,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.label_counts import check_label_counts
-from scatterfit.data.dataset import Dataset, skip_optional_staging
+from scatterfit.data.dataset import Dataset, describe_large_holdout, skip_optional_staging
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import SMALL_INPUT_SIZE, inspect_files
@@ -125,6 +125,11 @@ async def inspect_inputs(
     inputs = await asyncio.to_thread(_add_profiles, inputs, train_samples, holdout_samples)
     if job.data.shuffle is None and inputs.train.order.is_mixed:
         _logger.warning("note: the training order is: %s", inputs.train.order.describe())
+    if job.data.holdout_fraction is not None:
+        if not inputs.train.is_exact:
+            return replace(inputs, holdout=describe_large_holdout(inputs.train))
+        config = replace(inputs.train.config, is_holdout=True)
+        return replace(inputs, holdout=await inspect_selection(train, config, FILE_ORDER, []))
     if inputs.holdout is None or inputs.train.needs_staging:
         return inputs
     # How the holdout is split does not affect the model, and staging would delay round 1.

@@ -20,18 +20,18 @@ def run_query(sql: str, arguments: Sequence[pa.Array], row_count: int) -> pa.Arr
 
 
 class _Query:
-    """A prepared statement that scans the current batch. Planning costs more than 10,000 rows."""
+    """A relation that scans the current batch. Creating one costs more than 10,000 rows."""
 
     def __init__(self, sql: str, types: Sequence[pa.DataType]) -> None:
         self._input = _Input(pa.schema((f"c{index}", kind) for index, kind in enumerate(types)))
         self._connection = open_connection()
         self._connection.register("input", self._input)
-        self._connection.execute(f"PREPARE query AS SELECT {sql} FROM input").fetchall()
+        self._relation = self._connection.sql(f"SELECT {sql} FROM input")
 
     def run(self, batch: pa.RecordBatch) -> pa.Array:
         self._input.batches = [batch]
         try:
-            return self._connection.sql("EXECUTE query").to_arrow_table()[0].combine_chunks()
+            return self._relation.to_arrow_table()[0].combine_chunks()
         finally:
             self._input.batches = []
 
