@@ -6,6 +6,7 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import sum_statistics
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
 
@@ -21,7 +22,7 @@ def generate_batch(row_count, seed=0, field_count=SUMMARY.field_count):
 
 
 def split_batch(batch, bounds):
-    return list(map(RowBatch, np.split(batch.labels, bounds), np.split(batch.hashes, bounds)))
+    return [select_rows(batch, rows) for rows in np.array_split(np.arange(batch.row_count), bounds)]
 
 
 def resolve_configs(model_type="fm", parameter_count=8000, shard_count=3, **training):

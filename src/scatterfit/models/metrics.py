@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import LOSS_SCALE, Metrics, ReliabilityBin, Statistics
+from scatterfit.core.model import LOSS_SCALE, Metrics, ReliabilityBin
 from scatterfit.kernels.arithmetic import MAX_LOGIT, compute_log, compute_probability
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
@@ -27,14 +27,6 @@ SEGMENT_BIN_STEP = 16
 def evaluate_logits(batches: OutputBatches) -> Buffer:
     """Return the encoded sums over pairs of finite logits and their rows."""
     return sum_outputs(batches, LogitSums(), lambda: LogitSums(SEGMENT_BIN_STEP))
-
-
-def sum_losses(logits: Floats, labels: Floats) -> Statistics:
-    """Return the counts and the loss of these rows."""
-    sums = LogitSums()
-    sums.add_rows(logits, labels, None)
-    loss_sum = sum_totals([sums.encode_sums()]).scaled_loss_sum
-    return Statistics(len(labels), int(np.count_nonzero(labels)), loss_sum)
 
 
 def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:

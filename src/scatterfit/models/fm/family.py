@@ -74,8 +74,8 @@ class HashedFamily(ModelFamily):
             # With bfloat16 values, the undo log is inside the table.
             touched_size=0 if sizes.is_bfloat16 else 4 * sizes.value_count,
             encoding=derive_encoding_settings(training, summary, sizes.hash_bucket_count),
-            train_seconds_per_row=summary.field_count * trained_fraction * field_seconds,
-            evaluation_seconds_per_row=summary.field_count * EVALUATION_SECONDS_PER_FIELD,
+            train_seconds_per_row=summary.mean_value_count * trained_fraction * field_seconds,
+            evaluation_seconds_per_row=summary.mean_value_count * EVALUATION_SECONDS_PER_FIELD,
         )
 
     def create_model(

@@ -12,7 +12,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.exchange.partition import TablePartition, split_into_blocks
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.models.fm.divergence import check_final_loss, check_progressive_loss
+from scatterfit.models.fm.divergence import FinalLossCheck, check_progressive_loss
 from scatterfit.models.fm.lazy_table import LazyTable
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.merge_rule import MergeRule
@@ -28,7 +28,7 @@ from scatterfit.models.fm.undo_log import (
     undo_changes,
     undo_remaining_changes,
 )
-from scatterfit.models.metrics import evaluate_logits, sum_losses
+from scatterfit.models.metrics import evaluate_logits
 
 RESTORED_BLOCK_ROW_COUNT = 2**15
 
@@ -69,7 +69,7 @@ class HashedLearner:
         table = self._table.rows
         shape = self._spec.shape
         settings = self._spec.step_settings
-        check_progressive_loss(history, self._spec.training, self._bias)
+        check_progressive_loss(history, self._spec.training, settings)
         log = self._log
         settings = derive_shard_settings(settings, shard_index)
         statistics = Statistics()
@@ -97,18 +97,18 @@ class HashedLearner:
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
         """Raises `ModelError` if the batches of the divergence check have a high loss."""
-        checked: list[Statistics] = []
+        check = FinalLossCheck(self._spec.step_settings)
 
         def iterate_holdout() -> Iterator[tuple[Floats, RowBatch]]:
             for batch in batches:
                 logits = compute_logits(self.arrays[0], self._spec.shape, self._bias, batch)
                 if batch.is_divergence_check:
-                    checked.append(sum_losses(logits, batch.labels))
+                    check.add_rows(logits, batch)
                 else:
                     yield logits, batch
 
         evaluation = evaluate_logits(iterate_holdout())
-        check_final_loss(sum_statistics(checked), self._bias)
+        check.check_loss()
         return evaluation
 
     def export_tensors(self) -> dict[str, Floats]:
