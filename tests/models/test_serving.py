@@ -1,7 +1,9 @@
 """`predict` on every kind of input, and the scorer that the documentation describes."""
 
+import csv
 import gzip
 import io
+import json
 import re
 import subprocess
 import sys
@@ -108,20 +110,46 @@ def read_python_block(page, heading):
     return re.search(r"```python\n(.*?)```", section, re.DOTALL).group(1)
 
 
+def run_documented_scorer(model_directory, rows):
+    program = "\n".join(
+        [
+            "import sys; sys.modules['scatterfit'] = None",
+            read_python_block("reference/feature-hashing.md", "Specification"),
+            read_python_block("guides/serving.md", "A scorer in NumPy"),
+            "print(*Scorer(sys.argv[1]).score_rows(json.load(sys.stdin)))",
+        ]
+    )
+    command = [sys.executable, "-c", program, model_directory]
+    return list(
+        map(float, subprocess.check_output(command, input=json.dumps(rows).encode()).split())
+    )
+
+
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
 def test_documented_scorer_reproduces_predict(directory, model_type, tmp_path):
     model = train_model(directory / "csv", tmp_path, model_type)
-    program = "\n".join(
-        [
-            "import csv, sys; sys.modules['scatterfit'] = None",
-            read_python_block("reference/feature-hashing.md", "Specification"),
-            read_python_block("guides/serving.md", "A scorer in NumPy"),
-            "print(*Scorer(sys.argv[1]).score_rows(list(csv.DictReader(sys.stdin))))",
-        ]
-    )
-    output = subprocess.check_output([sys.executable, "-c", program, tmp_path], input=CSV)
-    scores = list(map(float, output.split()))
+    scores = run_documented_scorer(tmp_path, list(csv.DictReader(io.StringIO(CSV.decode()))))
     np.testing.assert_allclose(scores, model.predict(directory / "csv"), rtol=1e-5)
+
+
+def test_documented_scorer_handles_lists_and_crosses(tmp_path):
+    random = np.random.default_rng(0)
+    rows = [
+        {
+            "label": str(random.integers(2)),
+            "price": str(random.integers(100)),
+            "Site": str(random.choice(["", "a", "b"])),
+            "tags": random.choice(["", "x", "y", "07", "7"], random.integers(6)).tolist(),
+        }
+        for _ in range(400)
+    ]
+    path = tmp_path / "rows.jsonl"
+    path.write_text("\n".join(map(json.dumps, rows)))
+    crosses = [["Site", "price"], ["tags", "price", "Site"]]
+    roles = {"numeric": ["price"], "categorical": ["tags"], "crosses": crosses}
+    model = train_model(path, tmp_path / "model", **roles)
+    scores = run_documented_scorer(tmp_path / "model", rows)
+    np.testing.assert_allclose(scores, model.predict(path), rtol=1e-5)
 
 
 def test_documented_vectors_match_the_specification_and_the_parser():

@@ -36,6 +36,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     divides all weights by it, so their scale has no effect."""
     high_weight: float = 1.0
     """Rows up to this weight hold most of the total weight."""
+    class_weight_ratio: float = 1.0
+    """The mean weight of a positive row over that of a negative one."""
 
     @property
     def total_field_count(self) -> int:

@@ -14,6 +14,7 @@ from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.shape import ROW_SHAPES
+from scatterfit.models.fm.training import MAX_LOGIT_CHANGE
 from tests.models.helpers import get_parameters, split_batch, train_rounds
 
 
@@ -127,15 +128,17 @@ def test_long_list_that_every_row_shares_does_not_diverge(shard_count):
     assert compute_normalized_entropy(probabilities, batch.labels) < 1.01
 
 
-@pytest.mark.parametrize("model_type", ["fm", "linear"])
-@pytest.mark.parametrize("shard_count", [1, 16])
-def test_weights_undo_the_downsampling_of_negative_rows(shard_count, model_type):
+@pytest.mark.parametrize(("model_type", "shard_count"), [("fm", 1), ("fm", 16), ("linear", 16)])
+def test_weights_undo_the_downsampling_of_negative_rows(model_type, shard_count):
+    """One sample of this size has a standard deviation of 2%, so the test averages four."""
     batch = generate_rows(400_000)
-    is_kept = (batch.labels > 0) | (np.random.default_rng(1).random(batch.row_count) < 0.1)
     weighted = replace(batch, weights=np.where(batch.labels, 1, 10).astype(np.float32))
-    replica = train_replica(select_rows(weighted, is_kept), shard_count, model_type)
-    calibration = predict_rows(replica, batch, model_type).mean() / batch.labels.mean()
-    assert calibration == pytest.approx(1, abs=0.03)
+    means = []
+    for draws in np.random.default_rng(1).random((4, batch.row_count)):
+        rows = select_rows(weighted, (batch.labels > 0) | (draws < 0.1))
+        replica = train_replica(rows, shard_count, model_type)
+        means.append(predict_rows(replica, batch, model_type).mean())
+    assert np.mean(means) == pytest.approx(batch.labels.mean(), rel=0.03)
 
 
 @pytest.mark.parametrize("shard_count", [1, 4])
@@ -158,14 +161,15 @@ def test_labels_of_rows_without_weight_have_no_effect(shard_count):
 
 def test_click_with_a_weight_that_inspection_missed_takes_a_bounded_step():
     batch = generate_rows(3000)
-    model = create_model_for_rows(batch, 1)
+    model = create_model_for_rows(batch, 1, "linear")
     click = select_rows(batch, np.flatnonzero(batch.labels)[:1])
     click = replace(click, weights=np.float32([1e30]))
     result = model.create_replica().train_shard([click], 0, [])
     _, delta = model.merge_slice(0, None, result.sections, [sum_statistics([result.statistics])])
     replica = model.create_replica()
     replica.apply_delta(0, delta)
-    assert 0.5 < predict_rows(replica, click)[0] < 0.99
+    rates = np.array([batch.labels.mean(), *predict_rows(replica, click, "linear")])
+    assert np.diff(np.log(rates / (1 - rates))) == pytest.approx(MAX_LOGIT_CHANGE, rel=0.01)
 
 
 def test_divergence_check_is_weighted():

@@ -62,7 +62,10 @@ def train_in_float64(table, shape, settings, rows, labels, row_weights):
         logit = pooled[:, 0].sum() + np.triu(factors @ factors.T, 1).sum()
         loss_sum += row_weight * (np.logaddexp(0, logit) - label * logit)
         probability = 1 / (1 + np.exp(-logit))
-        curvature = probability * (1 - probability)
+        ratio = settings.class_weight_ratio
+        curvature = probability * (1 - probability) / (probability + (1 - probability) * ratio)
+        high_curvature = settings.high_weight * curvature * min(ratio, 1)
+        curvature *= 1 if label else ratio
         field_gradients = np.column_stack([np.ones(len(fields)), factors.sum(axis=0) - factors])
         field_gradients = np.repeat(field_gradients, lengths, axis=0)
         norms = np.column_stack(
@@ -72,12 +75,14 @@ def train_in_float64(table, shape, settings, rows, labels, row_weights):
             ]
         )
         gradients = values * field_gradients
-        step_weight = max(row_weight, settings.high_weight)
-        sums = accumulators[row] + settings.amplification * step_weight * curvature * norms
+        step_curvature = max(row_weight * curvature, high_curvature)
+        sums = accumulators[row] + settings.amplification * step_curvature * norms
         steps = ((scales * sums + offsets) ** -0.5)[:, groups]
         weight = min(1, FINAL_DECAY + (settings.decay_end_index - index) * settings.decay_slope)
         response = (steps * gradients**2).sum()
-        weight *= row_weight / (1 + step_weight * weight * (curvature + l2) * response)
+        weight *= row_weight / (
+            1 + weight * (step_curvature + settings.high_weight * l2) * response
+        )
         change = (gradients * (parameters[row] - parents[row])).sum()
         error = probability - label + curvature * change
         parameters[row] -= weight * steps * (error * gradients + l2 * values * parameters[row])
@@ -112,7 +117,9 @@ def test_kernel_matches_the_definition(
     if has_weights:
         weights = np.random.default_rng(2).choice(np.float32([0, 0.5, 2]), len(labels))
         batch = replace(batch, weights=4 * weights)
-        summary = msgspec.structs.replace(SUMMARY, unit_weight=4, high_weight=8)
+        summary = msgspec.structs.replace(
+            SUMMARY, unit_weight=4, high_weight=8, class_weight_ratio=0.4
+        )
     _, training = resolve_configs(
         model_type, 8000, shard_count, l2_regularization=l2_regularization
     )

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.kernels.arrays import Floats
 
@@ -11,14 +12,15 @@ HIGH_WEIGHT_QUANTILE = 0.9
 
 
 class WeightProfile(NamedTuple):
-    """`InputSummary` describes both values."""
+    """`InputSummary` describes these values."""
 
     unit_weight: float = 1.0
     high_weight: float = 1.0
+    class_weight_ratio: float = 1.0
 
 
 def profile_weights(labels: Floats, weights: Floats) -> WeightProfile:
-    """Return the profile of a sample of rows. Both values are proportional to `weights`.
+    """Return the profile of a sample of rows.
 
     A gradient has the variance `weight**2 * error**2` and the curvature `weight * error**2`.
     These are equal for unweighted rows, and `unit_weight` makes their sums equal. If the
@@ -36,4 +38,14 @@ def profile_weights(labels: Floats, weights: Floats) -> WeightProfile:
     return WeightProfile(
         unit_weight=math.fsum(values * curvatures) / math.fsum(curvatures),
         high_weight=float(values[np.searchsorted(totals, HIGH_WEIGHT_QUANTILE * totals[-1])]),
+        class_weight_ratio=_compute_class_weight_ratio(labels[order] > 0, values),
     )
+
+
+def _compute_class_weight_ratio(
+    is_positive: NDArray[np.bool_], weights: NDArray[np.float64]
+) -> float:
+    positives, negatives = (weights[rows & (weights > 0)] for rows in (is_positive, ~is_positive))
+    if not len(positives) or not len(negatives):
+        return 1.0
+    return (math.fsum(positives) / len(positives)) / (math.fsum(negatives) / len(negatives))

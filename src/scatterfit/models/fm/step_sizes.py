@@ -46,6 +46,7 @@ class StepSettings(NamedTuple):
     unit_weight: float
     high_weight: np.float32
     """`InputSummary.high_weight` in units of `unit_weight`."""
+    class_weight_ratio: float
 
 
 @inline_kernel
@@ -86,6 +87,7 @@ def derive_step_settings(training: ResolvedTraining, summary: InputSummary) -> S
         decay_slope=1 / math.ceil(DECAY_FRACTION * row_count),
         unit_weight=summary.unit_weight,
         high_weight=np.float32(high_weight),
+        class_weight_ratio=summary.class_weight_ratio,
     )
 
 

@@ -7,8 +7,9 @@ The sequential learner descends the log loss. One of several shards descends the
 Gauss-Newton approximation at the parent version. That is linear in the shard's changes, so the
 noise of its large steps cancels in the sum over the shards.
 
-A row's weight multiplies its error and its curvature. Weights often depend on the label, so step
-sizes and damping use `StepSettings.high_weight` for all lighter rows, or they would bias the model.
+A row's weight multiplies its error and its curvature. Weights often depend on the label, and a
+step size that does so biases the model. So the curvature is spread evenly over both labels, and
+step sizes and damping treat every lighter row as one of `StepSettings.high_weight`.
 """
 
 from typing import NamedTuple
@@ -28,7 +29,7 @@ from scatterfit.kernels.arithmetic import (
     prefetch_row,
 )
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
-from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.vector import LANE_COUNT
 from scatterfit.models.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.fm.logits import BLOCK_ROW_COUNT, prefetch_block
@@ -142,6 +143,23 @@ def _load_block(
         prefetch_saved_parameters(log, block)
 
 
+@inline_kernel
+def _compute_curvatures(
+    probability: float, label: np.float32, settings: StepSettings
+) -> tuple[np.float32, np.float32]:
+    """Return a row's curvature per weight, and the curvature of a row of `high_weight`.
+
+    Rows of either label's mean weight get equal curvatures, and the expected sum is unchanged.
+    """
+    curvature = probability * (1 - probability)
+    ratio = settings.class_weight_ratio
+    if ratio == 1:
+        return np.float32(curvature), settings.high_weight * np.float32(curvature)
+    curvature /= probability + (1 - probability) * ratio
+    high_curvature = np.float32(settings.high_weight * curvature * min(ratio, 1.0))
+    return np.float32(curvature if label else curvature * ratio), high_curvature
+
+
 @inline_kernel_without_refcounts
 def _train_rows(
     table: Floats,
@@ -176,26 +194,24 @@ def _train_rows(
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
-        curvature = np.float32(probability * (1 - probability))
         label = labels[row_index]
         row_weight = weights[row_index]
-        step_weight = max(row_weight, settings.high_weight)
-        prepare_steps(
-            table, has_factors, settings, log, sums, step_weight * curvature, row, lists, fields
-        )
+        curvature, high_curvature = _compute_curvatures(probability, label, settings)
+        step_curvature = max(row_weight * curvature, high_curvature)
+        prepare_steps(table, has_factors, settings, log, sums, step_curvature, row, lists, fields)
         response, change = sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
         loss = compute_loss(prediction, label) * LOSS_SCALE
         rate = 1.0 if label else settings.negative_rate
         scaled_loss_sum += int(row_weight * loss / rate + 0.5)
         prediction_sum += int(row_weight * prediction / rate * LOSS_SCALE + 0.5)
         error = np.float32(probability - label) + curvature * change
-        stiffness = curvature + l2
+        stiffness = step_curvature + max(row_weight, settings.high_weight) * l2
         if row_weight > settings.high_weight and settings.is_sequential:
-            stiffness = max(stiffness, abs(error) / MAX_LOGIT_CHANGE)
+            stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
         decay = (settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
         weight = np.float32(min(max(FINAL_DECAY + decay, FINAL_DECAY), 1.0))
-        weight = row_weight * weight / (ONE + step_weight * weight * stiffness * response)
+        weight = row_weight * weight / (ONE + weight * stiffness * response)
         terms = weight * error, weight * curvature, weight * l2
         if has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
             apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
