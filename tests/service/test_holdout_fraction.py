@@ -1,0 +1,41 @@
+"""Expressions and `data.holdout_fraction` on workers, with a registry."""
+
+import numpy as np
+import pyarrow as pa
+from pyarrow import csv
+
+import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.emulator.launcher import open_local_emulator
+from tests.jobs import INSTANT_EMULATOR
+
+
+def test_gate_compares_models_on_the_held_out_rows_that_the_filter_keeps(tmp_path):
+    random = np.random.default_rng(0)
+    strong, weak, source = random.integers(0, 4, (3, 20_000))
+    clicks = 2 * (random.random(20_000) < 1 / (1 + np.exp(3.5 - 0.9 * strong - 0.6 * weak)))
+    table = pa.table({"clicks": clicks, "strong": strong, "weak": weak, "source": source})
+    csv.write_csv(table, tmp_path / "logs.csv")
+    data = {
+        "train": tmp_path / "logs.csv",
+        "holdout_fraction": 0.25,
+        "filter": "source > 0",
+        "derived": {"label": "clicks > 0", "doubled": "2 * strong"},
+    }
+    job = {"model": {"parameter_count": 40_000}, "training": {"shard_count": 2, "round_count": 2}}
+    results = []
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        for columns in (["doubled", "weak"], ["weak"]):
+            job["data"] = data | {"categorical": columns}
+            nightly_job = job | {"registry": {"warm_start": False}}
+            results.append(scatterfit.train(nightly_job, platform=platform))
+    incumbent, candidate = results
+    assert incumbent.promotion.is_promoted
+    ratio = candidate.metrics.log_loss / incumbent.metrics.log_loss
+    (failure,) = candidate.promotion.failures
+    assert f"relative to the incumbent is {ratio:.4f}" in failure
+    reference = scatterfit.train_reference(job)
+    assert (reference.model_digest, reference.metrics) == (
+        candidate.model_digest,
+        candidate.metrics,
+    )
