@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
+from scatterfit.data.arrow.usage import needs_arrow
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.input_index import CHUNK_SIZE
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
@@ -17,6 +18,9 @@ from scatterfit.protocol.inputs import Inputs
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
 CSV_SECONDS_PER_BYTE = 1.0e-9
 """Without quotes. Rows in which every field is quoted take three times as long."""
+JSON_SECONDS_PER_BYTE = 30e-9
+ARROW_TEXT_SECONDS_PER_FIELD = 30e-9
+"""In addition, for delimited text in a job with expressions."""
 PARQUET_SECONDS_PER_FIELD = 38e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
 """Per byte of text."""
@@ -36,7 +40,7 @@ class DatasetProfile:
     """Shuffled blocks, and files and row groups that are read directly. No read spans two."""
     row_group_fraction: float = 0.0
     """The share of `read_bytes` in a row group. A task downloads all of it or nothing."""
-    has_parquet_files: bool = False
+    uses_arrow: bool = False
     read_bytes: float = 0.0
     """What the rounds download: plain files, and the parts of staged ones."""
     parse_seconds: float = 0.0
@@ -117,7 +121,9 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         + count_blocks(dataset) * (1 + dataset.order.interleaves_labels) * block_read_count,
         resident_bytes=dataset.is_resident * row_count * record_size,
         row_group_fraction=sum(size**2 for size in group_sizes) / row_count**2,
-        has_parquet_files=any(schema.format == "parquet" for schema in dataset.schemas),
+        uses_arrow=any(
+            needs_arrow(schema, dataset.config, dataset.columns) for schema in dataset.schemas
+        ),
         read_bytes=total_size - staged_size + part_bytes,
         parse_seconds=parse_seconds + part_bytes * PART_SECONDS_PER_BYTE,
         staged_file_bytes=staged_size,
@@ -148,5 +154,9 @@ def _estimate_row_seconds(dataset: Dataset, schema: Schema) -> float:
     seconds = schema.is_compressed * DECOMPRESSION_SECONDS_PER_BYTE * dataset.row_size
     if not schema.is_text:
         return seconds + PARQUET_SECONDS_PER_FIELD * dataset.summary.mean_value_count
+    if schema.format == "jsonl":
+        return seconds + JSON_SECONDS_PER_BYTE * dataset.row_size
+    if needs_arrow(schema, dataset.config, dataset.columns):
+        seconds += ARROW_TEXT_SECONDS_PER_FIELD * dataset.summary.mean_value_count
     byte_seconds = CRITEO_SECONDS_PER_BYTE if schema.format == "criteo" else CSV_SECONDS_PER_BYTE
     return seconds + dataset.row_size * byte_seconds

@@ -98,7 +98,7 @@ class _RunModel:
             self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
         )
         self._import_seconds = model.import_seconds
-        self._import_seconds += inputs.train.has_parquet_files * PARQUET_IMPORT_SECONDS
+        self._import_seconds += inputs.train.uses_arrow * PARQUET_IMPORT_SECONDS
         self._launch = self._fleet.estimate_launch(self._import_seconds)
         fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
         self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 2)

@@ -111,5 +111,5 @@ def estimate_peak_bytes(
     )
     round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
     smaller, larger = sorted((round_bytes, staging_bytes))
-    runtime_bytes = model.runtime_bytes + train.has_parquet_files * PARQUET_RUNTIME_BYTES
+    runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
     return runtime_bytes + larger + UNREUSED_FRACTION * smaller

@@ -25,18 +25,23 @@ from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import ListColumnError
 from scatterfit.data.features.lists import (
+    SHARED_HASH_KEY,
     HashLists,
     cross_hashes,
     cross_lists,
     interleave_lists,
+    sort_members,
     wrap_in_lists,
 )
-from scatterfit.data.malformed_rows import describe_invalid_label, describe_invalid_text
-from scatterfit.data.schema import MAX_LIST_LENGTH, fold_name
+from scatterfit.data.features.weights import convert_weights
+from scatterfit.data.malformed_rows import (
+    describe_invalid_label,
+    describe_invalid_number,
+    describe_invalid_text,
+)
+from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
 
-SHARED_HASH_KEY = 0
-"""The key of segments and of a cross's members, which need not be features themselves."""
 MAX_BATCH_LIST_VALUE_COUNT = 1 << 20
 
 Arrays = Mapping[str, pa.Array]
@@ -122,7 +127,7 @@ class RowHasher:
             if field.kind == "categorical":
                 hashes[index] = self._hash_values(field.name, field.hash_key)
             elif field.kind == "cross":
-                members = list(map(self._hash_member, _sort_members(field)))
+                members = list(map(self._hash_member, sort_members(field)))
                 hashes[index] = cross_hashes(field.hash_key, members)
             else:
                 numbers = self._convert_numbers(field.name)
@@ -153,7 +158,8 @@ class RowHasher:
         labels = column_kernels.convert_labels(numbers, columns.options.has_real_labels)
         self.checks.append(
             RowCheck(
-                ~np.isnan(labels), lambda row: describe_invalid_label(array[row].as_py(), columns)
+                ~np.isnan(labels),
+                lambda row: describe_invalid_label(_get_value(array, row), columns),
             )
         )
         return labels
@@ -162,17 +168,14 @@ class RowHasher:
         name = self._context.config.weight
         if name is None or not self._context.has_label:
             return None
-        numbers = self._convert_numbers(name)
-        with np.errstate(over="ignore"):
-            weights = np.where(np.isnan(numbers), 1, numbers).astype(np.float32)
-        is_valid = (weights >= 0) & np.isfinite(weights)
-        self._check_values(name, is_valid, "weight", ", expected a finite number of at least 0")
+        weights, is_valid = convert_weights(self._convert_numbers(name))
+        self._check_values(name, is_valid, _describe_invalid_weight)
         return weights
 
     def _convert_numbers(self, name: str) -> NDArray[np.float64]:
         numbers, is_valid = self._convert_column(name, self._parse_numbers, self._arrays[name])
         if is_valid is not None:
-            self._check_values(name, is_valid, "number")
+            self._check_values(name, is_valid, describe_invalid_number)
         return numbers
 
     def _hash_segments(self) -> NDArray[np.uint32] | None:
@@ -191,7 +194,7 @@ class RowHasher:
 
     def _hash_list_field(self, field: Field) -> HashLists:
         if field.kind == "cross":
-            members = list(map(self._hash_list_member, _sort_members(field)))
+            members = list(map(self._hash_list_member, sort_members(field)))
             lists = cross_lists(field.hash_key, members)
             lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
         else:
@@ -263,15 +266,13 @@ class RowHasher:
         self.checks.append(RowCheck(is_valid, describe_row))
 
     def _check_values(
-        self, name: str, is_valid: NDArray[np.bool_], role: str, suffix: str = ""
+        self, name: str, is_valid: NDArray[np.bool_], describe_value: Callable[[object, str], str]
     ) -> None:
+        """`describe_value` receives an invalid value and the description of its column."""
         array = self._arrays[name]
         column = self._context.describe_column(name)
         self.checks.append(
-            RowCheck(
-                is_valid,
-                lambda row: f"invalid {role} {array[row].as_py()!r:.40} in {column}{suffix}",
-            )
+            RowCheck(is_valid, lambda row: describe_value(_get_value(array, row), column))
         )
 
     def _convert_column(
@@ -284,8 +285,16 @@ class RowHasher:
             raise InvalidInputError(f"{self._context.file_name}: {column} {error}") from None
 
 
-def _sort_members(field: Field) -> list[str]:
-    return sorted(field.members, key=fold_name)
+def _get_value(array: pa.Array, row: int) -> object:
+    """Return a value for an error message. The strings of text files can be invalid UTF-8."""
+    try:
+        return array[row].as_py()
+    except UnicodeDecodeError as error:
+        return error.object
+
+
+def _describe_invalid_weight(value: object, column: str) -> str:
+    return f"invalid weight {value!r:.40} in {column}, expected a finite number of at least 0"
 
 
 def _check_not_serialized(array: pa.Array) -> None:

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from scatterfit.data.arrow.row_hashing import SHARED_HASH_KEY
+from scatterfit.data.features.lists import SHARED_HASH_KEY
 from scatterfit.data.features.profiles import hash_text
 
 MAX_NAME_COUNT = 256

@@ -6,8 +6,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.config.features import Field
 from scatterfit.data.features import list_kernels
-from scatterfit.data.schema import MAX_LIST_LENGTH
+from scatterfit.data.schema import MAX_LIST_LENGTH, fold_name
+
+SHARED_HASH_KEY = 0
+"""The key of segments and of a cross's members, which need not be features themselves."""
 
 
 class HashLists(NamedTuple):
@@ -33,6 +37,11 @@ class HashLists(NamedTuple):
 def wrap_in_lists(hashes: NDArray[np.uint32]) -> HashLists:
     """Return a list of length 1 for each of `hashes`."""
     return HashLists(np.arange(len(hashes) + 1), hashes)
+
+
+def sort_members(cross: Field) -> list[str]:
+    """Return the members in the order in which they are combined."""
+    return sorted(cross.members, key=fold_name)
 
 
 def cross_hashes(hash_key: int, members: Sequence[NDArray[np.uint32]]) -> NDArray[np.uint32]:

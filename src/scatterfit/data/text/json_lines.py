@@ -6,10 +6,10 @@ rows in its batch, and identifiers keep all their digits.
 
 import codecs
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from itertools import accumulate
-from operator import attrgetter
 from types import NoneType
-from typing import Any
+from typing import Any, TypedDict
 
 import msgspec
 import numpy as np
@@ -32,14 +32,10 @@ class JsonDecoder:
 
     def __init__(self, names: Sequence[str], defaults: Mapping[str, str]) -> None:
         self._names = names
-        keys = dict.fromkeys(key for name in names for key in (name, name.partition(".")[0]))
-        self._attributes = {key: f"key_{index}" for index, key in enumerate(keys)}
-        row_type = msgspec.defstruct(
-            "Row",
-            [(attribute, Any, defaults.get(key)) for key, attribute in self._attributes.items()],
-            rename={attribute: key for key, attribute in self._attributes.items()},
-            gc=False,
-        )
+        self._defaults = defaults
+        keys = [key for name in names for key in (name, name.partition(".")[0])]
+        # The decoder skips the keys that this type lacks, without creating their values.
+        row_type = TypedDict("row_type", dict.fromkeys(keys, Any), total=False)  # type: ignore[misc]
         self._decoder = msgspec.json.Decoder(row_type, float_hook=str)
 
     def decode_text(self, text: Buffer, stop: int, is_final: bool) -> DecodedRows:
@@ -71,12 +67,13 @@ class JsonDecoder:
         table = create_table(columns, len(rows))
         return DecodedRows(table, np.array(row_offsets, np.int64), errors, offset)
 
-    def _list_values(self, rows: Sequence[object], name: str) -> list[Any]:
-        values = list(map(attrgetter(self._attributes[name]), rows))
+    def _list_values(self, rows: Sequence[Mapping[str, Any]], name: str) -> list[Any]:
+        default = self._defaults.get(name)
+        values = [row.get(name, default) for row in rows]
         first_key, *other_keys = name.split(".")
         if not other_keys:
             return values
-        members = list(map(attrgetter(self._attributes[first_key]), rows))
+        members = [row.get(first_key) for row in rows]
         for key in other_keys:
             members = [get_member(value, key) for value in members]
         pairs = zip(values, members, strict=True)
@@ -110,6 +107,9 @@ def _create_array(values: list[Any], depth: int = 0) -> pa.Array:
             _create_array([get_member(value, key) for value in values], depth + 1) for key in keys
         ]
         return pa.StructArray.from_arrays(members, keys, mask=_find_nulls(values))
+    if kinds == {int}:
+        with suppress(OverflowError):
+            return pa.array(values, pa.int64()).cast(pa.large_string())
     if kinds - {str}:
         values = [_format_scalar(value) for value in values]
     return pa.array(values, pa.large_string())

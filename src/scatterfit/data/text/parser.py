@@ -2,7 +2,7 @@
 
 import ctypes
 from itertools import accumulate
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from msgspec.structs import replace
@@ -36,10 +36,27 @@ _CAPACITY_FACTOR = 1.05
 _DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
 
 
+class Parser(Protocol):
+    """Parses the rows of one text file."""
+
+    def parse_text(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
+    ) -> tuple[RowBatch, int]:
+        """Return the rows that start before offset `stop`, and the offset that follows them.
+
+        `text` begins with a row. Unless `is_final` says that the file ends with `text`, parsing
+        stops at a row that may be incomplete. Without a label column, the labels are NaN. Raises
+        `MalformedRowError` for an overlong row, or after skipping `max_skipped_count` rows.
+        """
+        ...
+
+
 class TextParser:
     """A `Parser` that hashes plain columns in one pass. Used by one thread at a time."""
 
-    def __init__(self, schema: Schema, columns: Columns) -> None:
+    def __init__(self, schema: Schema, columns: Columns, value_count: int | None = None) -> None:
+        """With `value_count`, a row keeps the values of only that many numeric fields."""
+        self._value_count = columns.value_count if value_count is None else value_count
         self._schema = schema
         self._columns = columns
         self.dialect = Dialect(
@@ -89,7 +106,7 @@ class TextParser:
         capacity = estimate_row_count(view, self._schema.column_count)
         labels = np.empty(capacity, np.float32)
         hashes = np.empty((capacity, columns.field_count), np.uint32)
-        values = np.empty((capacity, columns.value_count), np.float32)
+        values = np.empty((capacity, self._value_count), np.float32)
         source = view
         is_padded = False
         offset = row_count = skipped_count = 0

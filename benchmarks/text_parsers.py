@@ -1,0 +1,74 @@
+"""Measure what each parser of text costs per row, on one core and on the same generated rows.
+
+Run `python benchmarks/text_parsers.py`. The jobs are timed alternately, with a worker's allocator.
+"""
+
+import argparse
+import json
+import secrets
+import statistics
+import tempfile
+import time
+from functools import partial
+from pathlib import Path
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.synthetic.logs import generate_text
+from scatterfit.data.synthetic.workload import Workload
+from scatterfit.data.text.factory import create_parser
+from scatterfit.data.text.table_parser import TableParser
+from scatterfit.worker.allocator import retain_freed_memory
+
+PLAIN = DataConfig(train=())
+EXTENDED = DataConfig(train=(), weight="label", crosses=(("C1", "C2"),))
+
+
+def encode_json_lines(text):
+    names = ["label", *PLAIN.list_field_names()]
+    lines = []
+    for line in text.decode().splitlines():
+        pairs = [pair for pair in zip(names, line.split("\t"), strict=True) if pair[1]]
+        row = {name: value if name.startswith("C") else int(value) for name, value in pairs}
+        lines.append(json.dumps(row) + "\n")
+    return "".join(lines).encode()
+
+
+def prepare_parse(text, config, create):
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "rows").write_bytes(text)
+        dataset = inspect_files(list_local_files(directory), config, LocalStorage(""))
+    parser = create("", dataset.schemas[0], dataset.config, dataset.columns)
+    return partial(parser.parse_text, text, len(text), True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--row-count", type=int, default=30_000)
+    parser.add_argument("--repeat-count", type=int, default=9)
+    row_count, repeat_count = vars(parser.parse_args()).values()
+    retain_freed_memory()
+    text = bytes(generate_text(Workload(seed=secrets.randbits(31)), 0, row_count, row_count))
+    jobs = {
+        "plain columns": prepare_parse(text, PLAIN, create_parser),
+        "a weight and a cross": prepare_parse(text, EXTENDED, create_parser),
+        "the same through Arrow": prepare_parse(text, EXTENDED, TableParser),
+        "JSON lines": prepare_parse(encode_json_lines(text), PLAIN, create_parser),
+    }
+    hashes = [parse()[0].hashes[:, :39] for parse in jobs.values()]
+    assert all((array == hashes[0]).all() for array in hashes)
+    times = {name: [] for name in jobs}
+    for _ in range(repeat_count):
+        for name, parse in jobs.items():
+            start_time = time.process_time()
+            parse()
+            times[name].append(1e6 * (time.process_time() - start_time) / row_count)
+    for name, values in times.items():
+        median = statistics.median(values)
+        print(f"{name}: {median:.2f} µs per row ({min(values):.2f} to {max(values):.2f})")
+
+
+if __name__ == "__main__":
+    main()

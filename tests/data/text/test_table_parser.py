@@ -1,0 +1,112 @@
+import csv
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.inspection.detection import detect_schema
+from scatterfit.data.malformed_rows import MalformedRowError
+from scatterfit.data.text.parser import TextParser
+from scatterfit.data.text.table_parser import TableParser
+from scatterfit.errors import InvalidInputError
+from tests.data import helpers
+from tests.data.formats import CONFIG, ENCODERS, encode_csv, generate_rows
+from tests.data.helpers import MemoryStorage, list_rows
+from tests.data.test_formats import HEADER, read_all
+
+WEIGHTED = replace(
+    CONFIG,
+    weight="clicked",
+    crosses=(("site", "ad_id"), ("price", "ignored")),
+    segments=("price", "site"),
+)
+LINES = [
+    b"1,2.5,7,a\n",
+    b'0,,,"x\n,y"\r\n',
+    b"0,1,2," + b"long" * 3000 + b"\n",
+    "1,3,4,é\n".encode(),
+    b"\n",
+    b"1,2\n",
+    b"7,1,2,a\n",
+    b"1,x,2,a\n",
+    b'1,2,3,"a"b\n',
+    HEADER,
+]
+
+
+@settings(deadline=None, derandomize=True)
+@given(st.lists(st.sampled_from(LINES), max_size=150), st.booleans(), st.integers(1, 30_000))
+def test_rows_and_first_error_equal_those_of_the_direct_parser(lines, is_final, batch_size):
+    text = b"".join(lines) + b"1,2,3,unterminated"
+    schema = detect_schema(HEADER, "", CONFIG, is_prediction=False)
+    columns = get_columns(CONFIG)
+    results = []
+    for parser in (TextParser(schema, columns), TableParser("", schema, CONFIG, columns)):
+        with patch("scatterfit.data.text.table_parser.BATCH_TEXT_SIZE", batch_size):
+            batch, size = parser.parse_text(text, len(text), is_final, len(lines))
+            error_offset = None
+            try:
+                parser.parse_text(text, len(text), is_final)
+            except MalformedRowError as error:
+                error_offset = error.offset
+        results.append((list_rows([batch]), batch.skipped_row_count, size, error_offset))
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("small_input_size", [0, 10**8])
+@pytest.mark.parametrize("name", ["csv", "quoted csv", "semicolons", "gzip", "jsonl"])
+def test_weights_and_crosses_equal_those_of_parquet(name, small_input_size, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size)
+    rows = [row | {"price": index % 7 / 2} for index, row in enumerate(generate_rows(200))]
+    batch = read_all(MemoryStorage(ENCODERS[name](rows), b""), WEIGHTED)
+    expected = read_all(MemoryStorage(ENCODERS["parquet"](rows)), WEIGHTED)
+    assert list_rows([batch]) == list_rows([expected])
+    assert batch.hashes.shape == (200, 5)
+    assert batch.segment_hashes.tolist() == expected.segment_hashes.tolist()
+    assert batch.weights.tolist() == [row["clicked"] for row in rows]
+
+
+def test_criteo_text_takes_crosses():
+    storage = MemoryStorage(helpers.join_lines(helpers.generate_lines(50)))
+    config = replace(helpers.CONFIG, crosses=(("C1", "C2"),))
+    batch = read_all(storage, config)
+    assert [row[:-1] for row in list_rows([batch])] == list_rows(
+        [read_all(storage, helpers.CONFIG)]
+    )
+    assert len(np.unique(batch.hashes[:, -1])) > 20
+
+
+def test_short_rows_after_long_ones_exceed_the_estimated_capacity():
+    rows = [{"clicked": 1, "site": "x" * 9000}] * 20 + [{"clicked": 0}] * 5000
+    batch = read_all(MemoryStorage(encode_csv(rows, quoting=csv.QUOTE_MINIMAL)), WEIGHTED)
+    assert batch.labels.tolist() == [1] * 20 + [0] * 5000
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [
+        (b"1,2,3,\xe9\n", "invalid UTF-8"),
+        (b"1,\xe9,3,a\n", "invalid number"),
+        (b"\xe9,2,3,a\n", "invalid label"),
+        (b"1,2,3\n", "expected 4 comma-separated fields, found 3"),
+        (b'1,"2,5",3,a\n', "invalid number '2,5' in column 'price'; .* decimal comma"),
+        (b"1,2,3," + b"x" * 70_000 + b"\n", "the row is longer than the limit"),
+    ],
+)
+def test_error_names_the_line(line, cause):
+    storage = MemoryStorage(HEADER + b'1,2,3,"a\nb"\n' + line + b"1,2\n")
+    with pytest.raises(InvalidInputError, match=f"day_0: line 4: {cause}"):
+        read_all(storage, replace(CONFIG, segments=("site",)))
+
+
+def test_invalid_weight_is_a_malformed_row_and_a_missing_one_is_1():
+    storage = MemoryStorage(HEADER + b"1,2.5,3,a\n0,-1,3,a\n0,,3,a\n")
+    config = replace(CONFIG, weight="price")
+    with pytest.raises(InvalidInputError, match="day_0: line 3: invalid weight '-1'"):
+        read_all(storage, config)
+    batch = read_all(storage, replace(config, max_skipped_row_count=1))
+    assert (batch.weights.tolist(), batch.skipped_row_count) == ([2.5, 1], 1)
