@@ -18,8 +18,8 @@ from scatterfit.protocol.inputs import Inputs
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
 CSV_SECONDS_PER_BYTE = 1.0e-9
 """Without quotes. Rows in which every field is quoted take three times as long."""
-JSON_SECONDS_PER_BYTE = 30e-9
-ARROW_TEXT_SECONDS_PER_FIELD = 30e-9
+JSON_SECONDS_PER_BYTE = 45e-9
+ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 """In addition, for delimited text in a job with expressions."""
 PARQUET_SECONDS_PER_FIELD = 38e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9

@@ -106,3 +106,26 @@ def test_prediction_needs_no_label_and_reads_partition_directories(tmp_path):
     rows = list_rows(iterate_input_batches(path, CONFIG))
     expected = compute_expected_rows([ROW, ROW | {"site": "b"}])
     assert [row[1:] for row in rows] == [row[1:] for row in expected]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "device.os = 'ios'",
+        "array_contains(viewed, ad_id)",
+        "len(viewed)",
+        "ad_id % 2",
+        "NOT is_bot",
+    ],
+)
+def test_expression_equals_that_on_parquet(expression):
+    rows = [
+        {"clicked": 0, "ad_id": None, "device": None, "viewed": None, "is_bot": None},
+        {"clicked": 1, "ad_id": 7, "device": {"os": "ios"}, "viewed": [7, 8], "is_bot": True},
+        {"clicked": 0, "ad_id": 8, "device": {}, "viewed": [], "is_bot": False},
+        {"clicked": 1, "ad_id": 9, "device": {"os": "web"}, "viewed": [1], "is_bot": False},
+    ]
+    config = replace(CONFIG, numeric=(), categorical=("result",), derived={"result": expression})
+    expected = read_all(MemoryStorage(encode_table(pa.Table.from_pylist(rows))), config)
+    batch = read_all(MemoryStorage(encode_json_lines(rows)), config)
+    assert list_rows([batch]) == list_rows([expected])
