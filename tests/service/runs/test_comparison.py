@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from pyarrow import csv, parquet
+from sklearn.metrics import log_loss
 
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
@@ -54,13 +55,14 @@ def train_night(tmp_path, platform):
     parquet.write_table(holdout, tmp_path / "holdout.parquet")
     csv.write_csv(holdout.drop_columns("noise"), tmp_path / "narrow.csv")
 
-    def train(columns, holdout="holdout.csv", model=None, **registry):
+    def train(columns, holdout="holdout.csv", model=None, data=None, **registry):
         job = {
             "name": tmp_path.name,
             "data": {
                 "train": tmp_path / "train.csv",
                 "holdout": tmp_path / holdout,
                 "categorical": columns,
+                **(data or {}),
             },
             "model": model or {"parameter_count": 40_000},
             "training": {"shard_count": 1, "round_count": 2},
@@ -92,6 +94,31 @@ def test_better_features_need_the_override_only_if_the_incumbent_lacks_a_column(
     assert "no column is named 'noise'" in failure
     promotion = train_night(["weak", "strong"], "narrow.csv", require_comparison=False).promotion
     assert (promotion.model_number, promotion.is_compared) == (3, False)
+
+
+@pytest.mark.parametrize("holdout", ["holdout.csv", "holdout.parquet"])
+def test_incumbent_is_scored_with_the_filter_and_weight_of_the_candidate(
+    train_night, platform, tmp_path, holdout
+):
+    derived = {"level": "strong + 1", "is_kept": "noise >= 0"}
+    incumbent = train_night(["level"], holdout, data={"derived": derived, "filter": "is_kept"})
+    derived = {"level": "strong // 3", "is_kept": "weak > 1", "w": "1 + noise * label"}
+    data = {"derived": derived, "filter": "is_kept", "weight": "w", "segments": ["level"]}
+    candidate = train_night(["level"], holdout, data=data, max_log_loss_ratio=0.5)
+    scatterfit.export(incumbent.run_id, tmp_path / "incumbent", platform=platform)
+    rows = create_rows(1, 4000).to_pandas().query("weak > 1")
+    predictions = scatterfit.load_model(tmp_path / "incumbent").predict(rows)
+    loss = log_loss(rows.label, predictions, sample_weight=1 + rows.noise * rows.label)
+    ratio = candidate.metrics.log_loss / loss
+    assert ratio != pytest.approx(candidate.metrics.log_loss / incumbent.metrics.log_loss, rel=0.01)
+    assert f"relative to the incumbent is {ratio:.4f}" in " ".join(candidate.promotion.failures)
+
+
+def test_filter_on_a_redefined_feature_of_the_incumbent_is_not_compared(train_night):
+    assert train_night(["level"], data={"derived": {"level": "strong + 1"}}).promotion.is_promoted
+    data = {"derived": {"level": "strong - 1"}, "filter": "level > 0"}
+    (failure,) = train_night(["level"], data=data).promotion.failures
+    assert "define differently: see data.derived.level" in failure
 
 
 def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_night, platform):

@@ -2,18 +2,15 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.comparison_config import combine_configs, get_feature_keys
 from scatterfit.data.comparison_rows import sample_same_rows
-from scatterfit.errors import InvalidInputError
 from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
@@ -25,11 +22,6 @@ from scatterfit.service.runs.replicas import create_run_model
 MAX_SAMPLE_BYTES = 256 << 20
 """About a million Criteo rows. A larger holdout is sampled in evenly spaced chunks."""
 READ_THREAD_COUNT = 4
-FEATURE_KEYS = (
-    *("numeric_field_count", "categorical_field_count", "numeric", "categorical"),
-    *("derived", "crosses", "features"),
-)
-"""The keys of `[data]` that decide the hashes of a row."""
 
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
@@ -46,32 +38,16 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
 
 def _has_same_features(job: Job, other: Job) -> bool:
     has_same_options = get_row_options(job.model) == get_row_options(other.model)
-    return has_same_options and _get_feature_keys(job.data) == _get_feature_keys(other.data)
-
-
-def _get_feature_keys(config: DataConfig) -> dict[str, Any]:
-    """Leave out the profiles and the segments, which differ from night to night."""
-    keys = {key: getattr(config, key) for key in FEATURE_KEYS}
-    if config.features is not None:
-        keys["features"] = replace(config.features, profiles=(), segments=())
-    return keys
+    return has_same_options and get_feature_keys(job.data) == get_feature_keys(other.data)
 
 
 async def _parse_holdout_twice(run: Run, other_job: Job) -> list[list[RowBatch]]:
     """Return the same rows with the features of `run`, and with those of `other_job`."""
     holdout = msgspec.json.decode(run.spec.inputs, type=Inputs).holdout
     assert holdout is not None
-    features = _get_feature_keys(other_job.data)
-    # The filter and the weight are those of `run`, and may use its derived columns.
-    features["derived"] = holdout.config.derived | other_job.data.derived
-    features["optional_columns"] = holdout.config.optional_columns + other_job.data.optional_columns
-    try:
-        other_config = replace(holdout.config, **features, segments=())
-    except ValueError as error:
-        raise InvalidInputError(str(error)) from None
     feature_sets = [
         (holdout.config, holdout.options),
-        (other_config, get_row_options(other_job.model)),
+        (combine_configs(holdout.config, other_job.data), get_row_options(other_job.model)),
     ]
     with ThreadBridge() as bridge:
         storage = StoreInputStorage(run.client, run.keys, bridge)

@@ -1,0 +1,63 @@
+"""The `[data]` table that reads the candidate's rows with the incumbent's features."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.sql.program import Step, list_steps
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.schema import list_job_steps
+from scatterfit.errors import InvalidInputError
+
+FEATURE_KEYS = (
+    *("numeric_field_count", "categorical_field_count", "numeric", "categorical"),
+    *("derived", "crosses", "features"),
+)
+"""The keys of `[data]` that decide the hashes of a row."""
+
+
+def get_feature_keys(config: DataConfig) -> dict[str, Any]:
+    """Return the values of `FEATURE_KEYS`, without the profiles and segments of one night."""
+    keys = {key: getattr(config, key) for key in FEATURE_KEYS}
+    keys["features"] = replace(get_features(config), profiles=(), segments=())
+    return keys
+
+
+def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
+    """Return the files, filter, label and weight of `candidate` with the features of `incumbent`.
+
+    Raises `InvalidInputError` if both parts read a column that the jobs define differently.
+    """
+    row_steps = _list_row_steps(candidate)
+    feature_steps = list_job_steps(incumbent, has_label=False)
+    keys = get_feature_keys(incumbent)
+    keys["derived"] = _get_derived(candidate, row_steps) | _get_derived(incumbent, feature_steps)
+    keys["optional_columns"] = candidate.optional_columns + incumbent.optional_columns
+    column_types = _get_types(candidate, row_steps) | _get_types(incumbent, feature_steps)
+    keys["features"] = replace(keys["features"], column_types=column_types)
+    try:
+        config = replace(candidate, **keys, segments=())
+        changed_steps = set(row_steps) ^ set(_list_row_steps(config))
+        changed_steps |= set(feature_steps) ^ set(list_job_steps(config, has_label=False))
+    except ValueError as error:
+        raise InvalidInputError(str(error)) from None
+    if changed_steps:
+        raise InvalidInputError(
+            "the incumbent's features and this job's filter, label or weight read a column that "
+            f"the two jobs define differently: see {min(step.key for step in changed_steps)}"
+        )
+    return config
+
+
+def _list_row_steps(config: DataConfig) -> list[Step]:
+    return list_steps(config, filter(None, [config.label, config.weight]), has_filter=True)
+
+
+def _get_derived(config: DataConfig, steps: list[Step]) -> dict[str, str]:
+    return {step.name: config.derived[step.name] for step in steps if step.name is not None}
+
+
+def _get_types(config: DataConfig, steps: list[Step]) -> dict[str, str]:
+    types = get_features(config).column_types
+    return {name: types[name] for step in steps for name in step.input_names if name in types}
