@@ -25,7 +25,7 @@ from scatterfit.config.sql.program import check_expressions
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.features.profile_checks import check_prediction_rows
+from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.prediction import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
@@ -88,9 +88,8 @@ class TrainedModel:
         After the last batch, logs one note if fields have mostly unseen or missing values.
         """
         options = get_row_options(self.description.model)
-        data = self.description.data
-        batches = iterate_input_batches(source, data, options)
-        return self._predict_batches(check_prediction_rows(batches, get_features(data)))
+        batches = iterate_input_batches(source, self.description.data, options)
+        return self._predict_batches(self._shift_detector.observe_batches(batches))
 
     def predict(self, source: PredictionInput) -> NDArray[np.float64]:
         """Return one prediction per row of local files, an Arrow table or a data frame, in order.
@@ -99,6 +98,10 @@ class TrainedModel:
         probabilities.
         """
         return np.concatenate(list(self.iterate_predictions(source)) or [np.empty(0)])
+
+    @cached_property
+    def _shift_detector(self) -> ShiftDetector:
+        return ShiftDetector(get_features(self.description.data))
 
     def _predict_batches(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
         yield from self.predictor.iterate_predictions(batches)

@@ -2,14 +2,16 @@
 
 import logging
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field, FieldProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
-from scatterfit.data.features.profiles import FieldValues, hash_flag, iterate_field_values
+from scatterfit.data.features.profiles import hash_flag, index_list_values
 
 MIN_ROW_COUNT = 100
 """Fewer rows or values give no note."""
@@ -33,6 +35,15 @@ class FieldShift(NamedTuple):
     description: str
 
 
+class _ValueCounts(NamedTuple):
+    """One field of some rows."""
+
+    keys: NDArray[np.int64]
+    """One per value that is not missing."""
+    present_row_count: int
+    frequent_count: float
+
+
 def note_constant_fields(features: FeatureSpec, sample: RowBatch, is_exact: bool) -> None:
     """Log the fields with one value in `sample`, which has all training rows if `is_exact`."""
     if sample.row_count < MIN_ROW_COUNT:
@@ -47,42 +58,81 @@ def note_constant_fields(features: FeatureSpec, sample: RowBatch, is_exact: bool
         _logger.warning("note: constant in %s training rows: %s", rows, _join_items(names))
 
 
-def note_shifted_fields(features: FeatureSpec, rows: RowBatch, input_name: str) -> None:
-    """Log one note about all fields whose values in `rows` are mostly unseen or missing."""
-    if shifts := list_field_shifts(features, rows):
-        items = [f"{shift.name!r} {shift.description}" for shift in shifts]
-        _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
+class ShiftDetector:
+    """Finds the fields whose values are mostly unseen or missing, unlike in training.
+
+    A service calls it for every request, so it counts all fields in a few array operations.
+    """
+
+    def __init__(self, features: FeatureSpec) -> None:
+        self._features = features
+        arrays = [np.frombuffer(profile.frequent_hashes, "<u4") for profile in features.profiles]
+        self._frequent_indices = np.arange(len(arrays)).repeat(list(map(len, arrays)))
+        hashes = np.concatenate([np.empty(0, np.uint32), *arrays])
+        self._frequent_keys = _create_keys(self._frequent_indices, hashes)
+        self._missing_hashes = np.array(
+            [-1 if f.kind == "cross" else hash_flag(f, None) for f in features.scalar_fields]
+        )
+
+    def list_shifts(self, rows: RowBatch) -> list[FieldShift]:
+        """Return the shifted fields of `rows`."""
+        features = self._features
+        if not features.profiles or rows.row_count < MIN_ROW_COUNT:
+            return []
+        return [
+            FieldShift(field.name, description)
+            for field, profile, counts in zip(
+                features.fields, features.profiles, self._count_values(rows), strict=True
+            )
+            if (description := _describe_shift(profile, counts, rows.row_count))
+            and not _is_redundant(field, features)
+        ]
+
+    def note_shifts(self, rows: RowBatch, input_name: str) -> None:
+        """Log one note about all shifted fields of `rows`."""
+        if shifts := self.list_shifts(rows):
+            items = [f"{shift.name!r} {shift.description}" for shift in shifts]
+            _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
+
+    def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
+        """Yield the rows to predict, and then note the shifts of evenly spaced ones among them."""
+        kept: list[RowBatch] = []
+        stride = 1
+        row_count = 0
+        for batch in batches:
+            first_row = row_count
+            row_count += batch.row_count
+            while row_count > 2 * SAMPLE_ROW_COUNT * stride:
+                stride *= 2
+                kept = kept and [select_rows(concatenate_batches(kept), slice(None, None, 2))]
+            if (start := -first_row % stride) < batch.row_count:
+                kept.append(select_rows(batch, slice(start, None, stride)))
+            yield batch
+        if kept:
+            self.note_shifts(concatenate_batches(kept), "the rows to predict")
+
+    def _count_values(self, rows: RowBatch) -> Iterator[_ValueCounts]:
+        scalar_count = rows.hashes.shape[1]
+        field_count = len(self._features.fields)
+        is_present = rows.hashes != self._missing_hashes
+        keys = _create_keys(np.arange(scalar_count), rows.hashes)[is_present]
+        present_counts = is_present.sum(axis=0)
+        if rows.list_lengths is not None and rows.list_hashes is not None:
+            list_keys = _create_keys(scalar_count + index_list_values(rows), rows.list_hashes)
+            keys = np.append(keys, list_keys)
+            present_counts = np.append(present_counts, np.count_nonzero(rows.list_lengths, axis=0))
+        keys.sort()
+        bounds = keys.searchsorted(np.arange(field_count + 1) << 32).tolist()
+        frequent = self._frequent_keys
+        occurrences = keys.searchsorted(frequent, "right") - keys.searchsorted(frequent)
+        frequent_counts = np.bincount(self._frequent_indices, occurrences, field_count).tolist()
+        field_keys = (keys[start:end] for start, end in pairwise(bounds))
+        return map(_ValueCounts, field_keys, present_counts.tolist(), frequent_counts)
 
 
-def list_field_shifts(features: FeatureSpec, rows: RowBatch) -> list[FieldShift]:
-    """Return the fields whose values in `rows` are mostly unseen or missing."""
-    if not features.profiles or rows.row_count < MIN_ROW_COUNT:
-        return []
-    columns = iterate_field_values(features, rows)
-    return [
-        FieldShift(field.name, description)
-        for field, profile, values in zip(features.fields, features.profiles, columns, strict=True)
-        if (description := _describe_shift(profile, values)) and not _is_redundant(field, features)
-    ]
-
-
-def check_prediction_rows(batches: Iterable[RowBatch], features: FeatureSpec) -> Iterator[RowBatch]:
-    """Yield `batches`, and then note the shifted fields of evenly spaced rows among them."""
-    kept: list[RowBatch] = []
-    stride = 1
-    row_count = 0
-    for batch in batches:
-        first_row = row_count
-        row_count += batch.row_count
-        while row_count > 2 * SAMPLE_ROW_COUNT * stride:
-            stride *= 2
-            kept = [select_rows(concatenate_batches(kept), slice(None, None, 2))] if kept else []
-        rows = np.arange(-first_row % stride, batch.row_count, stride)
-        if features.profiles and len(rows):
-            kept.append(select_rows(batch, rows))
-        yield batch
-    if kept:
-        note_shifted_fields(features, concatenate_batches(kept), "the rows to predict")
+def _create_keys(field_indices: NDArray[np.intp], hashes: NDArray[np.uint32]) -> NDArray[np.int64]:
+    """Return keys that sort by field, and then by hash."""
+    return field_indices << 32 | hashes
 
 
 def _is_constant(field: Field, profile: FieldProfile, is_exact: bool) -> bool:
@@ -102,18 +152,16 @@ def _is_redundant(field: Field, features: FeatureSpec) -> bool:
     return bool(field.members) and set(field.members) <= {other.name for other in features.fields}
 
 
-def _describe_shift(profile: FieldProfile, values: FieldValues) -> str | None:
-    missing_share = values.missing_count / values.row_count
+def _describe_shift(profile: FieldProfile, counts: _ValueCounts, row_count: int) -> str | None:
+    missing_share = 1 - counts.present_row_count / row_count
     if missing_share > 0.95 and profile.missing_share < 0.5:
         return f"is {missing_share:.0%} missing"
-    if len(values.hashes) < MIN_ROW_COUNT or profile.frequent_share < MIN_FREQUENT_SHARE:
+    if len(counts.keys) < MIN_ROW_COUNT or profile.frequent_share < MIN_FREQUENT_SHARE:
         return None
-    frequent = np.sort(np.frombuffer(profile.frequent_hashes, "<u4"))
-    nearest = frequent.take(frequent.searchsorted(values.hashes), mode="clip")
-    share = np.count_nonzero(nearest == values.hashes) / len(values.hashes)
+    share = counts.frequent_count / len(counts.keys)
     if profile.frequent_share >= MIN_COMPLETE_SHARE:
         return f"has {1 - share:.0%} unseen values" if share < 0.5 else None
-    if share < profile.frequent_share / 10 and len(np.unique(values.hashes)) >= MIN_DISTINCT_COUNT:
+    if share < profile.frequent_share / 10 and len(np.unique(counts.keys)) >= MIN_DISTINCT_COUNT:
         return (
             f"has mostly unseen values (its frequent ones fall from {profile.frequent_share:.0%} "
             f"to {share:.0%})"

@@ -19,7 +19,7 @@ BLOCK_COUNT = 16
 Hashes = NDArray[np.uint32]
 
 
-class FieldValues(NamedTuple):
+class _FieldValues(NamedTuple):
     """One field of some rows."""
 
     hashes: Hashes
@@ -42,26 +42,32 @@ def hash_flag(field: Field, flag: int | None) -> int:
     return hash_text(field.hash_key, b"" if flag is None else b"%d" % flag)
 
 
-def iterate_field_values(features: FeatureSpec, batch: RowBatch) -> Iterator[FieldValues]:
+def index_list_values(batch: RowBatch) -> NDArray[np.intp]:
+    """Return the index of the list field of each of `batch.list_hashes`."""
+    lengths = batch.list_lengths
+    assert lengths is not None
+    return np.tile(np.arange(lengths.shape[1]), batch.row_count).repeat(lengths.ravel())
+
+
+def _iterate_field_values(features: FeatureSpec, batch: RowBatch) -> Iterator[_FieldValues]:
     """Yield the values of each of `features.fields`. A cross is missing only as an empty list."""
     for field, column in zip(features.scalar_fields, batch.hashes.T, strict=True):
         hashes = column if field.kind == "cross" else column[column != hash_flag(field, None)]
-        yield FieldValues(hashes, batch.row_count, batch.row_count - len(hashes))
+        yield _FieldValues(hashes, batch.row_count, batch.row_count - len(hashes))
     if batch.list_lengths is not None and batch.list_hashes is not None:
-        lengths = batch.list_lengths
-        list_indices = np.tile(np.arange(lengths.shape[1]), batch.row_count).repeat(lengths.ravel())
-        for index, counts in enumerate(lengths.T):
+        list_indices = index_list_values(batch)
+        for index, counts in enumerate(batch.list_lengths.T):
             hashes = batch.list_hashes[list_indices == index]
-            yield FieldValues(hashes, batch.row_count, int(np.count_nonzero(counts == 0)))
+            yield _FieldValues(hashes, batch.row_count, int(np.count_nonzero(counts == 0)))
 
 
 def profile_fields(features: FeatureSpec, sample: RowBatch) -> tuple[FieldProfile, ...]:
     """Return the profile of each field in `sample`, whose rows are in input order."""
-    columns = zip(features.fields, iterate_field_values(features, sample), strict=True)
+    columns = zip(features.fields, _iterate_field_values(features, sample), strict=True)
     return tuple(_profile_field(field.name, values) for field, values in columns)
 
 
-def _profile_field(name: str, values: FieldValues) -> FieldProfile:
+def _profile_field(name: str, values: _FieldValues) -> FieldProfile:
     distinct, counts = np.unique(values.hashes, return_counts=True)
     is_frequent = counts >= MIN_FREQUENT_OCCURRENCE_COUNT
     is_frequent &= _count_blocks(np.array_split(values.hashes, BLOCK_COUNT)) > 1
