@@ -1,0 +1,119 @@
+"""Numeric bins follow the sample, and do not depend on the format that it is stored in."""
+
+import decimal
+import io
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+from pyarrow import csv, parquet
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.features.bin_choice import choose_bins
+from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.resolution import create_feature_spec
+from scatterfit.data.inspection import files
+from tests.data.helpers import MemoryStorage, create_input_index, read_intervals
+
+CONFIG = DataConfig(train=(), numeric=("value",))
+FRACTIONS = np.random.default_rng(0).random(20_000)
+NARROW_SAMPLES = {
+    "latitude": 48.2 + 7 * FRACTIONS,
+    "birth_year": 1950 + np.floor(60 * FRACTIONS),
+    "epoch_seconds": 1_790_000_000 + np.floor(86_400 * FRACTIONS),
+    "negative": -122.5 + FRACTIONS / 10,
+    "rating": np.round(1 + 4 * FRACTIONS, 1),
+}
+
+
+def choose_features(values, base=None):
+    """Return the spec for a sample, in a chain that continues the spec `base`."""
+    features = create_feature_spec(CONFIG, base and replace(CONFIG, features=base))
+    return choose_bins(features, np.array(values, np.float32)[:, None])
+
+
+def hash_values(features, values):
+    return hash_numeric_field(features.fields[0], np.array(values, np.float64)).tolist()
+
+
+@pytest.mark.parametrize("name", NARROW_SAMPLES)
+def test_narrow_range_is_divided_evenly(name):
+    values = NARROW_SAMPLES[name]
+    _, counts = np.unique(hash_values(choose_features(values), values), return_counts=True)
+    assert 30 <= len(counts) <= 64
+    assert counts.max() < 0.04 * len(values)
+
+
+def test_each_rating_has_a_bin_however_rare_it_is():
+    values = [*NARROW_SAMPLES["rating"][NARROW_SAMPLES["rating"] < 3.9], 4.0, 4.9]
+    assert len(set(hash_values(choose_features(values), [4.0, 4.9]))) == 2
+
+
+def test_frequent_default_has_its_own_bin_and_leaves_the_others():
+    values = NARROW_SAMPLES["latitude"][:500]
+    features = choose_features([*values, *[0] * 19_500])
+    assert len(set(hash_values(features, values))) >= 30
+    assert hash_values(features, [0])[0] not in hash_values(features, values)
+
+
+@pytest.mark.parametrize(
+    "values", [np.floor(1 / FRACTIONS**2), FRACTIONS < 0.1, [7, np.nan, np.inf], []]
+)
+def test_counts_and_constants_keep_the_logarithmic_bins(values):
+    assert choose_features(values).fields[0].boundaries == ()
+
+
+def test_values_beyond_the_sample_join_the_outermost_bins():
+    values = NARROW_SAMPLES["epoch_seconds"]
+    features = choose_features(values)
+    first, last = hash_values(features, [values.min(), values.max()])
+    assert hash_values(features, [-np.inf, 0, 2e9, 1e300, np.inf]) == [first] * 2 + [last] * 3
+    assert hash_values(features, values).count(last) >= 200
+    assert hash_values(features, [np.nan]) == hash_values(get_features(CONFIG), [np.nan])
+
+
+def test_chain_keeps_bins_unless_they_never_distinguished_values():
+    ratings = NARROW_SAMPLES["rating"]
+    latitudes = NARROW_SAMPLES["latitude"]
+    for base in (choose_features(latitudes), choose_features(np.floor(1 / FRACTIONS**2))):
+        assert choose_features(ratings, base) == base
+    assert choose_features(ratings, choose_features([np.nan])) == choose_features(ratings)
+    released = get_features(CONFIG)
+    assert choose_features(ratings, released).fields == released.fields
+    assert choose_features(latitudes, released) == choose_features(latitudes)
+
+
+def encode_rows(values, write_table):
+    buffer = io.BytesIO()
+    write_table(pa.table({"label": np.arange(len(values)) % 2, "value": values}), buffer)
+    return buffer.getvalue()
+
+
+def test_every_notation_and_division_into_files_gives_the_same_hashes():
+    texts = [f"{value:.3f}" for value in NARROW_SAMPLES["latitude"][:2000]]
+    values = np.array(texts, np.float64)
+    columns = [values, values.astype(np.float32), texts, list(map(decimal.Decimal, texts))]
+    columns.append([f"{value:.8e}" for value in values.astype(np.float32)])
+    expected_hashes = hash_values(choose_features(values), values)
+    for column in columns:
+        for write_table in (csv.write_csv, parquet.write_table):
+            parts = (encode_rows(part, write_table) for part in (column[:300], column[300:]))
+            storage = MemoryStorage(*parts)
+            (rows,) = read_intervals(create_input_index(storage, config=CONFIG), storage)
+            assert [row[1] for row in rows] == expected_hashes
+
+
+def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
+    values = np.sort(NARROW_SAMPLES["latitude"])
+    parts = [encode_rows(part[::10], csv.write_csv) for part in np.split(values, 40)]
+    monkeypatch.setattr(files, "SMALL_INPUT_SIZE", sum(map(len, parts)) - 1)
+    storage = MemoryStorage(*parts)
+    dataset = files.inspect_files(storage.files, CONFIG, storage)
+    boundaries = dataset.config.features.fields[0].boundaries
+    assert not dataset.is_exact
+    assert boundaries[0] < values[2000] < values[-2000] < boundaries[-1]
+    resolved_storage = MemoryStorage(*parts)
+    assert files.inspect_files(storage.files, dataset.config, resolved_storage) == dataset
+    assert sorted(storage.read_sizes) == sorted(resolved_storage.read_sizes)
