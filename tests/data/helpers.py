@@ -8,10 +8,12 @@ from fractions import Fraction
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.staging.shards import stage_shard
@@ -113,7 +115,13 @@ def list_rows(batches):
     ]
 
 
-def create_input_index(storage, shard_count=3, config=CONFIG, **arguments):
+def fix_logarithmic_bins(config):
+    """Return `config` with a resolved spec, whose bins are those of `hash_number`."""
+    return replace(config, features=create_feature_spec(config))
+
+
+def create_input_index(storage, shard_count=3, config=None, **arguments):
+    config = config or fix_logarithmic_bins(CONFIG)
     dataset = inspect_files(storage.files, config, storage, **arguments)
     shard_indices = range(shard_count if dataset.needs_staging else 0)
     staged = [stage_shard(dataset, index, shard_count, storage) for index in shard_indices]

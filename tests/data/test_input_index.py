@@ -74,7 +74,7 @@ def test_configured_field_counts(small_input_size):
     lines = [b"\t".join(line.split(b"\t")[:4]) for line in LINES]
     storage = MemoryStorage(join_lines(lines[:30]), gzip.compress(join_lines(lines[30:])))
     with patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size):
-        input_index = create_input_index(storage, config=config)
+        input_index = create_input_index(storage, config=helpers.fix_logarithmic_bins(config))
     assert read_intervals(input_index, storage) == [helpers.compute_expected_rows(lines, 2)]
 
 

@@ -14,7 +14,9 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError
 from tests.jobs import INSTANT_EMULATOR
 from tests.released.archive import EXPECTED, open_released_store
+from tests.released.golden_jobs import load_version_1_job
 
+NEXT_DATE = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
 BASE_COLUMNS = {"numeric": ["latitude"], "categorical": ["ad", "site"]}
 
 
@@ -40,7 +42,9 @@ def directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def platform(directory):
-    with open_local_emulator(directory / "emulator", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+    with open_local_emulator(
+        directory / "emulator", EmulatorConfig(**INSTANT_EMULATOR)
+    ) as platform:
         yield platform
 
 
@@ -112,8 +116,16 @@ def test_network_accepts_another_order_and_refuses_other_fields(directory, platf
         continue_dcn(categorical=["ad", "site", "device"])
 
 
+def test_released_chain_keeps_its_quality_under_the_current_feature_version(tmp_path, monkeypatch):
+    job = scatterfit.load_job(EXPECTED["nightly_job"], NEXT_DATE)
+    with open_released_store(tmp_path) as platform:
+        current = scatterfit.train_reference(job, platform=platform)
+        monkeypatch.setattr("scatterfit.service.training.load_job", load_version_1_job)
+        released = scatterfit.train_reference(job, platform=platform)
+    assert current.metrics.log_loss == pytest.approx(released.metrics.log_loss, rel=0.002)
+
+
 def test_released_chain_continues_without_one_of_its_columns(tmp_path):
-    date = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
     names = {"numeric": ["I1", "I2"], "categorical": ["C3", "C1"]}
     with open_released_store(tmp_path) as platform:
         scatterfit.export(EXPECTED["runs"]["fm"]["run_id"], tmp_path / "old", platform=platform)
@@ -122,7 +134,7 @@ def test_released_chain_continues_without_one_of_its_columns(tmp_path):
         csv.write_csv(rows, tmp_path / "rows.csv")
         data = {"train": tmp_path / "rows.csv", "holdout": tmp_path / "rows2.csv"} | names
         csv.write_csv(rows, tmp_path / "rows2.csv")
-        job = scatterfit.load_job(EXPECTED["nightly_job"] | {"data": data}, date)
+        job = scatterfit.load_job(EXPECTED["nightly_job"] | {"data": data}, NEXT_DATE)
         scatterfit.train_reference(job, tmp_path / "new", platform=platform)
     features = scatterfit.load_model(tmp_path / "new").description.data.features
     assert features.version == 2

@@ -107,7 +107,7 @@ def test_every_notation_and_division_into_files_gives_the_same_hashes():
 
 def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
     values = np.sort(NARROW_SAMPLES["latitude"])
-    parts = [encode_rows(part[::10], csv.write_csv) for part in np.split(values, 40)]
+    parts = [encode_rows(part, csv.write_csv) for part in np.split(values, 40)]
     monkeypatch.setattr(files, "SMALL_INPUT_SIZE", sum(map(len, parts)) - 1)
     storage = MemoryStorage(*parts)
     dataset = files.inspect_files(storage.files, CONFIG, storage)

@@ -45,7 +45,12 @@ def test_other_expression_gives_every_dependent_field_a_new_key():
 def test_lists_and_their_crosses_come_last_and_stay_lists():
     keys = {"categorical": ("tokens", "ad"), "crosses": (("tokens", "ad"), ("ad", "site"))}
     base = resolve_config(list_names={"tokens"}, **keys)
-    assert list(get_keys(base).items()) == [("ad", 1), ("ad*site", 3), ("tokens", 0), ("tokens*ad", 2)]
+    assert list(get_keys(base).items()) == [
+        ("ad", 1),
+        ("ad*site", 3),
+        ("tokens", 0),
+        ("tokens*ad", 2),
+    ]
     assert [field.name for field in base.features.list_fields] == ["tokens", "tokens*ad"]
     assert resolve_config(base, **keys) == base
 

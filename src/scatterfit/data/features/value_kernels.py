@@ -180,15 +180,11 @@ def hash_number(field_index: int, value: float) -> uint64:
 
 @inline_kernel_without_refcounts
 def hash_bin(hash_key: int, boundaries: NDArray[np.float64], value: float) -> uint64:
-    """Return the hash of a numeric field that has `boundaries`, which must not be empty."""
+    """Return the hash of a numeric field that has `boundaries`."""
     rounded = np.float64(np.float32(value))
     index = uint64(0)
-    length = uint64(len(boundaries))
-    while length > uint64(1):  # A binary search without data-dependent branches.
-        half = length >> uint64(1)
-        index += half * uint64(boundaries[index + half] <= rounded)
-        length -= half
-    index += uint64(boundaries[index] <= rounded)
+    for boundary_index in range(len(boundaries)):  # Vectorized, unlike a binary search.
+        index += uint64(boundaries[boundary_index] <= rounded)
     return hash_first_word(hash_key, 4 if value == value else 0, index) >> uint64(32)
 
 
