@@ -15,6 +15,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit import reference
 from scatterfit.data.features.columns import get_features
+from scatterfit.service.preparation import freezing
 
 ROW_COUNT = 6000
 NUMERIC_FIELD_COUNT = 2
@@ -116,10 +117,15 @@ def write_log(directory, log_name):
         (directory / name).write_text("".join(lines))
 
 
-def load_version_1_job(source, date=None):
-    """Return a job with the feature spec of release 0.1.0, which inspection then keeps."""
-    job = scatterfit.load_job(source, date)
-    return replace(job, data=replace(job.data, features=get_features(job.data)))
+def pin_feature_version_1():
+    """Return a context in which jobs have the feature spec of release 0.1.0."""
+    inspect_inputs = freezing.inspect_inputs
+
+    def inspect_version_1_inputs(job, *arguments):
+        data = replace(job.data, features=get_features(job.data))
+        return inspect_inputs(replace(job, data=data), *arguments)
+
+    return mock.patch.object(freezing, "inspect_inputs", inspect_version_1_inputs)
 
 
 def train_golden_job(directory, golden_job):
@@ -140,7 +146,7 @@ def train_golden_job(directory, golden_job):
     job = {"data": data, "model": golden_job.model, "training": golden_job.training}
     with (
         mock.patch.object(reference, "create_model", create_model_for_reported_rows),
-        mock.patch("scatterfit.service.training.load_job", load_version_1_job),
+        pin_feature_version_1(),
     ):
         return scatterfit.train_reference(job)
 

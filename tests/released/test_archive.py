@@ -9,7 +9,7 @@ import scatterfit
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.submission import submit_scheduled_job
 from tests.released.archive import EXPECTED, extract_export, open_released_store
-from tests.released.golden_jobs import load_version_1_job
+from tests.released.golden_jobs import pin_feature_version_1
 
 RUNS = EXPECTED["runs"]
 CANCELLED_RUN_NAMES = ["cancelled_staged", "cancelled_direct"]
@@ -65,8 +65,8 @@ def test_cancelled_run_resumes_to_the_released_digest(platform, name):
     assert (result.state, result.model_digest) == ("succeeded", RUNS[name]["model_digest"])
 
 
-def test_warm_start_from_the_registry_has_the_released_digest(platform, monkeypatch):
-    monkeypatch.setattr("scatterfit.service.training.load_job", load_version_1_job)
+@pin_feature_version_1()
+def test_warm_start_from_the_registry_has_the_released_digest(platform):
     entries = scatterfit.list_models("clicks", platform=platform)
     assert [entry.run_id for entry in entries] == [
         RUNS[name]["run_id"] for name in ("first_night", "fm")
@@ -76,8 +76,8 @@ def test_warm_start_from_the_registry_has_the_released_digest(platform, monkeypa
     assert result.model_digest == EXPECTED["next_night"]["model_digest"]
 
 
-def test_schedule_with_a_key_of_another_model_type_trains_the_next_night(platform, monkeypatch):
-    monkeypatch.setattr("scatterfit.service.scheduling.submission.load_job", load_version_1_job)
+@pin_feature_version_1()
+def test_schedule_with_a_key_of_another_model_type_trains_the_next_night(platform):
     (schedule,) = scatterfit.list_schedules(platform=platform)
     assert schedule.name == "clicks"
     run_id = asyncio.run(submit_scheduled_job(Connection(platform), "clicks", NEXT_DATE))

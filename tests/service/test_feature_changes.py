@@ -14,7 +14,7 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError
 from tests.jobs import INSTANT_EMULATOR
 from tests.released.archive import EXPECTED, open_released_store
-from tests.released.golden_jobs import load_version_1_job
+from tests.released.golden_jobs import pin_feature_version_1
 
 NEXT_DATE = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
 BASE_COLUMNS = {"numeric": ["latitude"], "categorical": ["ad", "site"]}
@@ -116,12 +116,12 @@ def test_network_accepts_another_order_and_refuses_other_fields(directory, platf
         continue_dcn(categorical=["ad", "site", "device"])
 
 
-def test_released_chain_keeps_its_quality_under_the_current_feature_version(tmp_path, monkeypatch):
+def test_released_chain_keeps_its_quality_under_the_current_feature_version(tmp_path):
     job = scatterfit.load_job(EXPECTED["nightly_job"], NEXT_DATE)
     with open_released_store(tmp_path) as platform:
         current = scatterfit.train_reference(job, platform=platform)
-        monkeypatch.setattr("scatterfit.service.training.load_job", load_version_1_job)
-        released = scatterfit.train_reference(job, platform=platform)
+        with pin_feature_version_1():
+            released = scatterfit.train_reference(job, platform=platform)
     assert current.metrics.log_loss == pytest.approx(released.metrics.log_loss, rel=0.002)
 
 
