@@ -84,6 +84,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")
             if self.label in names:
                 raise ValueError(f"the label column {self.label!r} is also listed as a feature")
+        self._check_crosses()
         if self.column_names and self.format in ("jsonl", "parquet"):
             raise ValueError(f"column_names is for delimited text, but format is {self.format!r}")
         if self.delimiter is not None and not _DELIMITER.fullmatch(self.delimiter):
@@ -91,6 +92,16 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 f"delimiter is {self.delimiter!r}, expected one ASCII character other than a "
                 'letter, digit, space, quote, backslash or line break, such as "\\t" or "\\u0001"'
             )
+
+    def _check_crosses(self) -> None:
+        member_sets = [frozenset(name.casefold() for name in cross) for cross in self.crosses]
+        for cross, members in zip(self.crosses, member_sets, strict=True):
+            if len(cross) < 2 or len(members) < len(cross):
+                raise ValueError(f"the cross {list(cross)} needs two or more distinct columns")
+            if self.label.casefold() in members:
+                raise ValueError(f"the cross {list(cross)} has the label column as a member")
+            if member_sets.count(members) > 1:
+                raise ValueError(f"the cross {list(cross)} is listed more than once")
 
     @property
     def has_only_plain_columns(self) -> bool:

@@ -295,3 +295,17 @@ def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
     assert input_index.dataset.order.reason == "rows are grouped by 'tags'"
     batches = read_input(input_index, storage)
     assert len(set(create_row_sample(storage.files[0], batches).fingerprints)) == 2 * 20
+
+
+@pytest.mark.parametrize(
+    ("crosses", "message"),
+    [
+        ((("a",),), "two or more distinct columns"),
+        ((("a", "A"),), "two or more distinct columns"),
+        ((("a", "Label"),), "has the label column"),
+        ((("a", "b"), ("b", "a")), "listed more than once"),
+    ],
+)
+def test_invalid_cross_is_rejected(crosses, message):
+    with pytest.raises(ValueError, match=message):
+        DataConfig(train=(), categorical=("a",), crosses=crosses)

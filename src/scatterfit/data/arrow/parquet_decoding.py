@@ -58,8 +58,7 @@ def decode_row_groups(
         leaf.column_name
         for leaf in chunks
         if not (leaf in dictionary_leaves or _is_compact(leaf.kind))
-        or sum(chunk.num_values for chunk in chunks[leaf]) - sum(row_counts)
-        > MAX_UNSTEPPED_VALUE_COUNT
+        or _bound_list_values(chunks[leaf], row_counts, batch_size) > MAX_UNSTEPPED_VALUE_COUNT
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
@@ -93,6 +92,12 @@ def decode_row_groups(
                 stepped = _SteppedReader(open_file(), groups, stepped_indices)
                 batches = stepped.extend_batches(batches)
             yield from batches
+
+
+def _bound_list_values(chunks: Chunks, row_counts: list[int], batch_size: int) -> int:
+    """Return how many values beyond one per row a batch can have, from the groups that it spans."""
+    counts = [chunk.num_values - count for chunk, count in zip(chunks, row_counts, strict=True)]
+    return int(sum(sorted(counts)[-2 - batch_size // min(row_counts) :]))
 
 
 def _is_compact(kind: pa.DataType) -> bool:

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.arrow.lists import flatten_lists, is_list_type
+from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.schema import ColumnFinder, ColumnPath, format_names, resolve_sources
 from scatterfit.errors import InvalidInputError
 
@@ -91,22 +91,30 @@ class ColumnSelector:
 
 
 def take_rows(arrays: Mapping[str, pa.Array], indices: NDArray[np.int64]) -> dict[str, pa.Array]:
-    """Return the rows `indices` of each array."""
-    selection = pa.array(indices)
-    return {
-        name: array.cast(_replace_views(array.type)).take(selection)
-        for name, array in arrays.items()
-    }
+    """Return the rows of each array that have the distinct, ascending `indices`."""
+    if not arrays:
+        return {}
+    mask = np.zeros(len(next(iter(arrays.values()))), np.bool_)
+    mask[indices] = True
+    selection = pa.array(mask)
+    return {name: _filter_array(array, mask, selection) for name, array in arrays.items()}
 
 
-def _replace_views(kind: pa.DataType) -> pa.DataType:
-    """Arrow's `take` has no kernel for string views."""
-    if isinstance(kind, pa.ListType | pa.LargeListType) and not pa.types.is_map(kind):
-        element_type = _replace_views(kind.value_type)
-        return kind if element_type == kind.value_type else pa.large_list(element_type)
-    if pa.types.is_string_view(kind):
-        return pa.large_string()
-    return pa.large_binary() if pa.types.is_binary_view(kind) else kind
+def _filter_array(array: pa.Array, mask: NDArray[np.bool_], selection: pa.Array) -> pa.Array:
+    """Arrow copies runs of flat values, but lists value by value, and cannot filter views."""
+    if is_list_type(array.type):
+        lengths = get_list_lengths(array)
+        element_mask = np.repeat(mask, lengths)
+        return pa.LargeListArray.from_arrays(
+            np.append(0, np.cumsum(lengths[mask])),
+            _filter_array(array.flatten(), element_mask, pa.array(element_mask)),
+            mask=array.is_null().filter(selection) if array.null_count else None,
+        )
+    if pa.types.is_string_view(array.type):
+        array = array.cast(pa.large_string())
+    elif pa.types.is_binary_view(array.type):
+        array = array.cast(pa.large_binary())
+    return array.filter(selection)
 
 
 def _extract_field(array: pa.Array, path: FieldPath) -> pa.Array:

@@ -1,5 +1,7 @@
 """The bins of numeric fields."""
 
+from functools import lru_cache
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,6 +19,7 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     return hashes
 
 
+@lru_cache(maxsize=1024)
 def _round_up(boundaries: tuple[float, ...]) -> NDArray[np.float32]:
     """Return the float32 boundaries that put each float32 value into the same bin."""
     exact = np.array(boundaries)

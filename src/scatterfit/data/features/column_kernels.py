@@ -112,9 +112,10 @@ def hash_integers(
     """Return the hashes of the decimal forms of `values`. `digits` is 32 bytes of scratch space."""
     base = int(np.int64(digits.ctypes.data))
     hashes = np.empty(len(values), np.uint32)
+    for row in range(len(values)):  # This loop vectorizes, and the next one corrects long values.
+        hashes[row] = _hash_short_integer(field_index, uint64(np.uint32(values[row])))
     for row in range(len(values)):
         if uint64(values[row]) < uint64(10**8):
-            hashes[row] = _hash_short_integer(field_index, uint64(values[row]))
             continue
         is_negative = is_signed and values[row] < 0
         magnitude = uint64(0) - uint64(values[row]) if is_negative else uint64(values[row])
