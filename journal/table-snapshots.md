@@ -15,8 +15,8 @@ export job in front of the training.
 | The libraries only list the snapshot (chosen) | Workers read plain Parquet files, frozen by ETag like any others |
 
 The first two were not built. The price of the third is that whatever changes the meaning of a file's rows must be
-refused: deletion vectors, delete files, column mapping and renamed columns. The first, second and fourth are
-refused only for a selected file and a column that the job reads, so that an old rename blocks no other job.
+refused: deletion vectors, delete files, column mapping and renamed columns. Except for column mapping,
+they count only in a selected file and in a column that the job reads, so that an old rename blocks no other job.
 
 ## Who reads the metadata
 
@@ -34,6 +34,8 @@ against the snapshot's summary.
 Filtering a listing by the snapshot would silently lose live files that the listing lacks: those under random
 prefixes, outside the root, or committed in between. So the snapshot drives the selection. A pattern is matched
 against each live file's real path and against the path that it would have in partition directories.
+On a local Delta table of 8,760 files, selecting 365 days took 19.8 s while those paths were built again for each
+day, and takes 3.2 s with one index of them; 7 days take 0.4 s (measured once each, on a loaded machine).
 
 Every reader already takes partition values, and the dates that order files, from a file's name. A new attribute
 would have had to pass through each of them, so a name that lacks the values gets them as a suffix instead.

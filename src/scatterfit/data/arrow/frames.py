@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -36,7 +37,8 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
 
     def select_names(names: list[str]) -> list[str]:
         selected_names = list_source_names(config, has_label)
-        return ColumnSelector(names, name, config, selected_names).column_names
+        # If no column is needed, one still gives the number of rows.
+        return ColumnSelector(names, name, config, selected_names).column_names or names[:1]
 
     polars = sys.modules.get("polars")
     if polars and isinstance(frame, polars.DataFrame):
@@ -72,5 +74,7 @@ def _convert_column(values: Any) -> pa.Array:
         raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
     try:
         return pa.array(values, from_pandas=True)
-    except OverflowError:  # Arrow infers int64, and identifiers can have all 64 bits.
-        return pa.array(values, pa.uint64(), from_pandas=True)
+    except (OverflowError, pa.ArrowInvalid, pa.ArrowTypeError):
+        # Identifiers can exceed int64, and pandas can leave them as a mix of integers and strings.
+        texts = [str(value) if isinstance(value, int | np.integer) else value for value in values]
+        return pa.array(texts, from_pandas=True)

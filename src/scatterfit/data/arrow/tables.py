@@ -1,7 +1,6 @@
 """Converts Arrow tables and data frames to rows. Only imported for such input."""
 
-import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
     HashingContext,
@@ -25,7 +25,6 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout_split import create_split
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import list_job_steps, list_source_names
-from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
 TABLE_NAME = "the table"
@@ -136,36 +135,7 @@ class TableConverter:
 
 def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:
     """Yield every row of a data frame, an Arrow stream or a mapping of columns, without labels."""
-    pandas = sys.modules.get("pandas")
-    try:
-        if pandas and isinstance(table, pandas.DataFrame):
-            index_names = [name for name in table.index.names if name and name not in table]
-            table = table.reset_index(index_names) if index_names else table
-        if isinstance(table, Mapping) or (pandas and isinstance(table, pandas.DataFrame)):
-            # Other columns may hold objects that Arrow cannot convert.
-            keys = list(table)
-            converter = TableConverter(list(map(str, keys)), TABLE_NAME, config, columns, False)
-            # If no column is needed, one still gives the number of rows.
-            needed_keys = [key for key in keys if str(key) in converter.column_names] or keys[:1]
-            arrays = {str(key): _convert_column(table[key]) for key in needed_keys}
-            batches = pa.table(arrays).to_batches()
-        else:
-            batches = pa.RecordBatchReader.from_stream(table)
-            converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
+    with translate_conversion_errors(TABLE_NAME):
+        batches = read_frame(table, TABLE_NAME, config, has_label=False)
+        converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
         yield from converter.convert_batches(batches, 0, 0)
-    except (pa.ArrowInvalid, pa.ArrowTypeError, OverflowError) as error:
-        raise InvalidInputError(f"{TABLE_NAME} cannot be converted to Arrow: {error}") from None
-
-
-def _convert_column(values: Any) -> pa.Array:
-    if isinstance(values, Mapping):  # The columns of a struct.
-        fields = {str(key): _convert_column(field) for key, field in values.items()}
-        return pa.table(fields).to_struct_array()
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
-        raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
-    try:
-        return pa.array(values, from_pandas=True)
-    except (OverflowError, pa.ArrowInvalid, pa.ArrowTypeError):
-        # Identifiers can exceed int64, and pandas can leave them as a mix of integers and strings.
-        texts = [str(value) if isinstance(value, int | np.integer) else value for value in values]
-        return pa.array(texts, from_pandas=True)

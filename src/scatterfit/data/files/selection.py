@@ -32,17 +32,28 @@ class Listing(NamedTuple):
     """In natural order, by the name that has no symbolic link to a directory."""
     is_single_file: bool = False
 
+    @property
+    def prefix(self) -> str:
+        """The directory that contains all matches, unless the pattern names one file."""
+        return self.directory + get_listing_prefix(self.key_pattern.rstrip("/") + "/").lstrip("/")
+
     def list_probed_names(self) -> list[str]:
         """Return the names that may be inside a table. A partition need not be a directory."""
         if self.is_single_file:
             return []
-        prefix = get_listing_prefix(self.key_pattern.rstrip("/") + "/").lstrip("/")
-        return list(self.files) or [f"{self.directory}{prefix}data/"]  # Iceberg needs "data/".
+        return list(self.files) or [f"{self.prefix}data/"]  # Iceberg needs "data/".
 
-    def matches(self, name: str) -> bool:
-        """Return whether the pattern would select a file `name`."""
-        key = name.removeprefix(self.directory)
-        return key != name and match_key(self.key_pattern, key)
+    def select_names(self, names: Iterable[str]) -> list[str]:
+        """Return the `names` that the pattern would select if they were files."""
+        prefix = self.prefix
+        return [
+            name
+            for name in names
+            if name in self.files
+            or (
+                name.startswith(prefix) and match_key(self.key_pattern, name[len(self.directory) :])
+            )
+        ]
 
 
 class FileSelector:
@@ -57,7 +68,7 @@ class FileSelector:
         self._file_system = file_system
         self._tables = find_tables(listed_names)
         self._column_names = column_names
-        self._snapshots: dict[Table, list[LiveFile]] = {}
+        self._snapshots: dict[Table, dict[str, list[LiveFile]]] = {}
 
     def select_files(self, listing: Listing) -> list[InputFile]:
         """Return the data files in reading order. Raises `InvalidInputError` if there is none."""
@@ -93,12 +104,10 @@ class FileSelector:
 
     def _select_live_files(self, table: Table, listing: Listing) -> list[InputFile]:
         if table not in self._snapshots:
-            self._snapshots[table] = self._read_snapshot(table)
-        live_files = [
-            file
-            for file in self._snapshots[table]
-            if file.name in listing.files or any(map(listing.matches, _list_aliases(table, file)))
-        ]
+            self._snapshots[table] = _index_by_alias(table, self._read_snapshot(table))
+        snapshot = self._snapshots[table]
+        selected = {f.name: f for alias in listing.select_names(snapshot) for f in snapshot[alias]}
+        live_files = list(selected.values())
         return self._describe_files(table, live_files, listing)
 
     def _read_snapshot(self, table: Table, metadata_name: str | None = None) -> list[LiveFile]:
@@ -143,11 +152,15 @@ class FileSelector:
         return [_add_partition(files[file.name], file) for file in live_files]
 
 
-def _list_aliases(table: Table, file: LiveFile) -> list[str]:
-    """Return the name of `file`, and the names that it would have in partition directories."""
-    key = file.format_partition() + file.name.rpartition("/")[2]
+def _index_by_alias(table: Table, files: list[LiveFile]) -> dict[str, list[LiveFile]]:
+    """Return `files` by their names, and by the names they would have in partition directories."""
     data_directories = ("", "data/") if table.format is ICEBERG else ("",)
-    return [file.name, *(table.root + directory + key for directory in data_directories)]
+    files_by_alias: dict[str, list[LiveFile]] = {}
+    for file in files:
+        key = file.format_partition() + file.name.rpartition("/")[2]
+        for alias in {file.name, *(table.root + directory + key for directory in data_directories)}:
+            files_by_alias.setdefault(alias, []).append(file)
+    return files_by_alias
 
 
 def _get_time_order(file: LiveFile) -> tuple[object, ...]:
