@@ -93,11 +93,11 @@ def test_overlong_row_is_an_error():
         read_rows(CONFIG, HEADER + b"".join([*LINES[:100], b"1," + b"7" * 70_000 + b"\n", *LINES]))
 
 
-@pytest.mark.parametrize("name", ["text", "gzip", "parquet"])
+@pytest.mark.parametrize("name", ["text", "csv", "gzip", "parquet"])
 def test_holdout_of_a_large_input_needs_no_inspection(name, monkeypatch):
     monkeypatch.setattr(files, "SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr(detection, "LARGE_TEXT_SIZE", 0)
-    monkeypatch.setattr(holdout_split, "LARGE_TEXT_STRATUM_SIZE", 20_000)
+    monkeypatch.setattr(holdout_split, "LARGE_TEXT_STRATUM_SIZE", 5000)
     monkeypatch.setattr("scatterfit.data.text.ranges.OVERLAP_SIZE", 100)
     config = replace(CONFIG, quoting="none") if name == "text" else CONFIG
     content = HEADER + b"".join(LINES) if name == "text" else formats.ENCODERS[name](ROWS)

@@ -20,6 +20,7 @@ def test_gate_compares_models_on_the_held_out_rows_that_the_filter_keeps(tmp_pat
         "train": tmp_path / "logs.csv",
         "holdout_fraction": 0.25,
         "filter": "source > 0",
+        "segments": ["source"],
         "derived": {"label": "clicks > 0", "doubled": "2 * strong"},
     }
     job = {"model": {"parameter_count": 40_000}, "training": {"shard_count": 2, "round_count": 2}}
@@ -30,6 +31,7 @@ def test_gate_compares_models_on_the_held_out_rows_that_the_filter_keeps(tmp_pat
             nightly_job = job | {"registry": {"warm_start": False}}
             results.append(scatterfit.train(nightly_job, platform=platform))
     incumbent, candidate = results
+    assert {segment.value for segment in incumbent.segment_metrics} >= {"1", "2", "3"}
     assert incumbent.promotion.is_promoted
     ratio = candidate.metrics.log_loss / incumbent.metrics.log_loss
     (failure,) = candidate.promotion.failures

@@ -41,6 +41,7 @@ class DatasetProfile:
     row_group_fraction: float = 0.0
     """The share of `read_bytes` in a row group. A task downloads all of it or nothing."""
     uses_arrow: bool = False
+    has_expressions: bool = False
     read_bytes: float = 0.0
     """What the rounds download: plain files, and the parts of staged ones."""
     parse_seconds: float = 0.0
@@ -97,10 +98,17 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     record_size = dataset.parsed_row_size
     total_size = sum(f.size for f in dataset.files)
     staged_indices = {*dataset.staged_file_indices}
-    parse_seconds = staging_seconds = 0.0
+    parse_seconds = staging_seconds = unread_size = decoded_row_count = 0.0
     for index, file in enumerate(dataset.files):
-        row_seconds = _estimate_row_seconds(dataset, dataset.get_schema(index))
-        seconds = row_count * file.size / total_size * row_seconds
+        schema = dataset.get_schema(index)
+        read_size = float(file.size)
+        if dataset.config.is_holdout and schema.has_large_holdout_blocks:
+            read_size *= dataset.config.holdout_fraction or 1
+        unread_size += (file.size - read_size) * (index not in staged_indices)
+        # Parquet is decoded before the filter. For text, `row_size` includes the dropped rows.
+        decoded_count = sum(schema.row_group_sizes) or row_count * read_size / total_size
+        decoded_row_count += decoded_count
+        seconds = decoded_count * _estimate_row_seconds(dataset, schema)
         staging_seconds += seconds * (index in staged_indices)
         parse_seconds += seconds * (index not in staged_indices)
     units = dataset.list_staging_units()
@@ -120,11 +128,12 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         segment_count=segment_count
         + count_blocks(dataset) * (1 + dataset.order.interleaves_labels) * block_read_count,
         resident_bytes=dataset.is_resident * row_count * record_size,
-        row_group_fraction=sum(size**2 for size in group_sizes) / row_count**2,
+        row_group_fraction=sum(size**2 for size in group_sizes) / decoded_row_count**2,
         uses_arrow=any(
             needs_arrow(schema, dataset.config, dataset.columns) for schema in dataset.schemas
         ),
-        read_bytes=total_size - staged_size + part_bytes,
+        has_expressions=bool(dataset.config.filter or dataset.config.derived),
+        read_bytes=total_size - staged_size - unread_size + part_bytes,
         parse_seconds=parse_seconds + part_bytes * PART_SECONDS_PER_BYTE,
         staged_file_bytes=staged_size,
         part_bytes=part_bytes,

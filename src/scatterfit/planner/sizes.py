@@ -17,6 +17,8 @@ UNREUSED_FRACTION = 0.25
 """The part of the memory that staging frees and the rounds cannot reuse."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
+EXPRESSION_RUNTIME_BYTES = 64 * 2**20
+"""DuckDB's library and its database."""
 STAGING_PART_COUNT = 9
 """The memory of a staging task, in parts: its batches, their copies and the uploads."""
 
@@ -112,4 +114,5 @@ def estimate_peak_bytes(
     round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
     smaller, larger = sorted((round_bytes, staging_bytes))
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
+    runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES
     return runtime_bytes + larger + UNREUSED_FRACTION * smaller

@@ -34,17 +34,17 @@ class SelectingParser:
 
     def __init__(self, name: str, schema: Schema, config: DataConfig, columns: Columns) -> None:
         self._parser = create_parser(name, schema, config, columns)
-        self.split = create_split(name, config, schema)
-        self._tokenizer = None if self.split is None else create_tokenizer(schema)
+        self._split = create_split(name, config, schema)
+        self._tokenizer = None if self._split is None else create_tokenizer(schema)
 
     def parse_text(
         self, text: Buffer, file_offset: int, stop: int, is_final: bool, max_skipped_count: int
     ) -> tuple[RowBatch, int]:
         """Like `Parser.parse_text`, for `text` that starts at the uncompressed `file_offset`."""
-        if self.split is None or self._tokenizer is None:
+        if self._split is None or self._tokenizer is None:
             return self._parser.parse_text(text, stop, is_final, max_skipped_count)
         stop = max(stop, 0)
-        bounds = self.split.list_bounds(file_offset, file_offset + stop) - file_offset
+        bounds = self._split.list_bounds(file_offset, file_offset + stop) - file_offset
         # The last range is empty, unless the rows end at an overlong one, which is an error.
         bounds = np.append(bounds, [stop, stop])
         padded = view_bytes(b"".join((text, TERMINATOR)))

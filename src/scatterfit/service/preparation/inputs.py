@@ -122,6 +122,8 @@ async def inspect_inputs(
             if (name in train and file.size) or file.name in copy_names
         ],
     )
+    if job.data.holdout_fraction is not None:
+        holdout_samples = train_samples  # Both are drawn from the same rows.
     inputs = await asyncio.to_thread(_add_profiles, inputs, train_samples, holdout_samples)
     if job.data.shuffle is None and inputs.train.order.is_mixed:
         _logger.warning("note: the training order is: %s", inputs.train.order.describe())
