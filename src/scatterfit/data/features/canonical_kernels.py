@@ -22,7 +22,13 @@ from scatterfit.data.features.value_kernels import (
     truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import allocate_stack, load_byte, load_word, store_byte
+from scatterfit.kernels.intrinsics import (
+    allocate_stack,
+    count_trailing_zeros,
+    load_byte,
+    load_word,
+    store_byte,
+)
 
 INVALID_TEXT = uint64(2**32)
 """Takes the place of the hash of a token that is not UTF-8."""
@@ -33,7 +39,7 @@ NULL_MARKERS = (
     rb"#NA,#N/A,#N/A N/A,1.#IND,-1.#IND,1.#QNAN,-1.#QNAN"
 ).split(b",")
 _NULL_WORDS = tuple(np.frombuffer(b"".join(m.ljust(8, b"\0") for m in NULL_MARKERS), uint64))
-_KEYWORD_INITIALS = uint64(sum(1 << (byte & 31) for byte in b"tfn\\"))
+_KEYWORD_INITIALS = uint64(sum(0x80 << (byte & 31) for byte in b"tfn\\"))
 _MAX_KEYWORD_SIZE = len("false")
 
 _SPACE, _MINUS, _ZERO, _NINE, _LETTER_A, _LETTER_F, _LETTER_T = b" -09aft"
@@ -58,11 +64,11 @@ def hash_short_value(hash_key: int, word: uint64, size: int) -> tuple[uint64, bo
 
     The hash is correct if the token is no longer than that and is evidently canonical.
     """
-    word = truncate_word(word, size)
     non_digits = _find_non_digits(word, size)
-    symbols = (non_digits & ~(word << uint64(1))) | (word & _HIGH_BITS)
+    word = truncate_word(word, size)
+    symbols = ((non_digits & ~(word << uint64(1))) | word) & _HIGH_BITS
     has_symbol = (symbols != 0) & (word != _MINUS_ONE)
-    initial = (_KEYWORD_INITIALS >> (word & uint64(31))) << uint64(7)
+    initial = _KEYWORD_INITIALS >> (word & uint64(31))
     may_be_keyword = (initial & non_digits & uint64(0x80) != 0) & (size <= _MAX_KEYWORD_SIZE)
     has_leading_zero = (non_digits == 0) & (word & uint64(0xFF) == uint64(_ZERO)) & (size > 1)
     state = hash_first_word(hash_key, size & 15, word)
@@ -71,9 +77,9 @@ def hash_short_value(hash_key: int, word: uint64, size: int) -> tuple[uint64, bo
 
 @inline_kernel
 def _is_evidently_canonical(start: int, end: int) -> bool:
-    """Recognize most long names and identifiers, a word at a time."""
+    """Recognize most names and identifiers of more than 8 bytes, a word at a time."""
     size = end - start
-    if size <= 8 or load_byte(start) == _SPACE or load_byte(end - 1) == _SPACE:
+    if load_byte(start) == _SPACE or load_byte(end - 1) == _SPACE:
         return False
     bits = non_digits = capitals = uint64(0)
     for address in range(start, end, 8):
@@ -166,7 +172,14 @@ def _hash_canonical_text(hash_key: int, start: int, end: int) -> uint64:
 @inline_kernel
 def hash_value(hash_key: int, start: int, end: int) -> uint64:
     """Return the hash of a categorical token, or `INVALID_TEXT`."""
-    if _is_evidently_canonical(start, end):
+    size = end - start
+    if size <= 8:
+        word = load_word(start)
+        if (_find_non_digits(word, size) | truncate_word(word, size) & _HIGH_BITS) == 0:
+            # Padded integers are frequent, also among hexadecimal identifiers.
+            start += max(min(count_trailing_zeros(word ^ _ZEROS) >> 3, size - 1), 0)
+            return hash_token(hash_key, start, end)
+    elif _is_evidently_canonical(start, end):
         return hash_token(hash_key, start, end)
     return _hash_canonical_text(hash_key, start, end)
 

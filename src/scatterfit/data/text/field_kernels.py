@@ -40,10 +40,14 @@ from scatterfit.data.text.text_kernels import (
     split_row,
 )
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import load_byte, load_word, prefetch_address
+from scatterfit.kernels.intrinsics import (
+    count_trailing_zeros,
+    load_byte,
+    load_word,
+    prefetch_address,
+)
 
 _ZERO = ord("0")
-_INCORRECT = uint64(2**32)
 
 
 class Workspace(NamedTuple):
@@ -181,36 +185,52 @@ def _load_words(workspace: Workspace, row_count: int) -> None:
 
 
 @inline_kernel_without_refcounts
-def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_count: int) -> int:
-    """Replace one field's words by hashes. Return the row count before the first invalid value."""
-    separators = workspace.separators
+def _hash_short_tokens(
+    workspace: Workspace, field_index: int, is_numeric: bool, is_canonical: bool, row_count: int
+) -> uint64:
+    """Replace one field's words by hashes. Return a bit for each row whose hash may be incorrect.
+
+    The flags must be constants: a vector loop computes both sides of a branch.
+    """
     words = workspace.words[field_index]
     token_index = workspace.token_indices[field_index]
     hash_key = workspace.hash_keys[field_index]
-    is_canonical = workspace.is_canonical
-    flags = uint64(0)
+    pending_rows = uint64(0)
     for row in range(row_count):
-        start, end = get_token(separators, token_index, row)
+        start, end = get_token(workspace.separators, token_index, row)
         if is_numeric:
-            word, is_correct = hash_short_number(hash_key, words[row], end - start)
+            words[row], is_correct = hash_short_number(hash_key, words[row], end - start)
         elif is_canonical:
-            word, is_correct = hash_short_value(hash_key, words[row], end - start)
+            words[row], is_correct = hash_short_value(hash_key, words[row], end - start)
         else:
-            word, is_correct = hash_short_category(hash_key, words[row], end - start)
-        words[row] = word if is_correct else _INCORRECT
-        flags |= words[row]
-    for row in range(row_count if flags & _INCORRECT else 0):
-        start, end = get_token(separators, token_index, row)
-        if words[row] == _INCORRECT and is_numeric:
+            words[row], is_correct = hash_short_category(hash_key, words[row], end - start)
+        pending_rows |= uint64(not is_correct) << uint64(row)
+    return pending_rows
+
+
+@inline_kernel_without_refcounts
+def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_count: int) -> int:
+    """Replace one field's words by hashes. Return the row count before the first invalid value."""
+    words = workspace.words[field_index]
+    hash_key = workspace.hash_keys[field_index]
+    if is_numeric or not workspace.is_canonical:
+        pending_rows = _hash_short_tokens(workspace, field_index, is_numeric, False, row_count)
+    else:
+        pending_rows = _hash_short_tokens(workspace, field_index, False, True, row_count)
+    while pending_rows:
+        row = count_trailing_zeros(pending_rows)
+        pending_rows &= pending_rows - uint64(1)
+        start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
+        if is_numeric:
             value, is_valid = parse_value(start, end, workspace.is_canonical)
             if not is_valid:
                 return row
             words[row] = hash_number(hash_key, value)
-        elif words[row] == _INCORRECT and is_canonical:
+        elif workspace.is_canonical:
             words[row] = hash_value(hash_key, start, end)
             if words[row] == INVALID_TEXT:
                 return row
-        elif words[row] == _INCORRECT:
+        else:
             words[row] = hash_category(hash_key, start, end)
     return row_count
 
