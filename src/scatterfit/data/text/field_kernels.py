@@ -218,7 +218,7 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     else:
         pending_rows = _hash_short_tokens(workspace, field_index, False, True, row_count)
     while pending_rows:
-        row = count_trailing_zeros(pending_rows)
+        row: int = count_trailing_zeros(pending_rows)
         pending_rows &= pending_rows - uint64(1)
         start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
         if is_numeric:
