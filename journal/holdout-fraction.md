@@ -28,3 +28,17 @@ a coarser sample, with as few as 16 blocks from one file.
 
 Compressed text and Parquet row groups cannot be entered in the middle. They are downloaded and decoded
 twice, and hashed once.
+
+## Cost
+
+CPU seconds to decode and hash a million Criteo-like rows from memory, with a fraction of 0.02. Measured
+three times on a loaded machine.
+
+| Format | No split | Training rows | Held-out rows | Bytes read for them |
+| --- | --- | --- | --- | --- |
+| Plain text, 239 MB | 0.18 to 0.22 | 0.55 to 0.57 | 0.01 | 2.1% |
+| Gzip | 0.94 to 0.96 | 1.12 to 1.22 | 0.85 to 0.96 | All |
+| Parquet | 1.65 to 1.86 | 1.59 to 2.20 | 1.26 to 1.39 | All |
+
+Cutting the training rows out of large plain text took 0.73 to 0.95 s, so its few ranges are parsed in
+place. Of what remains, joining their batches is 0.06 s, and 0.16 s is in the benchmark's own read buffers.

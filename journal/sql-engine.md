@@ -29,13 +29,18 @@ is not stable, so the dependency is limited to one minor version. An unknown nod
 - With a zoned timestamp, DuckDB took 146 and 173 ns a row. Inputs are therefore UTC without a zone, and
   `AT TIME ZONE` is rewritten to treat its argument as an instant.
 - Planning is most of a small batch: 1.8 ms, 1.2 ms without the optimizer, and 0.3 ms as a prepared
-  statement. One statement per expression lets an error name its key.
+  statement. Fetching that as Arrow issues a warning, so each thread keeps a relation instead, at 0.46 ms.
+  One query per expression lets an error name its key.
 - `current_date` parses as a column. Renaming all columns in the tree turns it into a missing column.
 - The first guess was that limits on length and depth bound memory. They do not. The parser copies the
   operand of `CASE x WHEN`, so 14 nested ones gave a tree of 21 MB before any check, and that form is
   refused on the tokens. Nested `replace` and macros such as `nullif` also grow exponentially, so each
   function has a growth factor, and batches are divided by the resulting bound.
 - `threads = 1` still started 128 I/O threads.
+
+The whole step costs the retail job 330 to 430 ns a row at 60,000 rows a batch, 550 to 1,190 ns at 12,000,
+and 2.5 to 4.3 ms for 10 rows (measured on a loaded machine). More than a third of a large batch is the
+copy of the kept rows of all columns. Hashing first and dropping afterwards was not tried.
 
 ## Column types
 
