@@ -8,6 +8,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.platforms.selection import open_platform
 from tests.jobs import INSTANT_EMULATOR
 
 CONVERTERS = {
@@ -76,7 +77,10 @@ def test_workers_train_on_a_frame():
     expected = train_on_files()
     job = create_job(generate_table(0).to_pandas(), "holdout")
     assert not scatterfit.plan(job).refusals
-    assert scatterfit.train(job).model_digest == expected.model_digest
+    with open_platform(None, scatterfit.load_job(create_job("train"))) as platform:
+        assert scatterfit.train(job, platform=platform).model_digest == expected.model_digest
+        run_id = scatterfit.submit(job, platform=platform).run_id
+        assert scatterfit.resume(run_id, platform=platform).model_digest == expected.model_digest
 
 
 @pytest.mark.parametrize(

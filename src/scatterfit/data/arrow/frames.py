@@ -15,8 +15,6 @@ from scatterfit.data.files.local import translate_os_errors
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError
 
-ROW_GROUP_SIZE = 1 << 16
-
 
 @contextmanager
 def translate_conversion_errors(name: str) -> Iterator[None]:
@@ -63,7 +61,8 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
     """Write the columns that the job trains on to the Parquet file `path`."""
     with translate_conversion_errors(name), translate_os_errors(name):
         table = read_frame(frame, name, config, has_label=True).read_all()
-        pq.write_table(table, path, row_group_size=ROW_GROUP_SIZE)
+        # Row groups affect the digest of a large input, so they are those of `to_parquet`.
+        pq.write_table(table, path)
 
 
 def _convert_column(values: Any) -> pa.Array:
