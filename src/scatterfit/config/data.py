@@ -9,6 +9,7 @@ from scatterfit.config.features import ColumnType, FeatureSpec
 from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
+MAX_SEGMENT_COLUMN_COUNT = 8
 CRITEO_FIELD_COUNTS = (13, 26)
 
 _DELIMITER = re.compile(r'(?![A-Za-z0-9 "\\\r\n])[\x01-\x7f]')
@@ -53,7 +54,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
     """The columns that count as missing in a file that lacks them."""
-    segments: ColumnNames = ()
+    segments: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_SEGMENT_COLUMN_COUNT)] = ()
     """The columns whose most frequent values each get holdout metrics of their own."""
     numeric_field_count: FieldCount = CRITEO_FIELD_COUNTS[0]
     """Without column names: the number of numeric columns, which are then I1, I2 and so on."""
@@ -79,6 +80,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
             raise ValueError("numeric and categorical exclude the two keys that end in field_count")
         if not sum(counts):
             raise ValueError("numeric_field_count and categorical_field_count are both 0")
+        if len(set(self.segments)) < len(self.segments):
+            raise ValueError("segments lists a column more than once")
         for names in (self.numeric, self.categorical):
             if repeated := [name for name in names if names.count(name) > 1]:
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")

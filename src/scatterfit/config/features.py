@@ -38,7 +38,7 @@ class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):
 
     name: str
     row_count: int
-    """The rows behind this profile: all rows of a small input, or else a sample."""
+    """The rows behind this profile: a sample, or all rows of a small input."""
     missing_share: float
     """The share of those rows without a value."""
     distinct_count: int

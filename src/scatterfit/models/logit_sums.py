@@ -151,17 +151,24 @@ def _add_rows(
     histogram: Integers,
     sums: Integers,
 ) -> None:
+    # The histogram has a loop of its own: one loop for both is 5 times slower.
+    loss_high = loss_low = prediction_high = prediction_low = 0
     for row in range(len(logits)):
-        logit = clamp_logit(np.float64(logits[row]))
-        probability = compute_probability(logit)
+        probability = compute_probability(clamp_logit(np.float64(logits[row])))
         weight = weights[row]
         loss = weight * int(compute_loss(probability, labels[row]) * LOSS_SCALE + 0.5)
         prediction = weight * int(probability * PROBABILITY_SCALE + 0.5)
-        sums[0] += loss >> 32
-        sums[1] += loss & 0xFFFFFFFF
-        sums[2] += prediction >> 32
-        sums[3] += prediction & 0xFFFFFFFF
+        loss_high += loss >> 32
+        loss_low += loss & 0xFFFFFFFF
+        prediction_high += prediction >> 32
+        prediction_low += prediction & 0xFFFFFFFF
+    sums[0] += loss_high
+    sums[1] += loss_low
+    sums[2] += prediction_high
+    sums[3] += prediction_low
+    for row in range(len(logits)):
+        logit = clamp_logit(np.float64(logits[row]))
         label = 1 if labels[row] > 0 else 0
         bin_index = int((logit + MAX_LOGIT) * bins_per_logit)
         histogram[label, bin_index, 0] += 1
-        histogram[label, bin_index, 1] += weight
+        histogram[label, bin_index, 1] += weights[row]

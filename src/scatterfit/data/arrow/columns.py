@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
+from scatterfit.data.features.profiles import hash_text
 
 _PADDING = np.zeros(8, np.uint8)
 _BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
@@ -58,7 +59,7 @@ def hash_categories(
     if pa.types.is_dictionary(kind):
         entries, indices = _split_dictionary(array)
         hashes, is_valid = hash_categories(hash_key, entries, version)
-        hashes = np.append(hashes, np.uint32(_hash_missing(hash_key))).take(indices)
+        hashes = np.append(hashes, np.uint32(hash_text(hash_key, b""))).take(indices)
         return hashes, _expand_validity(is_valid, indices)
     if pa.types.is_floating(kind):
         return _hash_floats(hash_key, array, version), None
@@ -69,7 +70,7 @@ def hash_categories(
     integers = (array.fill_null(0) if array.null_count else array).to_numpy()
     hashes = _hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
     if array.null_count:
-        hashes[array.is_null().to_numpy(zero_copy_only=False)] = _hash_missing(hash_key)
+        hashes[array.is_null().to_numpy(zero_copy_only=False)] = hash_text(hash_key, b"")
     return hashes, None
 
 
@@ -135,7 +136,7 @@ def _hash_floats(hash_key: int, array: pa.Array, version: int) -> NDArray[np.uin
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
         hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version)[0]
-    hashes[is_missing] = _hash_missing(hash_key)
+    hashes[is_missing] = hash_text(hash_key, b"")
     return hashes
 
 
@@ -143,11 +144,6 @@ def _hash_integers(
     hash_key: int, integers: NDArray[np.int64], is_signed: bool
 ) -> NDArray[np.uint32]:
     return column_kernels.hash_integers(hash_key, integers, is_signed, np.zeros(32, np.uint8))
-
-
-def _hash_missing(hash_key: int) -> int:
-    offsets = np.zeros(2, np.int64)
-    return int(column_kernels.hash_strings(hash_key, offsets, _PADDING)[0])
 
 
 def _expand_validity(is_entry_valid: Validity, indices: NDArray[np.int64]) -> Validity:

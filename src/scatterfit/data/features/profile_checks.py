@@ -44,9 +44,10 @@ class _ValueCounts(NamedTuple):
     frequent_count: float
 
 
-def note_constant_fields(features: FeatureSpec, sample: RowBatch, is_exact: bool) -> None:
-    """Log the fields with one value in `sample`, which has all training rows if `is_exact`."""
-    if sample.row_count < MIN_ROW_COUNT:
+def note_constant_fields(features: FeatureSpec, is_exact: bool) -> None:
+    """Log the fields whose profile has one value. `is_exact` means that it covers all rows."""
+    row_count = features.profiles[0].row_count
+    if row_count < MIN_ROW_COUNT:
         return
     names = [
         repr(field.name) + (" (always missing)" if profile.missing_share == 1 else "")
@@ -54,7 +55,7 @@ def note_constant_fields(features: FeatureSpec, sample: RowBatch, is_exact: bool
         if _is_constant(field, profile, is_exact) and not _is_redundant(field, features)
     ]
     if names:
-        rows = f"all {sample.row_count:,}" if is_exact else f"a sample of {sample.row_count:,}"
+        rows = f"all {row_count:,}" if is_exact else f"a sample of {row_count:,}"
         _logger.warning("note: constant in %s training rows: %s", rows, _join_items(names))
 
 
