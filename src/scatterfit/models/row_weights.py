@@ -18,13 +18,16 @@ def compute_relative_weights(batch: RowBatch, unit_weight: float) -> Floats:
     return np.minimum(weights, MAX_RELATIVE_WEIGHT).astype(np.float32)
 
 
-def count_rows(labels: Floats, relative_weights: Floats) -> Statistics:
-    """Return the counts and the weight sums of some rows. A label above 0 is positive."""
+def count_rows(labels: Floats, relative_weights: Floats | None) -> Statistics:
+    """Return the counts and the weight sums of rows. None gives each row the weight 1."""
     is_positive = labels > 0
+    positive_count = int(np.count_nonzero(is_positive))
+    if relative_weights is None:
+        return Statistics(len(labels), positive_count)
     excesses = np.rint(relative_weights * np.float32(LOSS_SCALE)).astype(np.int64) - LOSS_SCALE
     return Statistics(
         row_count=len(labels),
-        positive_count=int(np.count_nonzero(is_positive)),
+        positive_count=positive_count,
         weight_excess=int(excesses.sum()),
         positive_excess=int(excesses[is_positive].sum()),
     )

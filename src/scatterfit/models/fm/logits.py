@@ -56,8 +56,8 @@ def prefetch_block(table: Floats | Indices, hashes: Indices, block: Indices) -> 
     such misses overlap (`journal/training-kernel.md`).
     """
     for index in range(len(hashes)):
-        block[index] = compute_hash_bucket(hashes[index], len(table))
-    for hash_bucket in block[: len(hashes)]:
+        block.flat[index] = compute_hash_bucket(hashes.flat[index], len(table))
+    for hash_bucket in block[: len(hashes)].flat:
         prefetch_row(table, hash_bucket)
         if table.shape[1] == _UNALIGNED_COLUMN_COUNT:
             prefetch_row(table, hash_bucket + 1)
@@ -149,7 +149,7 @@ def _compute_logit(
 ) -> np.float32:
     """`elements` is scratch space."""
     sums = squares = fill_vector(ZERO, ZERO)
-    for hash_bucket in hash_buckets[:field_count]:
+    for hash_bucket in hash_buckets[:field_count].flat:
         parameters = load_parameters(table, has_factors, hash_bucket)
         sums = sums + parameters
         squares = squares + parameters * parameters

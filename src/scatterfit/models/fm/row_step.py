@@ -90,7 +90,8 @@ def load_parents(
 ) -> tuple[np.float32, Vector]:
     """Fill `fields.base_parameters`. Return their logit without the bias, and their sum."""
     sums = squares = fill_vector(ZERO, ZERO)
-    for field, hash_bucket in enumerate(row.hash_buckets):
+    for field in range(len(row.hash_buckets)):
+        hash_bucket = row.hash_buckets[field]
         if settings.is_sequential:
             parent = load_parameters(table, has_factors, hash_bucket)
         else:

@@ -71,6 +71,8 @@ class _Sample(NamedTuple):
 class _Workspace(NamedTuple):
     block: Indices
     """The hash buckets of `BLOCK_ROW_COUNT` rows, and `LANE_COUNT` zeros."""
+    block_rows: Indices
+    """`block` as a matrix, for rows without lists."""
     unsaved: Indices
     """Scratch space for `save_values`."""
     fields: RowScratch
@@ -95,9 +97,14 @@ def train_batch(
     if len(row_indices) < len(labels):
         batch = select_rows(batch, row_indices)
     rows, lists = flatten_rows(batch, len(table))
+    if lists is None and batch.weights is not None:  # The fastest kernel ignores weights too.
+        offsets = rows.field_count * np.arange(rows.row_count + 1)
+        lists = Lists(np.empty((rows.row_count, 0), np.int32), offsets)
     block_size = BLOCK_ROW_COUNT * rows.max_value_count
+    block = np.zeros(block_size + LANE_COUNT, np.uint32)
     workspace = _Workspace(
-        np.zeros(block_size + LANE_COUNT, np.uint32),
+        block,
+        block[:block_size].reshape(BLOCK_ROW_COUNT, rows.max_value_count),
         np.empty(block_size, np.uint32),
         create_row_scratch(rows.max_value_count),
     )
@@ -106,9 +113,8 @@ def train_batch(
     loss, prediction = train_rows(table, sample, lists, settings, log, workspace)
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
-    return msgspec.structs.replace(
-        count_rows(labels, weights), scaled_loss_sum=loss, scaled_prediction_sum=prediction
-    )
+    counts = count_rows(labels, None if batch.weights is None else weights)
+    return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
 
 
 @kernel
@@ -153,8 +159,6 @@ def _compute_curvatures(
     """
     curvature = probability * (1 - probability)
     ratio = settings.class_weight_ratio
-    if ratio == 1:
-        return np.float32(curvature), settings.high_weight * np.float32(curvature)
     curvature /= probability + (1 - probability) * ratio
     high_curvature = np.float32(settings.high_weight * curvature * min(ratio, 1.0))
     return np.float32(curvature if label else curvature * ratio), high_curvature
@@ -179,15 +183,19 @@ def _train_rows(
     block_start = 0
     for index, row_index in enumerate(row_indices):
         start = get_offset(rows, lists, index)
-        end = get_offset(rows, lists, index + 1)
         next_start = get_offset(rows, lists, index + BLOCK_ROW_COUNT)
         if index % BLOCK_ROW_COUNT == 0:
             block_start = start
             _load_block(table, has_factors, rows.hashes[start:next_start], settings, log, workspace)
-        for offset in range(next_start, next_start + end - start, HASHES_PER_CACHE_LINE):
-            prefetch_row(rows.hashes, offset)
-        hash_buckets = workspace.block[start - block_start : end - block_start]
-        row = Row(hash_buckets, rows.field_count, index)
+        if lists is None:  # With a constant length, the compiler prepares each pass only once.
+            hash_buckets = workspace.block_rows[index % BLOCK_ROW_COUNT]
+            row = Row(hash_buckets, len(hash_buckets), index)
+        else:
+            end = lists.offsets[index + 1]
+            hash_buckets = workspace.block[start - block_start : end - block_start]
+            row = Row(hash_buckets, rows.field_count, index)
+        for offset in range(0, len(hash_buckets), HASHES_PER_CACHE_LINE):
+            prefetch_row(rows.hashes, next_start + offset)
         logit, sums = load_parents(table, has_factors, settings, log, row, lists, fields)
         if not np.isfinite(logit):
             return -1, -1
@@ -195,9 +203,14 @@ def _train_rows(
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
         label = labels[row_index]
-        row_weight = weights[row_index]
-        curvature, high_curvature = _compute_curvatures(probability, label, settings)
-        step_curvature = max(row_weight * curvature, high_curvature)
+        if lists is None:
+            row_weight = high_weight = ONE
+            curvature = step_curvature = np.float32(probability * (1 - probability))
+        else:
+            row_weight = weights[row_index]
+            high_weight = settings.high_weight
+            curvature, high_curvature = _compute_curvatures(probability, label, settings)
+            step_curvature = max(row_weight * curvature, high_curvature)
         prepare_steps(table, has_factors, settings, log, sums, step_curvature, row, lists, fields)
         response, change = sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
         loss = compute_loss(prediction, label) * LOSS_SCALE
@@ -205,8 +218,8 @@ def _train_rows(
         scaled_loss_sum += int(row_weight * loss / rate + 0.5)
         prediction_sum += int(row_weight * prediction / rate * LOSS_SCALE + 0.5)
         error = np.float32(probability - label) + curvature * change
-        stiffness = step_curvature + max(row_weight, settings.high_weight) * l2
-        if row_weight > settings.high_weight and settings.is_sequential:
+        stiffness = step_curvature + max(row_weight, high_weight) * l2
+        if row_weight > high_weight and settings.is_sequential:
             stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
         decay = (settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.

@@ -128,7 +128,7 @@ def save_values(
     """Record `hash_buckets` in `log`. `unsaved` is scratch space of the same size."""
     count = np.uint64(0)
     # A branch on the first touch of a hash bucket would be mispredicted.
-    for hash_bucket in hash_buckets:
+    for hash_bucket in hash_buckets.flat:
         unsaved[count] = hash_bucket
         count += np.uint64(not _is_saved(has_factors, log, hash_bucket))
     for hash_bucket in unsaved[:count]:
@@ -140,7 +140,7 @@ def save_values(
 def prefetch_saved_parameters(log: UndoLog, hash_buckets: Indices) -> None:
     """Start loading what `load_saved_parameters` reads for `hash_buckets`."""
     if not log.is_inline:
-        for hash_bucket in hash_buckets:
+        for hash_bucket in hash_buckets.flat:
             _prefetch_entry(log, hash_bucket)
 
 
