@@ -61,6 +61,12 @@ the periods, or half of one field's values, gives 0.98 to 1.00 on 1 to 64 shards
 One weak case is left. With 99% of the negatives dropped, only 88,000 rows remain, and the calibration is 0.94, 0.98
 and 0.68 on 1, 8 and 64 shards. The last has 6 rounds of 230 rows per shard, which no default chooses.
 
+## The speed of plain rows
+
+The first version made rows without lists and weights 9 to 16% slower to train, timed alternately on one core. A
+constant row length and no weight sums in NumPy left 8 to 9%. Compiling the weights out of that kernel, together with
+`.flat` iterators in the block loops, left 2%. Weighted rows without lists therefore use the kernel for lists.
+
 ## Time order on the retail workload
 
 In time order, the Monday holdout had calibrations of 1.39, 1.04 and 1.13 on 1, 8 and 32 shards. I first suspected
