@@ -96,3 +96,17 @@ def test_workers_match_the_reference_and_every_output_has_the_segments(job, tmp_
     page = (tmp_path / "report.html").read_text()
     assert "&lt;script&gt;alert(1)" in page
     assert "<script" not in page
+
+
+@pytest.mark.parametrize("model_type", ["linear", "dcn"])
+def test_segments_add_up_to_a_holdout_fraction(job, model_type):
+    del job["data"]["holdout"]
+    job["data"] |= {"holdout_fraction": 0.2, "segments": ["page"], "weight": None}
+    job["model"] = {"type": model_type, "parameter_count": 200_000}
+    result = scatterfit.train_reference(job)
+    row_counts = [segment.row_count for segment in result.segment_metrics]
+    losses = [segment.metrics.log_loss for segment in result.segment_metrics]
+    assert (
+        sum(row_counts) + result.row_count == parquet.read_metadata(job["data"]["train"]).num_rows
+    )
+    assert np.average(losses, weights=row_counts) == pytest.approx(result.metrics.log_loss)
