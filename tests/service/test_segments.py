@@ -100,6 +100,8 @@ def test_workers_match_the_reference_and_every_output_has_the_segments(job, tmp_
 
 @pytest.mark.parametrize("model_type", ["linear", "dcn"])
 def test_segments_add_up_to_a_holdout_fraction(job, model_type):
+    if model_type == "dcn":
+        pytest.importorskip("torch")
     del job["data"]["holdout"]
     job["data"] |= {"holdout_fraction": 0.2, "segments": ["page"], "weight": None}
     job["model"] = {"type": model_type, "parameter_count": 200_000}
