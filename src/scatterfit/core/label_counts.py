@@ -20,12 +20,23 @@ def compute_label_bits(labels: Iterable[int]) -> int:
     return label_bits
 
 
-def check_label_counts(model: ModelConfig, row_count: int, positive_count: float) -> None:
-    """Raise `InvalidInputError` if the exact totals of the training rows show only one class."""
-    if model.task == "binary" and positive_count in (0, row_count):
+def check_label_counts(
+    model: ModelConfig, row_count: int, positive_rate: float, mean_weight: float
+) -> None:
+    """Raise `InvalidInputError` if the exact totals of the training rows show only one class.
+
+    `positive_rate` is weighted, so a class whose rows all have the weight 0 is absent.
+    """
+    if not mean_weight:
         raise InvalidInputError(
-            f"all {row_count} training rows have the label {int(positive_count > 0)}, but a binary "
-            "model needs both classes; check data.label and data.train"
+            f"all {row_count} training rows have the weight 0; check data.weight"
+        )
+    if model.task == "binary" and positive_rate in (0, 1):
+        is_weighted = mean_weight != 1
+        raise InvalidInputError(
+            f"all {row_count} training rows have the label {int(positive_rate)}"
+            f"{' or the weight 0' if is_weighted else ''}, but a binary model needs both classes; "
+            f"check data.label{', data.weight' if is_weighted else ''} and data.train"
         )
 
 
@@ -40,7 +51,9 @@ def check_trained_labels(
     if len(history) < epoch_round_count:
         return
     totals = sum_first_epoch(history, training)
-    check_label_counts(model, totals.row_count, totals.positive_count)
+    positive_rate = totals.positive_weight_sum / (totals.weight_sum or 1)
+    mean_weight = totals.weight_sum / totals.row_count if totals.row_count else 1
+    check_label_counts(model, totals.row_count, positive_rate, mean_weight)
     # Rounds of other tasks, and those that release 0.1.0 committed, have no `label_bits`.
     has_all_bits = all(part.label_bits for part in history[:epoch_round_count] if part.row_count)
     label = totals.label_bits & LABEL_MASK

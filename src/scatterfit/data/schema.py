@@ -1,6 +1,6 @@
 """The structure of one input file, and where the columns of a job are in it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 from urllib.parse import unquote
 
@@ -130,10 +130,26 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     return list(dict.fromkeys(names))
 
 
-def parse_partitions(file_name: str) -> dict[str, str]:
+def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str]:
+    """Return the values that directories give to `names`, which match as in `ColumnFinder`."""
+    partitions = _parse_partitions(file_name)
+    folded_partitions = {fold_name(key): value for key, value in partitions.items()}
+    return {
+        name: partitions.get(name, folded_partitions[fold_name(name)])
+        for name in names
+        if fold_name(name) in folded_partitions
+    }
+
+
+def _parse_partitions(file_name: str) -> dict[str, str]:
     """Return the values of directories such as `site=a.com` by key. A missing value is ""."""
     pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
     return {unquote(key): "" if value == _HIVE_NULL else unquote(value) for key, value in pairs}
+
+
+def is_optional(name: str, config: DataConfig) -> bool:
+    """Return whether a file may lack the column `name`. An optional struct has optional fields."""
+    return any(f"{name}.".startswith(f"{optional}.") for optional in config.optional_columns)
 
 
 def resolve_sources(
@@ -147,19 +163,18 @@ def resolve_sources(
 
     A string is the value of all rows: that of a partition directory, or "" for a missing value.
     """
-    partitions = parse_partitions(file_name)
-    folded_partitions = {fold_name(key): value for key, value in partitions.items()}
+    partition_values = find_partition_values(file_name, selected_names)
     finder = ColumnFinder(names, file_name)
     sources: dict[str, ColumnPath | str] = {}
     for name in selected_names:
         path = finder.find_path(name)
         if path is not None and path.field_name is None:
             sources[name] = path
-        elif fold_name(name) in folded_partitions:
-            sources[name] = partitions.get(name, folded_partitions[fold_name(name)])
+        elif name in partition_values:
+            sources[name] = partition_values[name]
         elif path is not None and has_structs:
             sources[name] = path
-        elif name in config.optional_columns:
+        elif is_optional(name, config):
             sources[name] = ""
     if missing_names := [name for name in selected_names if name not in sources]:
         raise InvalidInputError(

@@ -99,8 +99,9 @@ def test_overlong_line_is_not_skipped():
         read_all(MemoryStorage(text), replace(CONFIG, max_skipped_row_count=5))
 
 
-def test_prediction_needs_no_label_and_reads_partition_directories(tmp_path):
-    path = tmp_path / "site=a" / "rows.json"
+@pytest.mark.parametrize("partition", ["site=a", "Site=a"])
+def test_prediction_needs_no_label_and_reads_partition_directories(tmp_path, partition):
+    path = tmp_path / partition / "rows.json"
     path.parent.mkdir()
     path.write_bytes(b'{"price": 2.5, "ad_id": 7}\n{"price": 2.5, "ad_id": 7, "site": "b"}')
     rows = list_rows(iterate_input_batches(path, CONFIG))

@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
-from scatterfit.data.schema import ColumnFinder, ColumnPath, format_names, resolve_sources
+from scatterfit.data.schema import (
+    ColumnFinder,
+    ColumnPath,
+    format_names,
+    is_optional,
+    resolve_sources,
+)
 from scatterfit.errors import InvalidInputError
 
 FieldPath = tuple[str, ...]
@@ -27,7 +33,7 @@ class ColumnSelector:
     ) -> None:
         self._names = names
         self._file_name = file_name
-        self._optional_names = config.optional_columns
+        self._config = config
         self.sources = resolve_sources(names, selected_names, config, file_name, has_structs=True)
         self._paths = {
             name: source for name, source in self.sources.items() if isinstance(source, ColumnPath)
@@ -76,7 +82,7 @@ class ColumnSelector:
                 return None
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
             found = ColumnFinder(names, self._file_name).find_path(field_name)
-            if found is None and name in self._optional_names:
+            if found is None and is_optional(name, self._config):
                 return None
             if found is None:
                 parent_name = name.removesuffix(f".{field_name}")

@@ -10,7 +10,12 @@ from scatterfit.config.data import DataConfig
 from scatterfit.data.files.compression import decompress_prefix
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.inspection.samples import select_evenly
-from scatterfit.data.schema import format_names, list_source_names, parse_partitions
+from scatterfit.data.schema import (
+    find_partition_values,
+    format_names,
+    is_optional,
+    list_source_names,
+)
 from scatterfit.errors import InvalidInputError
 
 SAMPLED_FILE_COUNT = 16
@@ -31,11 +36,12 @@ def check_stored_keys(readers: Sequence[FileReader], config: DataConfig) -> None
 
 def check_keys(heads: Iterable[tuple[str, bytes]], config: DataConfig, has_label: bool) -> None:
     """Raise `InvalidInputError` if no row of the (name, text) pairs has a required column."""
-    missing_names = set(list_source_names(config, has_label)) - set(config.optional_columns)
+    source_names = list_source_names(config, has_label)
+    missing_names = {name for name in source_names if not is_optional(name, config)}
     paths: set[str] = set()
     first_name = None
     for name, text in heads:
-        missing_names -= set(parse_partitions(name))
+        missing_names -= set(find_partition_values(name, missing_names))
         for line in text.split(b"\n"):
             with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 row = msgspec.json.decode(line.removeprefix(codecs.BOM_UTF8), type=dict)

@@ -9,7 +9,7 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
-from scatterfit.data.schema import Schema, list_source_names, parse_partitions
+from scatterfit.data.schema import Schema, find_partition_values, list_source_names
 from scatterfit.data.text.decoding import DecodedRows, Decoder
 from scatterfit.data.text.delimited import DelimitedDecoder
 from scatterfit.data.text.json_lines import JsonDecoder
@@ -28,7 +28,7 @@ class TableParser:
         self._columns = columns
         self._converter = TableConverter(names, name, config, columns, has_label)
         self._decoder: Decoder = (
-            JsonDecoder(self._converter.column_names, parse_partitions(name))
+            JsonDecoder(self._converter.column_names, find_partition_values(name, names))
             if is_json
             else DelimitedDecoder(schema, self._converter.column_names)
         )

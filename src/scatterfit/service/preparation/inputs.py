@@ -112,7 +112,7 @@ async def inspect_inputs(
     )
     if inputs.train.is_exact:
         summary = inputs.train.summary
-        check_label_counts(job.model, summary.row_count, summary.positive_rate * summary.row_count)
+        check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
     copy_names = await _find_copies(inputs, train_samples, holdout_samples, client)
     _check_holdout(
         job,
