@@ -18,7 +18,8 @@ class PooledEmbeddings(nn.Module):
         self.dropout = nn.Dropout(0.1)
         self.head = nn.Linear(width, output_count)
 
-    def forward(self, numeric: Tensor, hashes: Tensor) -> Tensor:
+    def forward(self, numeric: Tensor, hashes: Tensor, *lists: Tensor) -> Tensor:
+        """`lists` are the hashes and offsets of the job's lists, which this module ignores."""
         features = self.table(hashes % self.table.num_embeddings).mean(1)
         outputs: Tensor = self.head(self.dropout(features))
         return outputs

@@ -10,9 +10,11 @@ from typing import Any, NamedTuple, get_args
 
 from scatterfit.config.data import Format, Quoting
 from scatterfit.data.synthetic.workload import Workload
-from simulation.logs import Compression, LogSettings
+from simulation.logs import LIST_COLUMN, Compression, LogSettings
 
 TORCH_TYPES = ("dcn", "torch")
+ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
+"""A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
 REPOSITORY_DIRECTORY = str(Path(__file__).parents[1])
 
@@ -21,9 +23,6 @@ class RandomJob(NamedTuple):
     tables: Table
     """A job file without the fleet, the limits and the emulator."""
     logs: LogSettings
-
-
-TORCH_TYPES = ("dcn", "torch")
 
 
 def draw_job(
@@ -85,6 +84,8 @@ def _draw_data(random: Random, logs: LogSettings, input_prefix: str) -> Table:
         "max_skipped_row_count": logs.malformed_row_count,
         **draw_optional_keys(random, format=[logs.format], shuffle=[True, True, False]),
     }
+    if not data["holdout"]:
+        data |= draw_optional_keys(random, holdout_fraction=[0.1, 0.5])
     if logs.format == "criteo":
         return data | {
             "numeric_field_count": logs.workload.numeric_field_count,
@@ -96,11 +97,39 @@ def _draw_data(random: Random, logs: LogSettings, input_prefix: str) -> Table:
         data |= draw_optional_keys(random, delimiter=["," if logs.format == "csv" else "\t"])
         if not logs.has_header:
             data["column_names"] = [logs.label_name, *numeric, *categorical]
-    return data | {
+    data |= {
         "label": logs.label_name,
         "numeric": random.sample(numeric, random.randint(0, len(numeric))),
         "categorical": random.sample(categorical, random.randint(3, len(categorical))),
     }
+    # Plain columns of text have a parser of their own, which must also be drawn often.
+    return data | (
+        _draw_features(random, logs, data["categorical"]) if random.random() < 0.6 else {}
+    )
+
+
+def _draw_features(random: Random, logs: LogSettings, categorical: list[str]) -> Table:
+    """Return the keys of `[data]` that go beyond one stored column per feature."""
+    names = ["c2"]
+    if logs.format in ("jsonl", "parquet"):
+        names.append(LIST_COLUMN)
+    features = draw_optional_keys(
+        random,
+        crosses=[[["c0", name]] for name in names],
+        segments=[["c0"], ["c3", "c4"]],
+        optional_columns=[["absent"]],
+        filter=[f"{logs.label_name} = 1 OR {ROW_DIGEST} > '4'"],
+        weight=["weight"],
+    )
+    added_names = [*names[1:], *features.get("optional_columns", [])]
+    derived = {}
+    if "weight" in features:
+        derived["weight"] = f"strpos('0123456789abcdef', right({ROW_DIGEST}, 1)) // 2 / 2"
+    if random.random() < 0.5:
+        derived["prefix"] = "left(c4, 1)"
+        added_names.append("prefix")
+        features |= draw_optional_keys(random, column_types=[{"c4": "verbatim"}])
+    return features | {"derived": derived, "categorical": [*categorical, *added_names]}
 
 
 def _draw_model(random: Random) -> Table:

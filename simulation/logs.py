@@ -17,6 +17,8 @@ from scatterfit.data.synthetic.workload import Workload
 
 Compression = Literal["none", "gzip", "zstd"]
 MALFORMED_ROW = b"malformed\n"
+LIST_COLUMN = "tags"
+"""The characters of the column `c1`, in JSON lines and Parquet."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -83,7 +85,8 @@ def _encode_json_line(line: bytes, names: list[str]) -> bytes:
     if line == MALFORMED_ROW:
         return line
     pairs = zip(names, line.decode().removesuffix("\n").split("\t"), strict=True)
-    return json.dumps({name: value or None for name, value in pairs}).encode() + b"\n"
+    row = {name: value or None for name, value in pairs}
+    return json.dumps(row | {LIST_COLUMN: list(row["c1"] or "")}).encode() + b"\n"
 
 
 def _encode_parquet(text: bytes, string_columns: list[str], compression: Compression) -> bytes:
@@ -94,6 +97,8 @@ def _encode_parquet(text: bytes, string_columns: list[str], compression: Compres
             column_types=dict.fromkeys(string_columns, "string")
         ),
     )
+    lists = [list(value) or None for value in table["c1"].to_pylist()]
+    table = table.append_column(LIST_COLUMN, pyarrow.array(lists, pyarrow.list_(pyarrow.string())))
     stream = io.BytesIO()
     row_group_size = 1 + len(table) // 3
     pyarrow.parquet.write_table(table, stream, row_group_size, compression=compression)

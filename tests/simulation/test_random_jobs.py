@@ -22,14 +22,6 @@ EXCLUDED_KEYS = {
     "emulator.record_history": "the checker needs the history",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
-    "data.column_types": "only expressions use it",
-    "data.holdout_fraction": "it is not drawn yet",
-    "data.weight": "it is not drawn yet",
-    "data.filter": "it is not drawn yet",
-    "data.derived": "it is not drawn yet",
-    "data.crosses": "it is not drawn yet",
-    "data.optional_columns": "it is not drawn yet",
-    "data.segments": "it is not drawn yet",
 }
 UNSIMULATED_KEYS = {
     "emulator": "`Scenario` has the platform's settings",
