@@ -507,7 +507,8 @@ def _add_counts(counts: Sequence[Counts]) -> Counts:
 
 def _scale_counts(counts: Counts, factor: float) -> Counts:
     """Scale the row count and the text size, and keep the means."""
-    row_count = round(counts.row_count * factor)
+    # If a sample's rows were rounded to none, an input that has rows could be refused as empty.
+    row_count = max(round(counts.row_count * factor), min(counts.row_count, 1))
     divisor = max(counts.row_count, 1)
     return counts._replace(
         row_count=row_count,
