@@ -28,5 +28,22 @@ the change of night 8's holdout log loss from not adding the feature, for seeds 
 
 So a feature without new information is not free. The first guess was that its values collide with trained hash
 buckets, but the larger table changes nothing. The likely cause is the variance of new weights that are fitted with
-full steps to 100 rows each. Smaller first steps for a new field might reduce it, at the expense of useful features.
-That has not been tried.
+full steps to 100 rows each.
+
+### Remedies
+
+Each remedy below changed the step sizes of `fm` on night 8 only, for all hash buckets. A larger prior shortens mainly
+the steps of hash buckets with small accumulators. The figures are for seeds 2 and 3 on 1 shard, relative to the
+unchanged learner without the feature (measured).
+
+| Remedy | Noise with 1,000 values | C7 | No added feature |
+| --- | --- | --- | --- |
+| None | +0.23%, +0.23% | -0.28%, -0.18% | 0 |
+| The step sizes of the job without the feature | +0.25%, +0.25% | -0.27%, -0.17% | 0 |
+| Linear prior plus 30 | +0.16%, +0.14% | -0.28%, -0.19% | +0.01%, 0.00% |
+| Factor prior plus 3 | +0.18%, +0.19% | -0.28%, -0.17% | 0.00%, +0.01% |
+| Both priors | +0.11%, +0.10% | -0.28%, -0.19% | +0.01%, +0.01% |
+
+So the defaults that depend on the field count are not the cause. Larger priors halve the loss and keep the gain of C7.
+They are not adopted yet, because the evidence is two seeds of one workload at one size, and the spec would have to
+store the priors so that existing runs keep their results. Zero initial factors have not been tried.
