@@ -38,7 +38,8 @@ def test_cancelled_run_resumes_on_other_workers_with_the_reference_digest(tmp_pa
     result = run_json_command(tmp_path, "resume", run_id, "--worker-count", 2, "--output", "model")
     assert result["model_digest"] == scatterfit.train_reference(job).model_digest
     assert scatterfit.load_model(tmp_path / "model").description.model_digest
-    assert run_json_command(tmp_path, "resume", run_id) == result
+    repeated = run_json_command(tmp_path, "resume", run_id)
+    assert repeated == result | {"total_seconds": repeated["total_seconds"]}
     assert run_json_command(tmp_path, "cancel", run_id)["state"] == "succeeded"
     assert [run["run_id"] for run in run_json_command(tmp_path, "list")["runs"]] == [run_id]
     entries = run_json_command(tmp_path, "logs", run_id)["entries"]

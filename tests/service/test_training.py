@@ -47,6 +47,7 @@ def test_status_export_and_predict_work_after_training(tmp_path):
         str(tmp_path) in text for text in working_directories + list(map(str, command_lines))
     )
     status = run_json_command(tmp_path, "status", result["run_id"])
+    assert result.pop("total_seconds") > 0  # Only the command that trained knows its own time.
     assert status == result
     run_command(tmp_path, "export", result["run_id"], "--output", "second")
     printed = run_command(tmp_path, "predict", "first", "holdout.tsv").stdout.split()
