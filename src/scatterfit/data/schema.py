@@ -180,7 +180,7 @@ def resolve_sources(
         raise InvalidInputError(
             f"{file_name}: no column is named {format_names(missing_names)}. The columns are "
             f"{format_names(names)}; the job selects from them with data.label, data.numeric and "
-            "data.categorical"
+            "data.categorical. If only some files lack a column, list it in data.optional_columns"
         )
     label = sources.get(config.label)
     if isinstance(label, ColumnPath) and label in map(sources.get, config.list_field_names()):
