@@ -63,3 +63,21 @@ Hashing first and filtering the hashes is untried.
 Alternating with release 0.1.0, the flat job takes 220 (194 to 236) instead of 262 (227 to 287) ns per row on the
 large file. On the small files it takes 568 (391 to 773) instead of 465 (313 to 545), which is about 0.9 ms more per
 file. Likely causes are the second reader that decodes strings in bounded steps, and more Python work per batch.
+
+### One reader per span, and stored list offsets
+
+The stepped string columns now share the Parquet reader of the other columns, since opening one took 0.23 ms in a
+profile. Lists without nulls use their stored offsets instead of summing their lengths. Both changes were measured
+together, in ns per hashed value, with the two versions on different cores. The large file repeats the small ones five
+times, so it is not the file of the table above.
+
+| Job | Before | After |
+| --- | --- | --- |
+| Flat, 24 files | 58.8 (46.0 to 80.7) | 48.8 (41.3 to 83.4) |
+| All features, 24 files | 116.9 (83.6 to 148.7) | 99.8 (87.5 to 123.1) |
+| Flat, 1 million rows | 14.7 (11.8 to 19.2) | 13.5 (12.1 to 16.2) |
+| All features, 1 million rows | 37.0 (28.3 to 39.8) | 35.9 (31.4 to 37.4) |
+
+The ranges overlap, so the gain is not established. The ratios are 2.0 and 2.7, and the aim is still missed. In the
+profile of the large file, decoding takes 30%, the SQL engine 13% and copying the kept rows 12%, so filtering the
+hashes would not reach the aim alone.

@@ -73,24 +73,19 @@ def decode_row_groups(
     )
     runs = [[index] for index in group_indices] if has_nested_dictionary else [group_indices]
     with RandomAccessFile(reader) as source:
-
-        def open_file() -> pq.ParquetReader:
-            return pq.ParquetFile(
-                source,
-                metadata=footer.metadata,
-                read_dictionary=dictionary_indices,
-                buffer_size=buffer_size,
-                pre_buffer=False,
-                page_checksum_verification=True,
-            ).reader
-
+        file = pq.ParquetFile(
+            source,
+            metadata=footer.metadata,
+            read_dictionary=dictionary_indices,
+            buffer_size=buffer_size,
+            pre_buffer=False,
+            page_checksum_verification=True,
+        ).reader
         for groups in runs:
-            batches = open_file().iter_batches(
-                batch_size, groups, compact_indices, use_threads=False
-            )
+            batches = file.iter_batches(batch_size, groups, compact_indices, use_threads=False)
             if stepped_indices:
-                stepped = _SteppedReader(open_file(), groups, stepped_indices)
-                batches = stepped.extend_batches(batches)
+                stepped = _SteppedReader(file, groups, stepped_indices)
+                batches = stepped.extend_batches(batches, batch_size)
             yield from batches
 
 
@@ -149,8 +144,13 @@ class _SteppedReader:
         self._steps = file.iter_batches(1, group_indices, leaf_indices, use_threads=False)
         self._step_row_count = 1
 
-    def extend_batches(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-        """Add the columns to `batches` of the same row groups, and split those that get large."""
+    def extend_batches(
+        self, batches: Iterator[pa.RecordBatch], batch_size: int
+    ) -> Iterator[pa.RecordBatch]:
+        """Add the columns to `batches` of the same row groups, and split those that get large.
+
+        All iterators of a file share one batch size, so `batch_size` is restored for `batches`.
+        """
         for batch in batches:
             start = 0
             while start < batch.num_rows:
@@ -160,6 +160,7 @@ class _SteppedReader:
                     batch.schema.names + added.schema.names,
                 )
                 start += added.num_rows
+            self._file.set_batch_size(batch_size)
 
     def _read_rows(self, max_row_count: int) -> pa.RecordBatch:
         steps = []
