@@ -319,3 +319,14 @@ also damage up to two versions at their commit.
 | One epoch and 900 s for 400,000 rows | It hides defect 7 |
 | No `max_attempt_count = 3` behind a quota | It hides no wrong result. With a quota of 1 and a 10 s lifetime, 9 workers stall at 3 attempts, and 24 stall with default limits. Both name the quota and succeed after `resume` (simulated) |
 | The write probe is not deleted | It hides nothing: refusing the bucket is the safe result |
+
+## Partial repetition (45ae3b3)
+
+Measured once each, with the same proxy and MinIO. A retail job of 40,000 rows (2 shards, 3 rounds)
+had the reference's digest, metrics and segment metrics after 86 faults: 503s, lost responses and
+corrupt downloads. The Criteo pair on 8 shards, without faults, had the reference's digest and
+metrics, with a log loss of 0.46947.
+
+The random scenario has no verdict: a 70 s timeout of the audit stopped MinIO under seeds 201 and
+202. The scenarios for cost, stalls, stale success, a cancelled replay and a live upload did not
+run. The multipart billing assertion is still missing, and the checker's rule for replays is still loose.
