@@ -46,9 +46,17 @@ def test_random_faults_violate_no_promise(first_seed):
         assert check_history(simulate(create_chaos_scenario(seed)).history) == [], seed
 
 
-def test_resume_restarts_live_workers_that_make_no_progress():
-    """In this history, `status` reports a stall that no record holds while heartbeats go on."""
-    assert check_history(simulate(create_chaos_scenario(8989)).history) == []
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(8989, id="resume while live workers make no progress"),
+        pytest.param(1122, id="a restart takes the epoch of the stall record"),
+        pytest.param(486, id="a late heartbeat whose claim is deleted"),
+        pytest.param(8407, id="the spec is deleted during the submission"),
+    ],
+)
+def test_history_that_once_broke_promise_5(seed):
+    assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
 def test_a_seed_replays_in_any_process_order_and_hash_seed():

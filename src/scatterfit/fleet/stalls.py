@@ -3,10 +3,12 @@
 import asyncio
 import math
 from collections.abc import Callable
+from contextlib import suppress
 
 from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.errors import StoreError
 from scatterfit.protocol.control import Control
-from scatterfit.protocol.progress import read_round_start_time, read_stall_time
+from scatterfit.protocol.progress import read_round_start_time, read_stall_time, read_store_time
 from scatterfit.protocol.run import Run
 
 OBSERVER_MARGIN_SECONDS = 15.0
@@ -20,11 +22,13 @@ async def wait_for_stall(
     get_control: Callable[[], Control],
     margin_seconds: float,
     refresh_seconds: float = math.inf,
+    round_age_seconds: float = 0.0,
 ) -> Control:
     """Return the control record under which `run` has stalled. The caller keeps `run` current.
 
     The store's time is the round's start plus the time for which this call has seen the round
-    open. So no wall clock is trusted, and a caller that joins late detects a stall late.
+    open, so no wall clock is trusted. A caller that joins late detects a stall late, unless it
+    passes the result of `read_round_age`.
 
     A round that is shorter than the stall timeout and `refresh_seconds` causes no request. A caller
     that sets `refresh_seconds` gets `TimeoutError` if the store is unavailable when a stall is due.
@@ -35,7 +39,8 @@ async def wait_for_stall(
         timeout_seconds = control.limits.stall_timeout_seconds + margin_seconds
         if open_round != (current := (run.get_open_round_index(), control.start_epoch)):
             open_round = current
-            first_seen_time = get_monotonic_time()
+            first_seen_time = get_monotonic_time() - round_age_seconds
+            round_age_seconds = 0.0
             # Both count from `first_seen_time`.
             due_seconds = timeout_seconds
             check_seconds = min(due_seconds, refresh_seconds)
@@ -56,6 +61,19 @@ async def wait_for_stall(
                 return control
             check_seconds = min(due_seconds, open_seconds + refresh_seconds)
         await asyncio.sleep(TICK_SECONDS)
+
+
+async def read_round_age(run: Run, control: Control) -> float:
+    """Return a lower bound on the seconds since the open round began. This costs a write."""
+    with suppress(TimeoutError, StoreError):
+        async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
+            now = await read_store_time(run)
+            await run.find_latest_commit()
+            round_index = run.get_open_round_index()
+            start_time = await read_round_start_time(run, control)
+            if run.get_open_round_index() == round_index:
+                return max(0.0, now - start_time)
+    return 0.0
 
 
 def describe_timeout(control: Control) -> str:

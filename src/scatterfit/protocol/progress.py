@@ -105,9 +105,12 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
 def _get_send_time(
     info: ObjectInfo, heartbeat: Heartbeat, modified_times: dict[str, float]
 ) -> float:
-    """Return the latest time at which a heartbeat can have been sent, however late it arrived."""
+    """Return the latest time at which a heartbeat can have been sent, however late it arrived.
+
+    Without its claim a heartbeat has no such bound, so it is no evidence of progress.
+    """
     claim_key = info.key.replace("/heartbeat.json", f"/claim-{heartbeat.claim_attempt}.json")
-    claim_time = modified_times.get(claim_key, math.inf) + 1  # S3 keeps whole seconds.
+    claim_time = modified_times.get(claim_key, -math.inf) + 1  # S3 keeps whole seconds.
     return min(info.modified_time, claim_time + heartbeat.claim_age_seconds)
 
 

@@ -152,5 +152,7 @@ async def create_run(client: StoreClient, spec: RunSpec) -> Run:
     stored = await create_both_copies(client, copies, spec)
     if stored.data != encode_record(spec):
         raise InvalidJobError(f"run {spec.run_id} already exists")
-    await wait_until_visible(client, lambda: client.head(copies.primary), copies.primary.key)
+    await wait_until_visible(
+        client, lambda: read_either_copy(client, copies, RunSpec), copies.primary.key
+    )
     return Run(client, stored.record, stored.checksum)

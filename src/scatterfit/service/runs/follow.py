@@ -12,7 +12,12 @@ from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.meter import UsageMeter
-from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout, wait_for_stall
+from scatterfit.fleet.stalls import (
+    OBSERVER_MARGIN_SECONDS,
+    describe_timeout,
+    read_round_age,
+    wait_for_stall,
+)
 from scatterfit.fleet.watchdog import check_run
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded
@@ -117,14 +122,19 @@ async def _record_stalls(
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
     refresh_seconds = max(MIN_REFRESH_SECONDS, get_control().limits.stall_timeout_seconds / 4)
     try:
+        control = get_control()
         while True:
+            # After a restart, the round is older than this wait. The restart may also have taken
+            # the epoch of the previous iteration's record.
+            is_restarted = control.epoch > control.start_epoch
+            age_seconds = await read_round_age(run, control) if is_restarted else 0.0
             control = await wait_for_stall(
-                run, get_control, OBSERVER_MARGIN_SECONDS, refresh_seconds
+                run, get_control, OBSERVER_MARGIN_SECONDS, refresh_seconds, age_seconds
             )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
                 reason = await describe_stall(run, control, describe_timeout(control))
                 now = launcher.get_wall_time()
-                await append_control(
+                control = await append_control(
                     run, control, launcher.launcher_id, now, state="stalled", reason=reason
                 )
     except TimeoutError:
