@@ -37,6 +37,10 @@ def test_final_version_is_repaired_only_while_the_input_exists(tmp_path, platfor
         task = Task(min(manifest.round_index, run.spec.round_count), Step.SLICE, 1)
         generation = (await run.get_commit(task.round_index)).manifest.generation
         await damage_object(run.client, run.keys.get_output(task, generation), "delete")
+        if task.round_index < run.spec.round_count:
+            # If the open round had already stored this slice, no worker would need the deleted one.
+            successor = Task(task.round_index + 1, Step.SLICE, 1)
+            await run.client.delete([run.keys.get_output(successor, generation)])
 
     operate_on_run(run_id, platform, delete_latest_slice)
     result = scatterfit.resume(run_id, platform=platform)
