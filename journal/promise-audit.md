@@ -330,3 +330,6 @@ metrics, with a log loss of 0.46947.
 The random scenario has no verdict: a 70 s timeout of the audit stopped MinIO under seeds 201 and
 202. The scenarios for cost, stalls, stale success, a cancelled replay and a live upload did not
 run. The multipart billing assertion is still missing, and the checker's rule for replays is still loose.
+
+The audit's whole runner was then repeated at commit 820c711, by the author of the last fixes, with the fresh seeds
+201 to 204. All 105 checks passed, with about 48,000 requests and 2,500 faults in the four random runs.

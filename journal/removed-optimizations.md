@@ -77,3 +77,6 @@ with backups, and 22.97 s with the overlap. So it recovers a third of what the b
 The rest is the backup's own PUT. Starting the next round before that PUT returns was rejected for now:
 its result is how a late writer learns that it has reused a deleted key, and the worker would by then
 hold the wrong commit. Taking the whole commit off the critical path would remove both PUTs.
+
+Measured alternately afterwards, with the feature pipeline too (commit 9b7e19d): 17.9, 18.1, 18.3 and 18.4 s and
+a median of $0.0250, against 17.5, 17.4, 17.4 and 17.7 s and $0.0241 for d092141. That is still 4.3% slower.

@@ -114,3 +114,27 @@ timeout, and gives up 8 s after a stall is due.
 Invoking every first fleet synchronously would name every failure on AWS. It was not built, because
 it changes the launch path of every job. The watchdog watches worker 0 of a restart instead, which
 is in time at the default timeout.
+
+## Histories that still miss a time bound
+
+Once the random jobs also drew features and formats, 6 of 10,000 simulated histories had a violation. Three
+were fixed:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 1122 | A restart took the epoch of the client's stall record, and the client's timeout began again | After a restart, the client reads the round's age from the store |
+| 486 | A late heartbeat was dated by its arrival, because its claim was deleted | A heartbeat without its claim is no evidence of progress |
+| 8407 | The spec was deleted while the submission waited to see it | The submission accepts the backup |
+
+The first guess for 1122 and 486 was a deleted record that is dated by a late backup. It was wrong: neither
+history deletes such a record.
+
+The third fix changes one request, and with it the random draws of every history. The next sweep had 9
+violations, which all remain when the first two fixes are reverted. So the rate is about 1 in 1,000, and fixing
+single seeds does not show that a kind is closed. No history has a wrong model.
+
+| Seeds | Violation | What is known |
+| --- | --- | --- |
+| 6064, 8346, 1206, 3596, 3019 | A stall under mild faults | The first four have lifetimes of 10 s. In 6064, the workers hand over for 300 s and never take over the index whose slice is missing. Each successor may restart a takeover timeout |
+| 8418 | A late report | A PUT of the submission is held for 64 s, so the timeout expires before any worker is invoked |
+| 683, 2622, 7805 | A late report, after 54 to 84 s | Not examined |
