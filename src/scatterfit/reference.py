@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from queue import SimpleQueue
 from typing import TypeVar
@@ -14,7 +15,7 @@ from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.grid import Grid, create_grid
-from scatterfit.core.input_files import InputStorage
+from scatterfit.core.input_files import FileSource
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import (
     Contribution,
@@ -38,9 +39,8 @@ from scatterfit.core.skipped_rows import SkippedRowCounter
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
-from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.malformed_rows import check_skipped_row_count
-from scatterfit.data.staging.shards import stage_shard
+from scatterfit.data.reader import RowReader
 from scatterfit.models.factory import create_model
 from scatterfit.models.family import load_family
 from scatterfit.models.warm_start import BaseVersion, apply_warm_start
@@ -76,7 +76,7 @@ def run_reference(
     summary: InputSummary,
     train: Dataset,
     holdout: Dataset | None,
-    storage: InputStorage,
+    source: FileSource,
     thread_count: int | None = None,
     base: BaseVersion | None = None,
 ) -> ReferenceResult:
@@ -86,9 +86,8 @@ def run_reference(
     """
     grid = create_grid(training.shard_count)
     thread_count = thread_count or choose_thread_count(model, training, summary.row_count)
-    with ThreadPoolExecutor(thread_count) as executor:
-        read_train = _create_reader(train, storage, grid, executor)
-        read_holdout = _create_reader(holdout, storage, grid, executor) if holdout else None
+    read_train = partial(RowReader(train, grid.shard_count, source).read_round, training)
+    read_holdout = RowReader(holdout, grid.shard_count, source).read_rows if holdout else None
     instance = apply_warm_start(create_model(model, training, summary, grid), base)
     result = run_rounds(
         instance, training, grid, read_train, read_holdout, thread_count, train.config
@@ -141,24 +140,6 @@ def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_coun
         return 1
     thread_size = MEMORY_PER_THREAD + MEMORY_PER_THREAD_AND_PARAMETER * parameter_count
     return max(1, min(get_core_count(), memory_size // 2 // thread_size))
-
-
-def _create_reader(
-    dataset: Dataset, storage: InputStorage, grid: Grid, executor: Executor
-) -> Reader:
-    """Stage `dataset` if necessary and return a function that reads intervals of it."""
-
-    def stage_input(shard_index: int) -> bytes:
-        return stage_shard(dataset, shard_index, grid.shard_count, storage)
-
-    def read_intervals(intervals: Iterable[Interval]) -> Iterator[RowBatch]:
-        for start, end in intervals:
-            for chunk in list_chunks(input_index, start, end):
-                yield read_chunk(input_index, chunk, storage)
-
-    shards = range(grid.shard_count if dataset.needs_staging else 0)
-    input_index = build_input_index(dataset, list(executor.map(stage_input, shards)))
-    return read_intervals
 
 
 class _Run:

@@ -1,6 +1,6 @@
-"""Input files, the parts that staging makes of them, and access to both."""
+"""Input files, and access to their bytes."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -26,24 +26,21 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True):
         return self.key or self.name
 
 
-class StagedPart(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive rows of one or more consecutive files."""
+class FileRange(NamedTuple):
+    """The rows of a file from offset `start` up to `end`, where offsets run from 0 to its size.
 
-    name: str
-    row_count: int
+    Each format maps offsets to rows monotonically, so adjacent ranges contain every row once. A
+    plan therefore needs only the listing of the files.
+    """
+
     file_index: int
-    """The first file of the sequence that this part belongs to. It orders the parts."""
-    separated_row_count: int = 0
-    """If the order interleaves labels, this many positive rows follow all the negative ones."""
+    start: int
+    end: int
 
-
-class StagedShard(msgspec.Struct, frozen=True):
-    """The result of `stage_shard`."""
-
-    shard_index: int
-    shard_count: int
-    parts: list[StagedPart]
-    skipped_row_count: int
+    @property
+    def size(self) -> int:
+        """The stored bytes that the range stands for."""
+        return self.end - self.start
 
 
 class FileSource(Protocol):
@@ -51,16 +48,3 @@ class FileSource(Protocol):
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         """Return exactly the bytes `start` to `end`, where `start < end <= file.size`."""
-
-
-class InputStorage(FileSource, Protocol):
-    """The same access to the input files and to the parts that staging writes."""
-
-    def read_part(self, name: str, start: int, end: int) -> Buffer:
-        """Return these bytes of a part. They are unverified and may be corrupt."""
-
-    def find_part(self, name: str) -> Buffer | None:
-        """Return a whole part, unverified, or None if it does not exist."""
-
-    def write_part(self, name: str, data: Buffer) -> None:
-        """Store a part unless it exists."""

@@ -96,7 +96,7 @@ class Columns(NamedTuple):
 
     @property
     def record_size(self) -> int:
-        """The bytes of a parsed row, in memory and in a staged part, without its list values."""
+        """The bytes of a parsed row, without its list values."""
         other_count = self.has_weights + self.list_count + self.segment_count
         return 4 * (1 + self.field_count + self.value_count + other_count)
 
@@ -136,6 +136,11 @@ class RowBatch:
     def row_count(self) -> int:
         """The number of rows, without the skipped ones."""
         return len(self.labels)
+
+    @property
+    def size(self) -> int:
+        """The bytes of all arrays."""
+        return sum(getattr(value, "nbytes", 0) for value in vars(self).values())
 
     @property
     def list_value_count(self) -> int:

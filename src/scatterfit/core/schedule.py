@@ -14,17 +14,29 @@ MAX_STRIDED_FRACTION = Fraction(2, 3)
 """The rest of the input is read in order, which keeps recency under drift."""
 
 
-def list_shard_intervals(
-    training: ResolvedTraining, round_index: int, shard_index: int
-) -> list[Interval]:
-    """Return the half-open intervals that a shard trains on in round 1 to `round_count`.
+def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index: int) -> Interval:
+    """Return the half-open interval that a shard trains on in round 1 to `round_count`.
 
     Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
     their share of every shard's block. So sorted input still gives them similar rows.
     """
     segment, part = _locate_round(training, round_index)
-    return [_select_part(_select_part(segment, _get_part(training.shard_count, shard_index)), part)]
+    return _select_part(_select_part(segment, _get_part(training.shard_count, shard_index)), part)
+
+
+def get_shard_span(training: ResolvedTraining, round_index: int, shard_index: int) -> Interval:
+    """Return the interval that a shard reads without a jump, in this round and adjacent ones."""
+    if training.shard_count == 1:
+        return _get_part(1, 0)
+    segment, _ = _locate_round(training, round_index)
+    return _select_part(segment, _get_part(training.shard_count, shard_index))
+
+
+def get_round_fraction(training: ResolvedTraining, round_index: int) -> Fraction:
+    """Return the share of the input that all shards together train on in a round."""
+    start, end = _select_part(*_locate_round(training, round_index))
+    return end - start
 
 
 def list_round_positions(training: ResolvedTraining) -> list[float]:

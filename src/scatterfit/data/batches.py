@@ -47,11 +47,6 @@ def create_empty_batch(columns: Columns) -> RowBatch:
     return replace(batch, list_hashes=np.empty(0, np.uint32)) if columns.list_count else batch
 
 
-def get_batch_size(batch: RowBatch, columns: Columns) -> int:
-    """Return the bytes of the records and of the list values of `batch`."""
-    return batch.row_count * columns.record_size + 4 * batch.list_value_count
-
-
 def compute_field_hashes(batch: RowBatch) -> NDArray[np.uint32]:
     """Return `hashes` with a further column for each list field: the sum of the list's hashes."""
     if batch.list_lengths is None or batch.list_hashes is None:
@@ -76,6 +71,15 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
         selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
     selected["segment_names"] = batch.segment_names
     return RowBatch(**selected, skipped_row_count=skipped_row_count)
+
+
+def count_dropped_rows(batch: RowBatch, source: RowBatch) -> RowBatch:
+    """Return `batch` with the counts of the rows that were left out of `source`."""
+    return replace(
+        batch,
+        skipped_row_count=source.skipped_row_count,
+        excluded_row_count=source.excluded_row_count,
+    )
 
 
 def compute_list_offsets(batch: RowBatch) -> NDArray[np.int64]:

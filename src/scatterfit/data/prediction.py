@@ -2,7 +2,8 @@
 
 import os
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -12,14 +13,11 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.files.compression import MAGIC_SIZE, detect_compression, iterate_blocks
+from scatterfit.data.files.content import HEAD_SIZE, SequentialContent, open_content, read_head
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
-from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.detection import detect_schema
-from scatterfit.data.inspection.json_keys import check_keys
+from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.schema import list_source_names
-from scatterfit.data.stream import StreamParser
 from scatterfit.errors import InvalidInputError
 
 
@@ -49,8 +47,8 @@ def iterate_input_batches(
         return
     paths = _convert_paths(source)
     is_empty = True
-    for file in [file for path in paths for file in _expand_path(path, config)]:
-        for batch in _iterate_file_batches(file, config, columns):
+    for file in [file for path in paths for file in _expand_path(path, config) if file.size]:
+        for batch in _iterate_file_batches(file, RowRequest(config, columns, is_prediction=True)):
             if batch.row_count:
                 is_empty = False
                 yield batch
@@ -74,32 +72,16 @@ def _expand_path(path: Path, config: DataConfig) -> list[InputFile]:
         raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
     name = str(path.absolute())
     if path.exists() and not (path.is_dir() or path.is_file()):  # A pipe.
-        return [InputFile(name, 0)]
+        return [InputFile(name, 1)]  # Its one range has all rows.
     return list_local_files(name, list_source_names(config, has_label=False))
 
 
-def _iterate_file_batches(
-    file: InputFile, config: DataConfig, columns: Columns
-) -> Iterator[RowBatch]:
-    name = file.name
+def _iterate_file_batches(file: InputFile, request: RowRequest) -> Iterator[RowBatch]:
     path = Path(file.path)
-    with translate_os_errors(name), path.open("rb") as stream:
-        has_random_access = path.is_file() and not detect_compression(stream.peek(MAGIC_SIZE))
-        remaining_blocks = iterate_blocks(stream, name)
-        first_block = next(remaining_blocks, b"")
-        blocks = chain([first_block], remaining_blocks)
-        schema = detect_schema(first_block, name, config, is_prediction=True)
-        if schema.format == "jsonl":
-            check_keys([(name, first_block)], config, has_label=False)
-        if schema.is_text:
-            yield from StreamParser(name, schema, config, columns, 0).parse_blocks(blocks)
-            return
-        from scatterfit.data.arrow import parquet
-
-        if has_random_access:
-            reader = FileReader(file, LocalStorage(""))
+    with translate_os_errors(file.name), ExitStack() as stack:
+        if path.is_file():
+            content = open_content(read_head(file, LocalStorage()))
         else:
-            reader = parquet.load_into_memory(blocks, name)
-        yield from parquet.iterate_parquet_batches(
-            reader, slice(None), config, columns, 0, has_label=False
-        )
+            stream = stack.enter_context(path.open("rb"))
+            content = SequentialContent(file, iter(partial(stream.read, HEAD_SIZE), b""))
+        yield from open_cursor(content, request, 0, file.size).read_rows(0, file.size)

@@ -137,16 +137,13 @@ def create_first_control(run: Run, author: str, time: float) -> Control:
 
 
 def get_launched_count(run: Run, fleet: Fleet, remaining_usd: float) -> int:
-    """Return how many workers of `fleet` the open round can use and `remaining_usd` can stop.
+    """Return how many workers of `fleet` `remaining_usd` can stop.
 
     An invocation cannot be withdrawn: it starts and is billed, even after the run has ended.
     """
     launch_usd = MAX_FAILED_LAUNCH_FRACTION * remaining_usd
     stoppable_count = max(1.0, launch_usd / fleet.estimate_failed_start_cost())
-    worker_count = int(min(fleet.worker_count, stoppable_count))
-    if run.get_open_round_kind() is RoundKind.STAGING and run.spec.staging_worker_count:
-        return min(worker_count, run.spec.staging_worker_count)
-    return worker_count
+    return int(min(fleet.worker_count, stoppable_count))
 
 
 async def find_latest_control(

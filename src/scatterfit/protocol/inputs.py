@@ -54,29 +54,12 @@ class StoreFileSource:
     def __init__(self, client: StoreClient, bridge: ThreadBridge) -> None:
         self._client = client
         self._bridge = bridge
+        self.downloaded_bytes = 0
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        return self._bridge.run(read_input_range(self._client, file, start, end))
+        return self._bridge.run(self._read_range(file, start, end))
 
-
-class StoreInputStorage(StoreFileSource):
-    """An `InputStorage` that also keeps the staged parts in the store, under a run's `keys`."""
-
-    def __init__(self, client: StoreClient, keys: KeyLayout, bridge: ThreadBridge) -> None:
-        super().__init__(client, bridge)
-        self._keys = keys
-
-    def read_part(self, name: str, start: int, end: int) -> Buffer:
-        client = self._client
-        location = self._keys.get_part(name)
-        return self._bridge.run(
-            wait_until_visible(
-                client, lambda: client.get(location, range(start, end)), location.key
-            )
-        )
-
-    def find_part(self, name: str) -> Buffer | None:
-        return self._bridge.run(self._client.get(self._keys.get_part(name)))
-
-    def write_part(self, name: str, data: Buffer) -> None:
-        self._bridge.run(self._client.create(self._keys.get_part(name), data))
+    async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:
+        data = await read_input_range(self._client, file, start, end)
+        self.downloaded_bytes += len(data)
+        return data

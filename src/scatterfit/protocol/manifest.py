@@ -35,7 +35,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The totals of each training round so far."""
     payload_sizes: PayloadSizes = PayloadSizes()
     staged: tuple[bytes, ...] = ()
-    """Round 0 only: what each shard's staging task returned."""
+    """Only in version 0 of a run with a `kernel_version` below 4. Its digest covers this."""
     evaluation: Evaluation | None = None
     """Only in the final manifest, the run's result."""
     original_digest: str | None = None

@@ -5,7 +5,7 @@ from itertools import accumulate
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.core.schedule import get_round_fraction
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
 from scatterfit.protocol.manifest import Commit
@@ -184,8 +184,7 @@ def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, round_index: int) 
     if get_round_kind(round_index + 1, spec.round_count) is not RoundKind.TRAINING:
         return sizes
     current, following = (
-        sum(end - start for start, end in list_shard_intervals(spec.job.training, index, 0))
-        for index in (round_index, round_index + 1)
+        get_round_fraction(spec.job.training, index) for index in (round_index, round_index + 1)
     )
     # More rows repeat more features, so a payload grows more slowly than its rows.
     growth = float(following / current) ** (0.9 if following > current else 0.5)

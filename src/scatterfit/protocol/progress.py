@@ -69,8 +69,6 @@ async def read_output_time(run: Run) -> float:
     """Return the time of the latest stored output of the open round, or minus infinity."""
     round_index = run.get_open_round_index()
     directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
-    if run.get_open_round_kind() is RoundKind.STAGING:
-        directories.append("staged")
     prefixes = (prefix for name in directories for prefix in run.keys.list_striped_prefixes(name))
     listings = await map_concurrently(run.client.list_objects, prefixes)
     return max((info.modified_time for infos in listings for info in infos), default=-math.inf)

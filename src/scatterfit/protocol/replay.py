@@ -113,7 +113,7 @@ async def is_replay_open(run: Run, replay: Replay | None) -> bool:
 
 async def plan_replay(run: Run, replay: Replay) -> Replay:
     """Return `replay`, extended backwards until the version that it starts from is not pruned."""
-    first_index = max(replay.first_round_index, 0 if run.spec.needs_staging else 1)
+    first_index = max(replay.first_round_index, 1)
     pruned_keys = {info.key for info in await run.client.list_objects(run.keys.prune_prefix)}
     while run.keys.get_prune_marker(first_index - 1).key in pruned_keys:
         first_index -= 1

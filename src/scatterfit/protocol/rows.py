@@ -1,110 +1,62 @@
 """The input rows of a run, read from the store by the data layer in threads. Imports no kernel."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Executor
-from typing import Any, NamedTuple, Protocol, TypeVar
-
-import msgspec
+from functools import cached_property
 
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import (
-    get_holdout_interval,
-    list_check_intervals,
-    list_shard_intervals,
-)
-from scatterfit.data.input_index import InputIndex, build_input_index, list_chunks, read_chunk
-from scatterfit.protocol.inputs import Inputs, StoreInputStorage
-from scatterfit.protocol.records import retry_corrupt_read
+from scatterfit.core.schedule import get_holdout_interval
+from scatterfit.data.reader import RowReader
+from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
 
-Result = TypeVar("Result")
-
-
-class Chunk(Protocol):
-    @property
-    def size(self) -> int:
-        """The number of bytes to download."""
-
-
-class _CheckChunk(NamedTuple):
-    """Training rows that the evaluation reads for the divergence guard."""
-
-    training_chunk: Chunk
-    size: int
-
 
 class StoreRowSource:
-    """The `RowSource` of a real worker."""
+    """The `RowSource` of a real worker. Its cursors are usable until `bridge` ends."""
 
     def __init__(
-        self, run: Run, inputs: Inputs, executor: Executor, has_kernels: asyncio.Event | None = None
+        self,
+        run: Run,
+        inputs: Inputs,
+        bridge: ThreadBridge,
+        executor: Executor,
+        has_kernels: asyncio.Event,
     ) -> None:
-        """Chunks are parsed only after `has_kernels`, if any, is set."""
-        self._has_kernels = has_kernels
+        """Rows are read only after `has_kernels` is set: one thread at a time may import NumPy."""
         self._run = run
         self._inputs = inputs
         self._executor = executor
-        self._input_indices: list[InputIndex] = []
+        self._has_kernels = has_kernels
+        self._files = StoreFileSource(run.client, bridge)
 
-    async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
-        def stage_datasets(storage: StoreInputStorage) -> list[bytes]:
-            from scatterfit.data.staging.shards import stage_shard
+    @property
+    def downloaded_bytes(self) -> int:
+        return self._files.downloaded_bytes
 
-            shard_count = self._run.spec.shard_count
-            lifetime_seconds = self._run.spec.job.workers.lifetime_seconds
-            return [
-                stage_shard(
-                    dataset, shard_index, shard_count, storage, lifetime_seconds, on_progress
-                )
-                for dataset in self._inputs.list_datasets()
-            ]
+    async def iterate_batches(
+        self, round_index: int, shard_index: int
+    ) -> AsyncGenerator[RowBatch, None]:
+        batches = self._read_rows(round_index, shard_index)
+        await self._has_kernels.wait()
+        loop = asyncio.get_running_loop()
+        while batch := await loop.run_in_executor(self._executor, next, batches, None):
+            yield batch
 
-        return msgspec.msgpack.encode(await self._run_in_thread(stage_datasets))
+    @cached_property
+    def _training_reader(self) -> RowReader:
+        return RowReader(self._inputs.train, self._run.spec.shard_count, self._files)
 
-    def set_staged(self, staged: Sequence[bytes]) -> None:
-        shards = [msgspec.msgpack.decode(output, type=list[bytes]) for output in staged]
-        self._input_indices = [
-            build_input_index(dataset, [shard[index] for shard in shards])
-            for index, dataset in enumerate(self._inputs.list_datasets())
-        ]
+    @cached_property
+    def _holdout_reader(self) -> RowReader | None:
+        holdout = self._inputs.holdout
+        return holdout and RowReader(holdout, self._run.spec.shard_count, self._files)
 
-    def list_chunks(self, round_index: int, shard_index: int) -> Sequence[Chunk]:
+    def _read_rows(self, round_index: int, shard_index: int) -> Iterator[RowBatch]:
         spec = self._run.spec
         if self._run.topology.get_round_kind(round_index) is RoundKind.TRAINING:
-            intervals = list_shard_intervals(spec.job.training, round_index, shard_index)
-            return [
-                chunk for part in intervals for chunk in list_chunks(self._input_indices[0], *part)
-            ]
-        chunks: list[Chunk] = [
-            _CheckChunk(chunk, chunk.size)
-            for interval in list_check_intervals(spec.job.training, shard_index)
-            for chunk in list_chunks(self._input_indices[0], *interval)
-        ]
-        if self._inputs.holdout is not None:
-            interval = get_holdout_interval(spec.shard_count, shard_index)
-            chunks += list_chunks(self._input_indices[1], *interval)
-        return chunks
-
-    async def read_chunk(self, round_index: int, chunk: Any) -> RowBatch:
-        if isinstance(chunk, _CheckChunk):
-            batch = await self.read_chunk(self._run.spec.round_count, chunk.training_chunk)
-            return batch.mark_divergence_check()
-        is_holdout = self._run.topology.get_round_kind(round_index) is RoundKind.EVALUATION
-        input_index = self._input_indices[1 if is_holdout else 0]
-        with ThreadBridge() as bridge:
-
-            def read_rows(storage: StoreInputStorage) -> RowBatch:
-                if (event := self._has_kernels) is None or event.is_set():
-                    return read_chunk(input_index, chunk, storage)
-                return read_chunk(input_index, chunk, storage, lambda: bridge.run(event.wait()))
-
-            return await retry_corrupt_read(lambda: self._run_in_thread(read_rows))
-
-    async def _run_in_thread(self, function: Callable[[StoreInputStorage], Result]) -> Result:
-        with ThreadBridge() as bridge:
-            storage = StoreInputStorage(self._run.client, self._run.keys, bridge)
-            loop = asyncio.get_running_loop()
-            return await loop.run_in_executor(self._executor, function, storage)
+            yield from self._training_reader.read_round(spec.job.training, round_index, shard_index)
+        elif reader := self._holdout_reader:
+            yield from reader.read_rows(get_holdout_interval(spec.shard_count, shard_index))

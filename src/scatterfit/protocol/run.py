@@ -156,3 +156,12 @@ async def create_run(client: StoreClient, spec: RunSpec) -> Run:
         client, lambda: read_either_copy(client, copies, RunSpec), copies.primary.key
     )
     return Run(client, stored.record, stored.checksum)
+
+
+async def commit_initial_version(run: Run, time: float) -> None:
+    """Commit version 0. It follows from the spec, so anybody may, and it has no slices."""
+    await run.commit(
+        Manifest(
+            run_id=run.spec.run_id, round_index=0, parent_digest=run.spec_digest, commit_time=time
+        )
+    )

@@ -21,9 +21,6 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     max_one_level_shard_count: int
     inputs: msgspec.Raw
     """The frozen listing of the input files, which only the row source decodes."""
-    needs_staging: bool
-    staging_worker_count: int | None = None
-    """If set, staging is long, and only this many workers run until version 0 is committed."""
 
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:

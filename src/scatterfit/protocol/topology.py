@@ -1,7 +1,7 @@
 """The task graph of a run.
 
-Round 0 stages the input and commits version 0. Rounds 1 to `round_count` train. The round after
-them evaluates the last version and commits the result.
+Round 0 is only the manifest of version 0. Rounds 1 to `round_count` train. The round after them
+evaluates the last version and commits the result.
 """
 
 from enum import StrEnum
@@ -13,7 +13,7 @@ DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
 
 
 class RoundKind(StrEnum):
-    STAGING = "staging"
+    INITIAL = "initial"
     TRAINING = "training"
     EVALUATION = "evaluation"
 
@@ -21,14 +21,13 @@ class RoundKind(StrEnum):
 def get_round_kind(round_index: int, round_count: int) -> RoundKind:
     """Return the kind of a round in a run with `round_count` training rounds."""
     if round_index == 0:
-        return RoundKind.STAGING
+        return RoundKind.INITIAL
     return RoundKind.TRAINING if round_index <= round_count else RoundKind.EVALUATION
 
 
 class Step(StrEnum):
     """The kind of a task, named after its output."""
 
-    STAGING = "staging"
     CONTRIBUTION = "contribution"
     EVALUATION = "evaluation"
     PARTIAL_SUM = "partial-sum"
@@ -38,7 +37,7 @@ class Step(StrEnum):
 
 
 _FIRST_STEPS = {
-    RoundKind.STAGING: Step.STAGING,
+    RoundKind.INITIAL: Step.MANIFEST,
     RoundKind.TRAINING: Step.CONTRIBUTION,
     RoundKind.EVALUATION: Step.EVALUATION,
 }

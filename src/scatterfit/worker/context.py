@@ -31,7 +31,6 @@ class WorkerContext:
     claim_manager: ClaimManager
     budget: MemoryBudget
     model: Model
-    source: RowSource
     prefetcher: Prefetcher
     replica: ReplicaLoader
     durations: Durations

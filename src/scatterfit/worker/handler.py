@@ -32,11 +32,13 @@ from scatterfit.worker.allocator import (
     release_previous_invocation,
     retain_freed_memory,
 )
-from scatterfit.worker.prefetch import MAX_PENDING_COUNT
 from scatterfit.worker.runtime import RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
 
 Result = TypeVar("Result")
+
+MAX_READER_COUNT = 8
+"""One thread decodes rows. Others may still be finishing the reads of abandoned tasks."""
 
 _invocation_indices = itertools.count()
 
@@ -78,7 +80,7 @@ class LambdaRuntime(LambdaLauncher):
         self._bridge = bridge
         self._serial_executor = ThreadPoolExecutor(1, THREAD_NAME_PREFIX)
         self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)
-        self._input_executor = ThreadPoolExecutor(MAX_PENDING_COUNT + 2, THREAD_NAME_PREFIX)
+        self._input_executor = ThreadPoolExecutor(MAX_READER_COUNT, THREAD_NAME_PREFIX)
         self._has_kernels = asyncio.Event()
         self._inputs: Inputs | None = None
 
@@ -106,10 +108,7 @@ class LambdaRuntime(LambdaLauncher):
 
     async def open_rows(self, run: Run) -> RowSource:
         inputs = self._decode_inputs(run)
-        if inputs.train.order.shuffles_blocks or inputs.train.shuffle_seed is not None:
-            # Only one thread at a time may import NumPy.
-            await self._has_kernels.wait()
-        return StoreRowSource(run, inputs, self._input_executor, self._has_kernels)
+        return StoreRowSource(run, inputs, self._bridge, self._input_executor, self._has_kernels)
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_executor, function)

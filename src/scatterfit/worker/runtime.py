@@ -7,7 +7,6 @@ from typing import Protocol, TypeVar
 from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.protocol.rows import Chunk
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 
@@ -17,19 +16,11 @@ Result = TypeVar("Result")
 class RowSource(Protocol):
     """The input rows of a run."""
 
-    async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
-        """Run a staging task and return its output.
+    @property
+    def downloaded_bytes(self) -> int: ...
 
-        Any thread may call `on_progress`, after it stored work that a successor will not repeat.
-        """
-
-    def set_staged(self, staged: Sequence[bytes]) -> None:
-        """Accept `Manifest.staged`. It is called before `list_chunks`."""
-
-    def list_chunks(self, round_index: int, shard_index: int) -> Sequence[Chunk]:
-        """Return the training rows of a round, or the holdout rows after the last round."""
-
-    async def read_chunk(self, round_index: int, chunk: Chunk) -> RowBatch: ...
+    def iterate_batches(self, round_index: int, shard_index: int) -> AsyncIterator[RowBatch]:
+        """Yield the training rows of a round, or the holdout rows after the last round."""
 
 
 class Runtime(WorkerLauncher, Protocol):

@@ -13,7 +13,7 @@ from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import apply_replay
-from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.run import Run, commit_initial_version, read_run
 from scatterfit.protocol.topology import RoundKind
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
@@ -57,11 +57,10 @@ class Startup:
         rows = self.scope.start(self._open_rows(run, shards, budget.prefetch_bytes))
         durations = Durations(self.invocation.durations)
         supervisor, claim_manager = await self._join_run(run, durations)
-        source, prefetcher = await rows
+        prefetcher = await rows
         replica = ReplicaLoader(self.runtime, run, model, self.scope, self.timeline)
-        if not run.is_finished() and run.get_open_round_kind() is not RoundKind.STAGING:
+        if not run.is_finished():
             replica.start_advance(run.get_open_round_index() - 1)
-            await prefetcher.load_staged_input(run)
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
         await model
         # An outage of the store says nothing about how long other workers take to start.
@@ -79,7 +78,6 @@ class Startup:
             claim_manager=claim_manager,
             budget=budget,
             model=model.result(),
-            source=source,
             prefetcher=prefetcher,
             replica=replica,
         )
@@ -102,16 +100,13 @@ class Startup:
         with self.progress.mark_busy(), self.timeline.record_span(0, "load kernels"):
             return await self.runtime.load_model(run)
 
-    async def _open_rows(
-        self, run: Run, shards: range, prefetch_bytes: int
-    ) -> tuple[RowSource, Prefetcher]:
+    async def _open_rows(self, run: Run, shards: range, prefetch_bytes: int) -> Prefetcher:
         """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
         source = await self.runtime.open_rows(run)
         self.prefetcher = Prefetcher(source, prefetch_bytes)
-        if self.invocation.is_first_launch and not run.spec.needs_staging:
-            self.prefetcher.set_staged_input(())
+        if self.invocation.is_first_launch:
             self.prefetcher.set_plan([RowKey(1, shard) for shard in shards])
-        return source, self.prefetcher
+        return self.prefetcher
 
     async def _join_run(self, run: Run, durations: Durations) -> tuple[Supervisor, ClaimManager]:
         """Claim the worker index if it is free, and start the tasks that keep the run live."""
@@ -121,6 +116,8 @@ class Startup:
             commit_search = scope.start(run.find_latest_commit())
             control = await find_latest_control(run, min_epoch=invocation.launch_epoch)
             await commit_search
+        if run.latest is None:  # The submitter was interrupted.
+            await commit_initial_version(run, runtime.get_wall_time())
         if run.is_finished():
             if invocation.worker_index == 0:
                 await conclude_run(run, control, runtime.launcher_id, runtime.get_wall_time())

@@ -95,7 +95,7 @@ class _Worker:
             exit_reason=exit_reason,
             error=error,
             usage=self._account.get_usage(),
-            input_bytes=prefetcher.input_bytes if prefetcher else 0,
+            input_bytes=prefetcher.source.downloaded_bytes if prefetcher else 0,
             first_row_seconds=first_row_time and first_row_time - self._timeline.start_time,
             peak_memory_mb=self._runtime.get_peak_memory_mb(),
             spans=self._timeline.spans,

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import feather, orc
 
-from scatterfit.data.inspection.other_formats import check_format
+from scatterfit.data.text.other_formats import check_format
 from scatterfit.errors import InvalidInputError
 from tests.data.formats import encode_csv, encode_json_lines, generate_rows
 from tests.data.helpers import MemoryStorage

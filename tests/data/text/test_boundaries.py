@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.inspection.detection import detect_schema
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.stream import StreamParser
 from scatterfit.data.text.ranges import read_text_range
 from tests.data import formats

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.inspection.detection import detect_schema
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.text.ranges import read_text_range
 from scatterfit.errors import InvalidInputError

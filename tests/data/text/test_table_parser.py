@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.inspection.detection import detect_schema
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.malformed_rows import MalformedRowError
 from scatterfit.data.text.parser import TextParser
 from scatterfit.data.text.table_parser import TableParser

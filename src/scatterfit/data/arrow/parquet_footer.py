@@ -13,7 +13,6 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.arrow.selection import ColumnSelector, FieldPath
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.files.rereading import cache_invalidators
 from scatterfit.errors import InvalidInputError
 
 MAX_FOOTER_SIZE = 32 << 20
@@ -49,7 +48,6 @@ class Leaf(NamedTuple):
 
 
 _footers: dict[InputFile, Footer] = {}
-cache_invalidators.append(_footers.clear)
 
 
 def read_footer(reader: FileReader) -> Footer:
@@ -134,8 +132,7 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
 
 def _decode_footer(reader: FileReader) -> Footer:
     file = reader.file
-    tail_reader = FileReader(file, reader)
-    tail_reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
+    tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
     trailer = bytes(tail_reader.read_range(max(0, file.size - 8), file.size))
     size = int.from_bytes(trailer[:4], "little")
     if trailer[4:] == b"PARE":

@@ -1,41 +1,67 @@
 """Concurrent reads of input files, which hide the latency of a request."""
 
-import io
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TYPE_CHECKING, TypeVar
+from functools import partial
+from typing import Generic, TypeVar
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
 
-if TYPE_CHECKING:
-    from _typeshed import WriteableBuffer
-
-READ_SIZE = 8 << 20
-READ_AHEAD_COUNT = 3
-CONCURRENCY = 64
+CONCURRENCY = 32
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+
+class ReadAhead(Generic[Result]):
+    """A queue of calls that run in threads before their results are taken, in order.
+
+    A call starts while the untaken ones before it have less than `max_size` bytes in total.
+    """
+
+    def __init__(self, max_size: float, max_count: int = CONCURRENCY) -> None:
+        self._free_size = max_size
+        self._max_count = max_count
+        self._executor = ThreadPoolExecutor(max_count)
+        self._waiting: deque[tuple[float, Callable[[], Result]]] = deque()
+        self._started: deque[tuple[float, Future[Result]]] = deque()
+
+    def __len__(self) -> int:
+        return len(self._waiting) + len(self._started)
+
+    def add_call(self, size: float, function: Callable[[], Result]) -> None:
+        """Append a call whose result takes `size` bytes."""
+        self._waiting.append((size, function))
+        self._start_calls()
+
+    def take_result(self) -> Result:
+        """Remove the first call, and return its result or raise its exception."""
+        if not self._started:
+            return self._waiting.popleft()[1]()
+        size, future = self._started.popleft()
+        self._free_size += size
+        self._start_calls()
+        return future.result()
+
+    def _start_calls(self) -> None:
+        while self._waiting and self._free_size > 0 and len(self._started) < self._max_count:
+            size, function = self._waiting.popleft()
+            self._free_size -= size
+            self._started.append((size, self._executor.submit(function)))
 
 
 def map_ahead(
     function: Callable[[Item], Result], items: Iterable[Item], concurrency: int = CONCURRENCY
 ) -> Iterator[Result]:
     """Yield `function(item)` in order, computing up to `concurrency` results ahead in threads."""
-    executor = ThreadPoolExecutor(concurrency)
-    pending: deque[Future[Result]] = deque()
-    try:
-        for item in items:
-            pending.append(executor.submit(function, item))
-            if len(pending) == concurrency:
-                yield pending.popleft().result()
-        while pending:
-            yield pending.popleft().result()
-    finally:
-        executor.shutdown(wait=False, cancel_futures=True)
+    calls = ReadAhead[Result](max_size=1, max_count=concurrency)
+    for item in items:
+        calls.add_call(0, partial(function, item))
+    while calls:
+        yield calls.take_result()
 
 
 class FileReader:
@@ -47,10 +73,16 @@ class FileReader:
         self._starts: list[int] = []
         self._buffers: list[Buffer] = []
 
-    def prefetch_ranges(self, ranges: Sequence[range]) -> None:
-        """Hold exactly these ascending, non-empty ranges in memory."""
-        self._buffers = list(self._read_ranges(ranges, CONCURRENCY))
-        self._starts = [byte_range.start for byte_range in ranges]
+    def prefetch_ranges(self, ranges: Sequence[range]) -> "FileReader":
+        """Return a reader that also holds these ascending, non-empty ranges in memory."""
+
+        def read_one(byte_range: range) -> Buffer:
+            return self.read_range(byte_range.start, byte_range.stop)
+
+        reader = FileReader(self.file, self)
+        reader._buffers = list((map_ahead if len(ranges) > 1 else map)(read_one, ranges))
+        reader._starts = [byte_range.start for byte_range in ranges]
+        return reader
 
     def read_range(self, start: int, end: int) -> Buffer:
         """Return the bytes `start` to `end`, or as many of them as the file has."""
@@ -65,44 +97,3 @@ class FileReader:
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         """Act as the `FileSource` of this one file."""
         return self.read_range(start, end)
-
-    def open_stream(self, start: int = 0) -> "io.BufferedReader[_BufferStream]":
-        """Return a stream from offset `start` to the end of the file, which reads ahead."""
-        offsets = range(start, self.file.size, READ_SIZE)
-        ranges = [range(offset, offset + READ_SIZE) for offset in offsets]
-        return io.BufferedReader(_BufferStream(self._read_ranges(ranges, READ_AHEAD_COUNT)))
-
-    def _read_ranges(self, ranges: Sequence[range], concurrency: int) -> Iterator[Buffer]:
-        def read_one(byte_range: range) -> Buffer:
-            return self.read_range(byte_range.start, byte_range.stop)
-
-        return (
-            map_ahead(read_one, ranges, concurrency) if len(ranges) > 1 else map(read_one, ranges)
-        )
-
-
-def create_reader(file: InputFile, storage: FileSource, max_prefetch_size: int) -> FileReader:
-    """Return a reader that holds the whole file if it has at most `max_prefetch_size` bytes."""
-    reader = FileReader(file, storage)
-    if 0 < file.size <= max_prefetch_size:
-        reader.prefetch_ranges([range(file.size)])
-    return reader
-
-
-class _BufferStream(io.RawIOBase):
-    """The concatenation of non-empty buffers."""
-
-    def __init__(self, buffers: Iterator[Buffer]) -> None:
-        self._buffers = buffers
-        self._remainder = memoryview(b"")
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: "WriteableBuffer") -> int:
-        source = self._remainder or memoryview(next(self._buffers, b""))
-        view = memoryview(buffer)
-        size = min(len(view), len(source))
-        view[:size] = source[:size]
-        self._remainder = source[size:]
-        return size

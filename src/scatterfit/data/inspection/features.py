@@ -1,42 +1,51 @@
 """Resolves the feature spec from the rows that inspection reads anyway."""
 
-from collections.abc import Callable
-
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
+from scatterfit.core.rows import RowOptions
 from scatterfit.data.features.bin_choice import choose_bins
-from scatterfit.data.features.columns import ExpressionError, ListColumnError
+from scatterfit.data.features.columns import (
+    ExpressionError,
+    ListColumnError,
+    get_columns,
+    get_features,
+)
 from scatterfit.data.features.resolution import create_feature_spec
-from scatterfit.data.inspection.counts import Counts, Inspection
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.inspection.sampling import RowSample, Sampler
 from scatterfit.data.schema import list_job_steps
-
-InspectionFactory = Callable[[DataConfig], Inspection]
 
 
 def inspect_features(
-    create_inspection: InspectionFactory, config: DataConfig, base: DataConfig | None
-) -> tuple[Inspection, Counts]:
-    """Return an inspection that has read its first samples, and whose `config` has `features`."""
+    sampler: Sampler, config: DataConfig, options: RowOptions, base: DataConfig | None
+) -> tuple[DataConfig, list[RowSample]]:
+    """Return `config` with `features`, and the samples as those hash them."""
     if config.features is not None:
-        inspection = create_inspection(config)
-        return inspection, inspection.count_rows()
-    inspection, counts, numeric_values = _sample_with_lists(create_inspection, config, base)
-    provisional = inspection.columns.features
-    features = choose_bins(provisional, numeric_values)
-    inspection.replace_features(features)
+        return config, _read_samples(sampler, config, options)
+    numeric_options = replace(options, has_numeric_values=True)
+    config, samples = _sample_with_lists(sampler, config, numeric_options, base)
+    provisional = get_features(config)
+    arrays = [s.rows.numeric_values for s in samples if s.rows.numeric_values is not None]
+    empty = np.empty((0, config.get_field_counts()[0]), np.float32)
+    features = choose_bins(provisional, np.concatenate([empty, *arrays]))
+    config = replace(config, features=features)
     if _list_boundaries(features) != _list_boundaries(provisional):
-        counts = inspection.count_rows()  # The sampled hashes are compared with the holdout's.
-    return inspection, counts
+        samples = _read_samples(sampler, config, options)
+    return config, samples
+
+
+def _read_samples(sampler: Sampler, config: DataConfig, options: RowOptions) -> list[RowSample]:
+    columns = get_columns(config, options)._replace(has_segment_names=True)
+    return sampler.read_samples(RowRequest(config, columns))
 
 
 def _sample_with_lists(
-    create_inspection: InspectionFactory, config: DataConfig, base: DataConfig | None
-) -> tuple[Inspection, Counts, NDArray[np.float32]]:
-    """Return an inspection, its counts, and the numeric values of the rows that it has read.
+    sampler: Sampler, config: DataConfig, options: RowOptions, base: DataConfig | None
+) -> tuple[DataConfig, list[RowSample]]:
+    """Return `config` with provisional features, and the samples.
 
     Only decoding tells the type of a JSON or a derived column. So every field starts with one
     value per row, and inspection starts again whenever it finds lists in more columns. Likewise,
@@ -48,8 +57,8 @@ def _sample_with_lists(
     while True:
         features = replace(create_feature_spec(config, base, list_names), column_types=column_types)
         try:
-            inspection = create_inspection(replace(config, features=features))
-            return inspection, *inspection.sample_numeric_values()
+            provisional = replace(config, features=features)
+            return provisional, _read_samples(sampler, provisional, options)
         except ListColumnError as error:
             if list_names.issuperset(error.column_names):
                 raise

@@ -2,7 +2,7 @@
 
 The agreement of two sets of rows in a field is the probability that a row of each has the same
 value. Drift lowers it gradually with distance. Sorting makes it fall abruptly. All figures derive
-from integer counts, so every machine reaches the same verdict. See journal/input-order.md.
+from integer counts, so every machine reaches the same result. See journal/input-order.md.
 """
 
 from collections.abc import Sequence
@@ -10,24 +10,23 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.inspection.samples import RUN_ROW_COUNT, Run
+from scatterfit.data.inspection.row_blocks import BLOCK_ROW_COUNT, RowBlock
 
 Mask = NDArray[np.bool_]
 
 MAX_LABEL_CHANGE_RATIO = 0.5
 """Labels are sorted if they change less often than this fraction of what random order gives."""
 MIN_EXPECTED_CHANGE_COUNT = 8
-MIN_STREAK_LENGTH = RUN_ROW_COUNT
+MIN_STREAK_LENGTH = BLOCK_ROW_COUNT
 """A click rate that only drifts does not give this many consecutive rows of the rarer label."""
 MIN_GAP_FRACTION = 1 / 20
-"""Of the sampled rows, which is a little less than one of the first samples of a large input."""
+"""Of the sampled rows."""
 MIN_EXPECTED_GAP_COUNT = 20
 """The rows of the rarer label that a gap would have at the average rate."""
-LAG = RUN_ROW_COUNT // 2
+LAG = BLOCK_ROW_COUNT // 2
 """Rows this far apart count as neighbors. Most requests and sessions have fewer rows."""
 NEAR_DISTANCE = 1 / 8
 FAR_DISTANCE = 1 / 2
-LAST_FRACTION = 1 / 32
 MIN_SORT_KEY_KAPPA = 0.75
 """The fraction of the disagreement between distant rows that is absent between neighbors."""
 MIN_ABRUPTNESS = 0.8
@@ -63,21 +62,17 @@ def has_label_gap(labels: NDArray[np.float32]) -> bool:
 
 
 class Agreements:
-    """The agreement of each pair of runs in each field. A `Mask` selects pairs or fields."""
+    """The agreement of each pair of blocks in each field. A `Mask` selects pairs or fields."""
 
-    def __init__(self, runs: Sequence[Run], compares_adjacent_rows: bool = False) -> None:
+    def __init__(self, blocks: Sequence[RowBlock], compares_adjacent_rows: bool = False) -> None:
         """Neighbors are `LAG` rows apart. `compares_adjacent_rows` also finds short groups."""
-        self._hashes = np.stack([run.hashes for run in runs])
+        self._hashes = np.stack([block.hashes for block in blocks])
         if compares_adjacent_rows:
             self._hashes = np.concatenate([self._hashes[:, ::2], self._hashes[:, 1::2]], axis=1)
         self._counts = _count_matches(self._hashes, self._hashes)
-        self._positions = np.array([run.position for run in runs])
+        self._positions = np.array([block.position for block in blocks])
         self._distances = abs(self._positions[:, None] - self._positions)
         self.distinct_pairs: Mask = self._distances > 0
-
-    def find_constant_fields(self) -> Mask:
-        """Return the fields that have one value in all runs."""
-        return np.asarray((self._hashes == self._hashes[0, 0]).all(axis=(0, 1)))
 
     def find_clustered_fields(self, pairs: Mask) -> Mask:
         """Return the fields in which neighbors agree far more than `pairs` do.
@@ -100,28 +95,11 @@ class Agreements:
         return np.asarray(far * 2 > self.compute_mean(self.distinct_pairs))
 
     def count_occurrences(self, field_index: int, pairs: Mask) -> float:
-        """Return the median number of separate blocks in which a run's values occur in `pairs`."""
+        """Return the median number of separate ranges in which a block's values occur in `pairs`."""
         counts = self._counts[:, :, field_index]
         is_match = pairs & (counts > np.diagonal(counts)[:, None] / 4)
-        is_block_start = np.diff(is_match.astype(np.int8), prepend=0) == 1
-        return float(np.median(is_block_start.sum(axis=1)))
-
-    def find_recent_fields(self, holdout: Sequence[Run]) -> Mask:
-        """Return the fields in which `holdout` continues the input, instead of sampling it.
-
-        Its values are closer to the last runs than to all runs, in Euclidean distance between
-        distributions, or they hardly occur in the input.
-        """
-        counts = _count_matches(np.stack([run.hashes for run in holdout]), self._hashes)
-        is_last = self._positions >= self._positions.max() - LAST_FRACTION
-        with_last = counts[:, is_last].mean(axis=(0, 1)) / LAG
-        with_all = counts.mean(axis=(0, 1)) / LAG
-        within_last = self.compute_mean(is_last[:, None] & is_last)
-        within_all = self.compute_mean(self.distinct_pairs)
-        is_closer = within_last - 2 * with_last < within_all - 2 * with_all
-        is_measurable = (self._counts[self.distinct_pairs] > 0).sum(axis=0) >= 2 * MIN_PAIR_COUNT
-        is_new = is_measurable & (with_all * 4 <= within_all)
-        return np.asarray(is_closer | is_new)
+        is_range_start = np.diff(is_match.astype(np.int8), prepend=0) == 1
+        return float(np.median(is_range_start.sum(axis=1)))
 
     def compute_mean(self, pairs: Mask) -> NDArray[np.float64]:
         """Return the agreement of `pairs` in each field, or zeros if there is no pair."""
@@ -138,7 +116,7 @@ class Agreements:
         return np.asarray(other_counts / np.maximum(expected_counts, 1))
 
     def _compare(self, pairs: Mask) -> tuple[NDArray[np.float64], NDArray[np.float64], Mask]:
-        """Return the agreement within the runs of `pairs`, across them, and where they differ."""
+        """Return the agreement within the blocks of `pairs`, across them, and where they differ."""
         weights = pairs.sum(axis=1)
         pair_count = int(weights.sum())
         local = np.diagonal(self._counts).astype(np.int64) @ weights / (LAG * max(pair_count, 1))
@@ -161,5 +139,5 @@ def _find_longest_streak(mask: Mask) -> int:
 
 
 def _count_matches(first: NDArray[np.uint32], second: NDArray[np.uint32]) -> NDArray[np.uint8]:
-    """Compare the first half of each run with the second half of each other one, row by row."""
-    return np.stack([(run[:LAG] == second[:, LAG:]).sum(axis=1, dtype=np.uint8) for run in first])
+    """Compare the first half of each block with the second half of each other one, row by row."""
+    return np.stack([(block[:LAG] == second[:, LAG:]).sum(axis=1, dtype=np.uint8) for block in first])

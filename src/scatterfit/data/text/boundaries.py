@@ -8,8 +8,12 @@ one. If the set has one element, that is where a sequential parser would be.
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.schema import MAX_ROW_SIZE
+from scatterfit.core.buffers import Buffer
+from scatterfit.data.files.content import OVERLAP_SIZE
+from scatterfit.data.files.reading import FileReader
+from scatterfit.data.schema import MAX_ROW_SIZE, Schema
 from scatterfit.data.text.field_kernels import Workspace, get_separators
+from scatterfit.data.text.parser import TERMINATOR, create_tokenizer, view_bytes
 from scatterfit.data.text.text_kernels import (
     PADDING_SIZE,
     ROW_TOO_LONG,
@@ -18,10 +22,41 @@ from scatterfit.data.text.text_kernels import (
     get_address,
     split_row,
 )
+from scatterfit.errors import InvalidInputError
 from scatterfit.kernels.decorators import kernel
 
 AMBIGUOUS = -1
+LOOKBEHIND_SIZE = 2 * MAX_ROW_SIZE + 2
+MAX_LOOKBEHIND_SIZE = 128 << 20
+
+_ROW_OVERLAP_SIZE = MAX_ROW_SIZE + PADDING_SIZE + 1
 _LINE_FEED = ord("\n")
+
+
+def locate_quoted_row(
+    reader: FileReader, schema: Schema, start: int, end: int
+) -> tuple[int, Buffer]:
+    """Return the offset of the first row at or after `start`, and the text from there past `end`.
+
+    This is one read, unless the quotes before `start` are ambiguous.
+    """
+    tokenizer = create_tokenizer(schema)
+    read_end = max(end + OVERLAP_SIZE, start + _ROW_OVERLAP_SIZE)
+    lookbehind_size = LOOKBEHIND_SIZE
+    while lookbehind_size <= MAX_LOOKBEHIND_SIZE:
+        read_start = max(start - lookbehind_size, schema.header_size)
+        text = memoryview(reader.read_range(read_start, read_end))
+        offset = start - read_start
+        window = view_bytes(b"".join((text[: offset + _ROW_OVERLAP_SIZE], TERMINATOR)))
+        is_row_start = read_start == schema.header_size
+        first = find_row_start(window, offset, is_row_start, tokenizer.dialect, tokenizer.workspace)
+        if first != AMBIGUOUS:
+            return read_start + first, text[first:]
+        lookbehind_size *= 8
+    raise InvalidInputError(
+        f"{reader.file.name}: the quotes before byte offset {start} do not determine where a row "
+        "starts; compress the file, so that it is read sequentially"
+    )
 
 
 @kernel

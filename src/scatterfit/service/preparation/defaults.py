@@ -30,7 +30,7 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
     These never depend on `[workers]`, the holdout, the platform or this machine.
     """
     shard_count = job.training.shard_count or choose_shard_count(
-        job, train.summary, train.needs_staging
+        job, train.summary, train.layout
     )
     training = replace(job.training, shard_count=shard_count)
     model, training = resolve_model(job.model, training, train.summary)
@@ -46,21 +46,17 @@ def log_unused_workers(worker_count: int | None, shard_count: int) -> None:
         )
 
 
-async def resolve_job(
+def resolve_job(
     job: Job, inputs: Inputs, client: StoreClient | None, environment: Environment
 ) -> tuple[PlannedJob, InputProfile]:
-    """Return `job` with no open setting, and the description of its input after a sample."""
+    """Return `job` with no open setting, and the description of its input."""
     job = resolve_computation(job, inputs.train)
     log_unused_workers(job.workers.count, job.training.shard_count)
-    with ThreadBridge() as bridge:
-        storage = ClientStorage(client, bridge)
-        measure = partial(measure_skew, inputs.train)
-        skew = await asyncio.to_thread(retry_damaged_reads, measure, storage, may_skip_rows=False)
 
     def needs_confirmation(file: InputFile) -> bool:
         if client is None or not file.bucket:
             return environment.confirms_local_files
         return client.store.needs_confirmation(file.bucket)
 
-    profile = profile_inputs(inputs, skew, needs_confirmation)
+    profile = profile_inputs(inputs, needs_confirmation)
     return choose_workers(job, profile, environment), profile

@@ -17,13 +17,10 @@ from scatterfit.protocol.control import append_control, create_control, create_f
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Manifest
-from scatterfit.protocol.run import Run, create_run
+from scatterfit.protocol.run import Run, commit_initial_version, create_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
-
-LONG_STAGING_BYTES = 200 << 20
-"""Staging a file of this size takes longer than starting the other workers afterwards."""
 
 
 def create_run_id(job: PlannedJob) -> str:
@@ -31,10 +28,6 @@ def create_run_id(job: PlannedJob) -> str:
 
 
 def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str, ...]) -> RunSpec:
-    staged_sizes = [
-        unit.size for dataset in inputs.list_datasets() for unit in dataset.list_staging_units()
-    ]
-    is_staging_long = max(staged_sizes, default=0) > LONG_STAGING_BYTES
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
@@ -46,10 +39,6 @@ def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
-        needs_staging=bool(staged_sizes),
-        staging_worker_count=-(-sum(staged_sizes) // max(staged_sizes))
-        if is_staging_long
-        else None,
     )
 
 
@@ -70,7 +59,6 @@ async def store_run(client: StoreClient, spec: RunSpec) -> Run:
 async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
     """Write the first records. Of several callers, the author of epoch 0 starts the workers."""
     client = run.client
-    spec = run.spec
     keys = run.keys
     now = launcher.get_wall_time()
     control = create_first_control(run, launcher.launcher_id, now)
@@ -79,12 +67,8 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
         create_control(run, control),
         client.create(keys.index_marker, b""),
         client.create(keys.get_active_marker(0), b""),
+        commit_initial_version(run, now),
     ]
-    if not spec.needs_staging:
-        manifest = Manifest(
-            run_id=spec.run_id, round_index=0, parent_digest=run.spec_digest, commit_time=now
-        )
-        writes.append(run.commit(manifest))
     stored_control = (await gather(writes))[0]
     if stored_control != control:
         return

@@ -13,64 +13,33 @@ from scatterfit.data.comparison_config import combine_configs, get_feature_keys
 from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
-from scatterfit.protocol.inputs import Inputs, StoreInputStorage
+from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.replicas import create_run_model
 
-MAX_SAMPLE_BYTES = 256 << 20
-"""About a million Criteo rows. A larger holdout is sampled in evenly spaced chunks."""
-READ_THREAD_COUNT = 4
-
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     """Score each model with its own features. Raises if the holdout cannot supply them."""
-    if _has_same_features(candidate.spec.job, incumbent.spec.job):
-        candidate_rows = incumbent_rows = await _read_holdout_sample(candidate)
-    else:
-        candidate_rows, incumbent_rows = await _parse_holdout_twice(candidate, incumbent.spec.job)
+    holdout = msgspec.json.decode(candidate.spec.inputs, type=Inputs).holdout
+    assert holdout is not None
+    feature_sets = [(holdout.config, holdout.options)]
+    other_job = incumbent.spec.job
+    if not _has_same_features(candidate.spec.job, other_job):
+        config = combine_configs(holdout.config, other_job.data)
+        feature_sets.append((config, get_row_options(other_job.model)))
+    with ThreadBridge() as bridge:
+        source = StoreFileSource(candidate.client, bridge)
+        samples = await asyncio.to_thread(sample_same_rows, holdout, feature_sets, source)
     return Comparison(
-        await _evaluate_run(candidate, candidate_rows),
-        await _evaluate_run(incumbent, incumbent_rows),
+        await _evaluate_run(candidate, samples[0]), await _evaluate_run(incumbent, samples[-1])
     )
 
 
 def _has_same_features(job: Job, other: Job) -> bool:
     has_same_options = get_row_options(job.model) == get_row_options(other.model)
     return has_same_options and get_feature_keys(job.data) == get_feature_keys(other.data)
-
-
-async def _parse_holdout_twice(run: Run, other_job: Job) -> list[list[RowBatch]]:
-    """Return the same rows with the features of `run`, and with those of `other_job`."""
-    holdout = msgspec.json.decode(run.spec.inputs, type=Inputs).holdout
-    assert holdout is not None
-    feature_sets = [
-        (holdout.config, holdout.options),
-        (combine_configs(holdout.config, other_job.data), get_row_options(other_job.model)),
-    ]
-    with ThreadBridge() as bridge:
-        storage = StoreInputStorage(run.client, run.keys, bridge)
-        return await asyncio.to_thread(sample_same_rows, holdout, feature_sets, storage)
-
-
-async def _read_holdout_sample(run: Run) -> list[RowBatch]:
-    """Read rows as the workers did. Staged parts hold the features of `run` alone."""
-    round_index = run.topology.result_round_index
-    with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
-        source = StoreRowSource(run, msgspec.json.decode(run.spec.inputs, type=Inputs), executor)
-        source.set_staged((await run.get_commit(0)).manifest.staged)
-        chunks = [
-            chunk
-            for shard_index in run.topology.shards
-            for chunk in source.list_chunks(round_index, shard_index)
-        ]
-        stride = 1 + sum(chunk.size for chunk in chunks) // MAX_SAMPLE_BYTES
-        batches = await map_concurrently(
-            lambda chunk: source.read_chunk(round_index, chunk), chunks[::stride], READ_THREAD_COUNT
-        )
-    # The divergence check reads the candidate's training rows, which the incumbent need not fit.
-    return [batch for batch in batches if not batch.is_divergence_check]
 
 
 async def _evaluate_run(run: Run, batches: list[RowBatch]) -> Metrics:

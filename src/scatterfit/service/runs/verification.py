@@ -45,7 +45,7 @@ async def verify_run(run: Run) -> Verification:
         try:
             commit = await _read_commit(run, round_index, result.problems)
             result.manifest_count += 1
-            if parent is not None or kind is RoundKind.STAGING:
+            if parent is not None or kind is RoundKind.INITIAL:
                 _check_manifest(run, round_index, parent, commit.manifest)
             if parent is not None and kind is RoundKind.TRAINING:
                 problems = await verify_version(run, Version(run, parent, commit))

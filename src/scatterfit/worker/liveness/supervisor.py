@@ -84,14 +84,6 @@ class Supervisor:
             view = await read_replay_view(self._run, replay)
             await self._relaunch(view, reason, replay=replay, generation=generation)
 
-    async def expand_fleet(self) -> None:
-        """Replace the workers of a long staging pass by the whole fleet."""
-        launch_kind = self._run.topology.get_round_kind(self.control.launch_round_index)
-        if launch_kind is not RoundKind.STAGING or not self._run.spec.staging_worker_count:
-            return  # Only the cost limit can have reduced `launched_count`.
-        while self.control.launched_count < self.control.fleet.worker_count:
-            await self._relaunch(self._run, "staging is complete")
-
     async def record_stalls(self) -> None:
         """End the run as stalled once the store shows no progress for the stall timeout."""
         # The store's times are rounded down to seconds.

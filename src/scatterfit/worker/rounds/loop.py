@@ -12,12 +12,10 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted, RoundInterrupted, RunComplete
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.round import Round
-from scatterfit.worker.rounds.staging import StagingRound
 from scatterfit.worker.rounds.training import TrainingRound
 
 MAX_GENERATIONS_PER_ROUND = 8
 ROUND_CLASSES: dict[RoundKind, type[Round]] = {
-    RoundKind.STAGING: StagingRound,
     RoundKind.TRAINING: TrainingRound,
     RoundKind.EVALUATION: EvaluationRound,
 }
@@ -30,9 +28,6 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
     corruption_counts: Counter[int] = Counter()
     while await _has_open_round(worker):
         worker.claim_manager.release_superseded()
-        if run.get_open_round_kind() is not RoundKind.STAGING:
-            await worker.supervisor.expand_fleet()
-            await worker.prefetcher.load_staged_input(run)
         worker.progress.reset_idle_time()
         current = ROUND_CLASSES[run.get_open_round_kind()](worker)
         try:

@@ -61,8 +61,6 @@ class ShardScheduler:
         worker = self._worker
         claim_manager = worker.claim_manager
         round_index = self._round_index
-        if self._topology.get_round_kind(round_index) is RoundKind.STAGING:
-            return  # The locations of the rows are known only from this round's manifest.
         own_index = claim_manager.own_index
         indices = claim_manager.list_current_indices() if claim_manager.has_joined else [own_index]
         last_index = min(round_index + PREFETCHED_ROUND_COUNT, self._topology.result_round_index)

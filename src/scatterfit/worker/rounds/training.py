@@ -101,7 +101,7 @@ class TrainingRound(Round):
     async def _take_parent_state(self, slice_index: int) -> SliceState | None:
         """Remove the state from the cache, which must never hold a half-merged one."""
         parent = self._parent
-        if parent is None or self._topology.get_round_kind(parent.round_index) is RoundKind.STAGING:
+        if parent is None or parent.round_index == 0:
             return None  # The model creates the slices of version 0.
         digest, state = self._worker.slice_states.pop(slice_index, (None, None))
         if digest == parent.slice_digests[slice_index]:

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.data.files.compression import decompress_prefix, detect_compression, iterate_blocks
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.headers import (
+from scatterfit.data.text.headers import (
     Header,
     apply_column_names,
     select_header,
     split_first_row,
 )
-from scatterfit.data.inspection.other_formats import check_format
+from scatterfit.data.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     HEADER_READ_SIZE,

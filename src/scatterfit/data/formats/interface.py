@@ -1,0 +1,72 @@
+"""What a format provides, and the list of formats. Imports no kernel."""
+
+import re
+from collections.abc import Iterator
+from importlib import import_module
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.files.content import Content
+
+FORMATS = {
+    # Text can start with PAR1 or PARE too, but not followed by a page header or a binary length.
+    "scatterfit.data.formats.parquet": re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]"),
+    "scatterfit.data.formats.text": re.compile(b""),
+}
+"""Each format's module, and the pattern of its first bytes. The first match applies. A module has
+an `open_cursor` with the signature of the one here, and is imported only if a file needs it."""
+
+_SIGNATURE_SIZE = 64
+
+
+class Layout(msgspec.Struct, frozen=True, kw_only=True):
+    """How a file stores its rows. These are estimates, which the plan and the planner use."""
+
+    format: str = "criteo"
+    row_size: float = 256
+    """The stored bytes per row, before the filter."""
+    unit_size: int = 0
+    """The stored bytes that can be decoded only from their start: a compressed file or a row
+    group. 0 if reading can start anywhere."""
+    read_fraction: float = 1
+    """The share of the stored bytes that has the job's columns."""
+    expansion: float = 1
+    """The uncompressed bytes per stored byte of a file that is compressed as a whole."""
+
+
+class RowRequest(NamedTuple):
+    """What to decode from a file."""
+
+    config: DataConfig
+    columns: Columns
+    expansion: float = 1
+    """Maps the offsets of a compressed file to its text. Equal for all ranges of a file."""
+    is_prediction: bool = False
+    """Whether the rows need no label and pass no filter."""
+
+
+class Cursor(Protocol):
+    """Reads ascending ranges of one file, as `FileRange` defines them. One thread at a time."""
+
+    def prefetch_until(self, end: int) -> None:
+        """Start downloading, in bounded memory, the rows before offset `end`."""
+
+    def read_rows(self, start: int, end: int) -> Iterator[RowBatch]:
+        """Yield the rows of a range. Batches may be empty, and their sizes are arbitrary."""
+
+    def describe_layout(self) -> Layout:
+        """Return the file's layout. Call this before `read_rows`."""
+
+
+def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
+    """Return a cursor at offset `start`, which has begun to download the rows before `end`.
+
+    Raises `InvalidInputError` if the file lacks a column or has an unsupported format.
+    """
+    head = content.read_head(_SIGNATURE_SIZE)
+    module_name = next(name for name, signature in FORMATS.items() if signature.match(head))
+    cursor: Cursor = import_module(module_name).open_cursor(content, request, start, end)
+    return cursor

@@ -1,0 +1,202 @@
+"""Parquet. Only the job's columns are downloaded, and offsets map linearly to row indices."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import accumulate
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.parquet_decoding import decode_row_groups
+from scatterfit.data.arrow.parquet_footer import (
+    count_row_group_rows,
+    locate_leaves,
+    read_footer,
+    translate_parquet_errors,
+)
+from scatterfit.data.arrow.tables import TableConverter
+from scatterfit.data.files.content import READ_SIZE, Content, PlainContent, SequentialContent
+from scatterfit.data.files.reading import FileReader, ReadAhead
+from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.errors import InvalidInputError
+
+MAX_SPAN_SIZE = 64 << 20
+"""A row group with more bytes in the job's columns is streamed page by page."""
+MAX_GAP_SIZE = 256 << 10
+"""Unneeded bytes between two columns are downloaded if that saves a request."""
+MAX_IN_MEMORY_SIZE = 512 << 20
+
+_MIN_BUFFER_SIZE = 64 << 10
+
+
+class _Span(NamedTuple):
+    """Row groups that are downloaded together."""
+
+    group_indices: list[int]
+    reader: FileReader
+    buffer_size: int
+    """The bytes that are read of each column at a time, or 0 if `reader` holds them all."""
+
+
+class ParquetCursor:
+    """A `Cursor` whose positions are row indices."""
+
+    def __init__(self, content: Content, request: RowRequest, start: int, end: int) -> None:
+        config = request.config
+        name = content.name
+        if config.format not in (None, "parquet") and not request.is_prediction:
+            raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
+        self._name = name
+        self._is_in_memory = not isinstance(content, PlainContent)
+        if isinstance(content, PlainContent):
+            self._reader = content.reader
+            self._size = content.reader.file.size
+        else:
+            self._reader = _load_into_memory(content)
+            self._size = content.file.size
+        with translate_parquet_errors(name):
+            self._footer = read_footer(self._reader)
+            self._converter = TableConverter(
+                self._footer.schema.names, name, config, request.columns, not request.is_prediction
+            )
+            self._leaves = locate_leaves(self._reader, self._footer, self._converter.selector)
+            self._offsets = [0, *accumulate(count_row_group_rows(self._footer, self._leaves))]
+        self._allowed_skip_count = config.max_skipped_row_count
+        self._scheduled_count = bisect_right(self._offsets, self._locate_row(start)) - 1
+        """The row groups that have been skipped or added to `_spans`."""
+        self._row_index = self._offsets[self._scheduled_count]
+        """That of the first row of `_batch`."""
+        self._batch = pa.record_batch({})
+        self._batches: Iterator[pa.RecordBatch] = iter(())
+        self._span_end = self._row_index
+        self._spans = ReadAhead[_Span](READ_SIZE + 1)
+        if self._locate_row(start) < self._locate_row(end):
+            self.prefetch_until(end)
+
+    def prefetch_until(self, end: int) -> None:
+        """See `Cursor`."""
+        group_count = bisect_left(self._offsets, self._locate_row(end))
+        indices: list[int] = []
+        size = 0
+        for index in range(self._scheduled_count, group_count):
+            if self._offsets[index] < self._offsets[index + 1]:
+                indices.append(index)
+                size += sum(map(len, self._list_byte_ranges([index])))
+            if indices and (size >= READ_SIZE or index + 1 == group_count):
+                self._spans.add_call(size, partial(self._download_span, indices, size))
+                indices = []
+                size = 0
+        self._scheduled_count = max(self._scheduled_count, group_count)
+
+    def read_rows(self, start: int, end: int) -> Iterator[RowBatch]:
+        """See `Cursor`."""
+        first = self._locate_row(start)
+        last = self._locate_row(end)
+        if first == last:
+            return
+        self.prefetch_until(end)
+        with translate_parquet_errors(self._name):
+            batches = self._iterate_batches(first, last)
+            for rows in self._converter.convert_batches(batches, first, self._allowed_skip_count):
+                self._allowed_skip_count -= rows.skipped_row_count
+                yield rows
+
+    def describe_layout(self) -> Layout:
+        """See `Cursor`."""
+        group_count = len(self._offsets) - 1
+        read_size = sum(map(len, _coalesce_ranges(self._list_byte_ranges(range(group_count)[:1]))))
+        row_size = self._size / max(1, self._offsets[-1])
+        first_size = row_size * self._offsets[min(1, group_count)]
+        return Layout(
+            format="parquet",
+            row_size=row_size,
+            unit_size=self._size // (1 if self._is_in_memory else max(1, group_count)),
+            read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
+        )
+
+    def _locate_row(self, offset: int) -> int:
+        return -(-offset * self._offsets[-1] // self._size)
+
+    def _iterate_batches(self, first: int, last: int) -> Iterator[pa.RecordBatch]:
+        """Yield the rows `first` to `last`."""
+        while self._row_index < last:
+            if not self._batch.num_rows:
+                self._batch = self._decode_batch()
+            batch = self._batch[: last - self._row_index]
+            skipped_count = max(0, first - self._row_index)
+            self._batch = self._batch[batch.num_rows :]
+            self._row_index += batch.num_rows
+            if skipped_count < batch.num_rows:
+                yield batch[skipped_count:]
+
+    def _decode_batch(self) -> pa.RecordBatch:
+        if self._row_index == self._span_end:
+            self._batches = iter(())  # Frees the previous span first.
+            indices, reader, buffer_size = self._spans.take_result()
+            self._span_end = self._offsets[indices[-1] + 1]
+            groups = list(map(self._footer.metadata.row_group, indices))
+            chunks = {leaf: [g.column(leaf.leaf_index) for g in groups] for leaf in self._leaves}
+            batch_size = min(self._converter.batch_row_count, self._span_end - self._row_index)
+            self._batches = decode_row_groups(
+                reader, self._footer, indices, chunks, batch_size, buffer_size
+            )
+        batch = next(self._batches, None)
+        if batch is None:
+            raise pa.ArrowInvalid("a row group has fewer rows than the footer declares")
+        return batch[: self._span_end - self._row_index]
+
+    def _list_byte_ranges(self, group_indices: Sequence[int]) -> list[range]:
+        groups = map(self._footer.metadata.row_group, group_indices)
+        return [_get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
+
+    def _download_span(self, group_indices: list[int], size: int) -> _Span:
+        if size > MAX_SPAN_SIZE + READ_SIZE:
+            buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))
+            return _Span(group_indices, self._reader, buffer_size)
+        ranges = _coalesce_ranges(self._list_byte_ranges(group_indices))
+        return _Span(group_indices, self._reader.prefetch_ranges(ranges), 0)
+
+
+open_cursor = ParquetCursor
+
+
+def _load_into_memory(content: SequentialContent) -> FileReader:
+    data = bytearray()
+    content.prefetch_until(content.file.size)
+    for block in content.iterate_blocks():
+        data += block.data
+        if len(data) > MAX_IN_MEMORY_SIZE:
+            raise InvalidInputError(
+                f"{content.name}: a compressed or piped Parquet file is limited to "
+                f"{MAX_IN_MEMORY_SIZE} bytes; store it as a plain file with Parquet's own "
+                "compression"
+            )
+    return FileReader(InputFile(content.name, len(data)), _MemorySource(data))
+
+
+def _get_byte_range(chunk: pq.ColumnChunkMetaData) -> range:
+    start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
+    return range(start, start + chunk.total_compressed_size)
+
+
+def _coalesce_ranges(ranges: Sequence[range]) -> list[range]:
+    merged: list[range] = []
+    for byte_range in sorted(filter(None, ranges), key=lambda byte_range: byte_range.start):
+        if merged and byte_range.start - merged[-1].stop <= MAX_GAP_SIZE:
+            merged[-1] = range(merged[-1].start, max(merged[-1].stop, byte_range.stop))
+        else:
+            merged.append(byte_range)
+    return merged
+
+
+class _MemorySource:
+    def __init__(self, content: Buffer) -> None:
+        self._content = memoryview(content)
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        return self._content[start:end]

@@ -1,0 +1,167 @@
+"""Delimited text and JSON lines. A row belongs to the range that has its first byte."""
+
+import math
+import re
+import sys
+from collections.abc import Iterator
+from itertools import chain
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import create_empty_batch
+from scatterfit.data.files.content import (
+    HEAD_SIZE,
+    OVERLAP_SIZE,
+    READ_SIZE,
+    Block,
+    Content,
+    PlainContent,
+    SequentialContent,
+    StoredBlocks,
+)
+from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.text.detection import read_schema
+from scatterfit.data.text.factory import create_parser
+from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
+
+_LINE_FEED = re.compile(b"\n")
+_ROW_END = re.compile(rb"[\r\n]+|\}\s*(?=\{)")
+
+
+class TextCursor:
+    """A `Cursor` whose positions are offsets in the uncompressed text."""
+
+    def __init__(self, content: Content, request: RowRequest, start: int, end: int) -> None:
+        self._content = content
+        self._request = request
+        self._schema = read_schema(content, request.config, request.is_prediction)
+        self._parser = create_parser(content.name, self._schema, request.config, request.columns)
+        self._is_line_based = self._schema.quoting == "none" and not self._schema.is_sequential
+        self._text = memoryview(b"")
+        """The bytes from `_offset` that have been downloaded."""
+        self._offset = 0
+        self._is_final = False
+        self._line_number: int | None = None if self._schema.is_sequential else 1
+        """That of `_offset`, unless lines before it were not counted."""
+        self._skipped_count = 0
+        self._stored: StoredBlocks | SequentialContent
+        self._blocks: Iterator[Block]
+        if isinstance(content, SequentialContent):
+            self._stored = content
+            self._size = content.file.size
+            self._expansion = request.expansion
+            self._blocks = content.iterate_blocks()
+        else:
+            self._size = content.reader.file.size
+            self._expansion = 1
+            self._enter_plain_file(content, start, end)
+        self.prefetch_until(end)
+
+    def prefetch_until(self, end: int) -> None:
+        """See `Cursor`."""
+        self._stored.prefetch_until(end)
+
+    def read_rows(self, start: int, end: int) -> Iterator[RowBatch]:
+        """See `Cursor`. Skipping yields empty batches, which show that the reader is alive."""
+        while self._offset < self._schema.header_size and self._has_text():
+            self._consume_text(min(len(self._text), self._schema.header_size - self._offset))
+        first = self._locate_offset(start)
+        if self._offset < first:
+            for _ in self._skip_lines(first) if self._is_line_based else self._skip_rows(first):
+                yield create_empty_batch(self._request.columns)
+        limit = self._request.config.max_skipped_row_count
+        for batch in self._parse_until(self._locate_offset(end), self._parser, limit):
+            self._skipped_count += batch.skipped_row_count
+            yield batch
+
+    def describe_layout(self) -> Layout:
+        """See `Cursor`."""
+        content = self._content
+        head = content.read_head(HEAD_SIZE)[self._schema.header_size :]
+        is_seekable = isinstance(content, PlainContent) and not self._schema.is_sequential
+        return Layout(
+            format=self._schema.format,
+            row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / self._expansion,
+            unit_size=0 if is_seekable else self._size,
+            expansion=self._expansion,
+        )
+
+    def _locate_offset(self, offset: int) -> int:
+        """The last range of a file extends to its true end, where the checksum is verified."""
+        return sys.maxsize if offset >= self._size else math.ceil(offset * self._expansion)
+
+    def _enter_plain_file(self, content: PlainContent, start: int, end: int) -> None:
+        """Begin at or shortly before the first row of the range."""
+        reader = content.reader
+        blocks: list[Block] = []
+        block_end = 0
+        if start > self._schema.header_size and not self._schema.is_sequential:
+            self._line_number = None
+            self._offset = block_end = start - 1
+            if not self._is_line_based:
+                from scatterfit.data.text.boundaries import locate_quoted_row
+
+                block_end = min(end, start + READ_SIZE)
+                self._offset, text = locate_quoted_row(reader, self._schema, start, block_end)
+                blocks.append(Block(self._offset, text))
+        self._stored = StoredBlocks(reader, block_end, OVERLAP_SIZE)
+        self._blocks = chain(blocks, self._stored.iterate_blocks())
+
+    def _skip_lines(self, offset: int) -> Iterator[None]:
+        """Advance to the first line that starts at or after `offset`."""
+        while self._has_text():
+            start = min(max(offset - 1 - self._offset, 0), len(self._text))
+            line_feed = _LINE_FEED.search(self._text, start)
+            self._consume_text(line_feed.end() if line_feed else len(self._text))
+            if line_feed:
+                return
+            yield None
+
+    def _skip_rows(self, offset: int) -> Iterator[RowBatch]:
+        """Like `_skip_lines`, where only a parser can tell the start of a row."""
+        parser = self._parser if self._schema.format == "jsonl" else create_tokenizer(self._schema)
+        return self._parse_until(offset, parser, sys.maxsize)
+
+    def _parse_until(self, end: int, parser: Parser, max_skipped_count: int) -> Iterator[RowBatch]:
+        while self._offset < end and self._has_text():
+            stop = min(end - self._offset, len(self._text))
+            allowed_count = max_skipped_count - self._skipped_count
+            try:
+                batch, size = parser.parse_text(self._text, stop, self._is_final, allowed_count)
+            except MalformedRowError as error:
+                position = f"{self._content.name}: {self._describe_position(error.offset)}"
+                raise create_row_error(position, error, self._request.config) from None
+            self._consume_text(min(size, len(self._text)))
+            yield batch
+            if size < stop:
+                self._append_block()
+
+    def _has_text(self) -> bool:
+        while not self._text and not self._is_final:
+            self._append_block()
+        return bool(self._text)
+
+    def _append_block(self) -> None:
+        block = next(self._blocks, None)
+        if block is None:
+            self._is_final = True
+        elif block.offset <= self._offset:
+            self._text = memoryview(block.data)[self._offset - block.offset :]
+        else:
+            parts: tuple[Buffer, Buffer] = (self._text[: block.offset - self._offset], block.data)
+            self._text = memoryview(b"".join(parts))
+
+    def _consume_text(self, size: int) -> None:
+        if self._line_number is not None:
+            self._line_number += count_line_feeds(self._text[:size])
+        self._text = self._text[size:]
+        self._offset += size
+
+    def _describe_position(self, offset: int) -> str:
+        if self._line_number is None:
+            return f"row at byte offset {self._offset + offset}"
+        return f"line {self._line_number + count_line_feeds(self._text[:offset])}"
+
+
+open_cursor = TextCursor

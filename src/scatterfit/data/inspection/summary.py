@@ -1,0 +1,57 @@
+"""The figures from which the defaults and the planner's estimates follow."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.rows import Columns, InputSummary, RowBatch
+from scatterfit.data.features.profiles import index_list_values
+from scatterfit.data.inspection.sampling import RowSample
+from scatterfit.data.inspection.weights import WeightProfile, profile_weights
+from scatterfit.data.skew import FieldSkew, Skew
+
+
+def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSummary:
+    """Extrapolate from `samples`, of which one has a row. A whole input gives exact sums."""
+    if not any(sample.scale * sample.rows.row_count for sample in samples):
+        samples = [sample._replace(scale=1) for sample in samples]
+    row_counts = [sample.rows.row_count for sample in samples]
+    scales = np.repeat([float(sample.scale) for sample in samples], row_counts)
+    labels = np.concatenate([sample.rows.labels for sample in samples])
+    row_count = weight_sum = math.fsum(s.scale * s.rows.row_count for s in samples)
+    profile = WeightProfile()
+    if arrays := [sample.rows.weights for sample in samples if sample.rows.weights is not None]:
+        weights = np.concatenate(arrays)
+        profile = profile_weights(labels, weights)
+        scales *= weights
+        weight_sum = math.fsum(scales.tolist())
+    list_value_count = math.fsum(s.scale * s.rows.list_value_count for s in samples)
+    return InputSummary(
+        field_count=columns.field_count,
+        numeric_count=columns.numeric_count,
+        row_count=max(1, round(row_count)),
+        positive_rate=math.fsum((scales * labels)[labels != 0].tolist()) / (weight_sum or 1),
+        list_count=columns.list_count,
+        mean_list_value_count=list_value_count / row_count,
+        mean_weight=weight_sum / row_count,
+        **profile._asdict(),
+    )
+
+
+def measure_skew(rows: RowBatch) -> Skew:
+    """Count the distinct values of each field in one or more rows."""
+    fields = [_count_values(column, rows.row_count) for column in rows.hashes.T]
+    if rows.list_lengths is not None and rows.list_hashes is not None:
+        owners = index_list_values(rows)
+        lists = (rows.list_hashes[owners == index] for index in range(rows.list_lengths.shape[1]))
+        fields += (_count_values(hashes, rows.row_count) for hashes in lists if len(hashes))
+    return Skew(rows.row_count, tuple(fields))
+
+
+def _count_values(hashes: NDArray[np.uint32], row_count: int) -> FieldSkew:
+    """A list with n values per row counts as n fields that divide its distinct values."""
+    counts = np.unique(hashes, return_counts=True)[1]
+    field_count = len(hashes) / row_count
+    return FieldSkew(len(counts) / field_count, int(np.sum(counts == 1)) / field_count, field_count)

@@ -1,0 +1,170 @@
+"""Which ranges of which files a task reads: a pure function of the spec. Imports no kernel."""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from fractions import Fraction
+from itertools import accumulate, pairwise
+from typing import NamedTuple
+
+from scatterfit.core.input_files import FileRange
+from scatterfit.core.schedule import Interval
+from scatterfit.data.dataset import Dataset
+
+STREAM_COUNT = 8
+"""The blocks of a shuffled input that a task reads side by side."""
+WINDOW_SIZE = 16 << 20
+"""The parsed bytes whose rows a mixed order permutes at a time."""
+BLOCK_SIZE = 12 << 20
+"""A shuffled block has this size, or that of `BLOCK_UNIT_COUNT` units, and so adds no request."""
+BLOCK_UNIT_COUNT = 4
+MIN_BLOCK_COUNT = 4096
+"""A modest input has smaller blocks, as far as `MAX_SKIPPED_SIZE` allows."""
+MAX_SKIPPED_SIZE = 1 << 30
+"""The bytes that all blocks together may download because they start inside a unit."""
+
+_GOLDEN_RATIO_BITS = 0x9E3779B97F4A7C15
+
+
+class Window(NamedTuple):
+    """Rows that are mixed together."""
+
+    streams: list[list[FileRange]]
+    """The ranges of each stream. Those of the next window continue them."""
+    seed: int
+
+
+class _Stream:
+    """The concatenation of ranges."""
+
+    def __init__(self, ranges: Sequence[FileRange]) -> None:
+        self._ranges = ranges
+        self._offsets = [0, *accumulate(file_range.size for file_range in ranges)]
+        self.size = self._offsets[-1]
+
+    def list_ranges(self, start: Fraction, end: Fraction) -> list[FileRange]:
+        """Return the ranges between two positions from 0 to 1."""
+        first = math.ceil(start * self.size)
+        last = math.ceil(end * self.size)
+        ranges = []
+        index = bisect_right(self._offsets, first) - 1
+        while first < last:
+            file_range = self._ranges[index]
+            shift = file_range.start - self._offsets[index]
+            index += 1
+            stop = min(last, self._offsets[index])
+            ranges.append(FileRange(file_range.file_index, first + shift, stop + shift))
+            first = stop
+        return ranges
+
+
+class ReadPlan:
+    """Divides an input that is not resident. Positions run from 0 to 1 over its stored bytes."""
+
+    def __init__(self, dataset: Dataset, shard_count: int) -> None:
+        self._order = dataset.order
+        self._size = dataset.size
+        self._shard_count = shard_count
+        self._unit_size = dataset.layout.unit_size
+        row_count = self._size / dataset.layout.row_size
+        self._window_count = Fraction(row_count * dataset.parsed_row_size / WINDOW_SIZE)
+        bounds = pairwise([*self._order.period_starts, len(dataset.files)])
+        periods = (self._group_ranges(dataset, range(*pair)) for pair in bounds)
+        self._periods = [list(map(_Stream, groups)) for groups in periods if groups]
+        sizes = (sum(group.size for group in groups) for groups in self._periods)
+        self._positions = [Fraction(size, self._size) for size in accumulate(sizes, initial=0)]
+
+    def list_windows(self, interval: Interval, span: Interval) -> list[Window]:
+        """Return the rows of `interval`, which is a part of `span`.
+
+        Intervals that partition a span contain each of its rows once, as do spans that partition
+        the input. Adjacent intervals of a span continue the same streams.
+        """
+        windows: list[Window] = []
+        first_index = bisect_right(self._positions, interval[0]) - 1
+        for index in range(first_index, len(self._periods)):
+            period = (self._positions[index], self._positions[index + 1])
+            if period[0] >= interval[1]:
+                break
+            spanned = _intersect(span, period)
+            streams = self._create_streams(index, _locate_part(spanned, period))
+            windows += self._iterate_windows(streams, _intersect(interval, period), spanned)
+        return windows
+
+    def _create_streams(self, period_index: int, part: Interval) -> list[_Stream]:
+        groups = self._periods[period_index]
+        count = max(1, STREAM_COUNT // len(groups)) if self._order.shuffles_blocks else 1
+        blocks = [group.list_ranges(*part) for group in groups]
+        return [_Stream(ranges[index::count]) for ranges in blocks for index in range(count)]
+
+    def _iterate_windows(
+        self, streams: list[_Stream], interval: Interval, span: Interval
+    ) -> Iterator[Window]:
+        length = interval[1] - interval[0]
+        count = math.ceil(length * self._window_count) if self._order.is_mixed else 1
+        positions = (interval[0] + length * index / count for index in range(count + 1))
+        for window in pairwise(positions):
+            ranges = [stream.list_ranges(*_locate_part(window, span)) for stream in streams]
+            yield Window(ranges, math.floor(window[0] * 2**32))
+
+    def _group_ranges(self, dataset: Dataset, file_indices: range) -> list[list[FileRange]]:
+        """Return the blocks of each group of a period, in the order in which they are read."""
+        order = self._order
+        groups = defaultdict(list)
+        for index in file_indices:
+            file_group = order.file_groups[index] if order.file_groups else 0
+            for label, file_range in self._split_by_label(index, dataset.files[index].size):
+                if file_range.size:
+                    groups[file_group, label].append(file_range)
+        if not order.shuffles_blocks:
+            return list(groups.values())
+        return [self._permute_blocks(ranges) for ranges in groups.values()]
+
+    def _split_by_label(self, file_index: int, size: int) -> Iterator[tuple[int, FileRange]]:
+        """Yield the parts of a file with the label of all their rows, or -1."""
+        parts = []
+        for label, ranges in enumerate(self._order.label_ranges):
+            first, last = (bisect_right(ranges, (file_index + shift,)) for shift in (0, 1))
+            parts += [(file_range, label) for file_range in ranges[first:last]]
+        start = 0
+        for file_range, label in sorted(parts):
+            yield -1, FileRange(file_index, start, file_range.start)
+            yield label, file_range
+            start = file_range.end
+        yield -1, FileRange(file_index, start, size)
+
+    def _permute_blocks(self, ranges: list[FileRange]) -> list[FileRange]:
+        """In the order of the golden ratio, any few consecutive blocks are evenly spread."""
+        size = self._choose_block_size(sum(file_range.size for file_range in ranges))
+        blocks = [
+            block
+            for file_range in ranges
+            for block in split_range(file_range, max(1, round(file_range.size / size)))
+        ]
+        seed = self._order.seed
+        keys = [(index + seed) * _GOLDEN_RATIO_BITS % 2**64 for index in range(len(blocks))]
+        return [block for _, block in sorted(zip(keys, blocks, strict=True))]
+
+    def _choose_block_size(self, group_size: int) -> float:
+        free_size = max(BLOCK_SIZE, BLOCK_UNIT_COUNT * self._unit_size)
+        affordable_size = self._size * self._unit_size / MAX_SKIPPED_SIZE
+        stream_size = min(group_size, self._size / self._shard_count) / STREAM_COUNT
+        return min(free_size, stream_size, max(affordable_size, self._size / MIN_BLOCK_COUNT))
+
+
+def split_range(file_range: FileRange, count: int) -> list[FileRange]:
+    """Return up to `count` equal parts, none of them empty."""
+    file_index, start, _ = file_range
+    bounds = (start + file_range.size * index // count for index in range(count + 1))
+    return [FileRange(file_index, first, last) for first, last in pairwise(bounds) if first < last]
+
+
+def _intersect(first: Interval, second: Interval) -> Interval:
+    return max(first[0], second[0]), min(first[1], second[1])
+
+
+def _locate_part(part: Interval, whole: Interval) -> Interval:
+    """Return the position of `part` within `whole`."""
+    length = whole[1] - whole[0]
+    return (part[0] - whole[0]) / length, (part[1] - whole[0]) / length

@@ -1,1 +1,0 @@
-"""The pass that turns files that cannot be split into parts that can."""
