@@ -39,7 +39,7 @@ class _Stream:
     """The concatenation of ranges."""
 
     def __init__(self, ranges: Sequence[FileRange]) -> None:
-        self._ranges = ranges
+        self.ranges = ranges
         self._offsets = [0, *accumulate(file_range.size for file_range in ranges)]
         self.size = self._offsets[-1]
 
@@ -50,7 +50,7 @@ class _Stream:
         ranges = []
         index = bisect_right(self._offsets, first) - 1
         while first < last:
-            file_range = self._ranges[index]
+            file_range = self.ranges[index]
             shift = file_range.start - self._offsets[index]
             index += 1
             stop = min(last, self._offsets[index])
@@ -91,6 +91,14 @@ class ReadPlan:
             streams = self._create_streams(index, _locate_part(spanned, period))
             windows += self._iterate_windows(streams, _intersect(interval, period), spanned)
         return windows
+
+    def count_groups(self) -> int:
+        """Return the most groups that one period has."""
+        return max(map(len, self._periods))
+
+    def count_blocks(self) -> int:
+        """Return the number of ranges that are each read without a jump."""
+        return sum(len(group.ranges) for groups in self._periods for group in groups)
 
     def _create_streams(self, period_index: int, part: Interval) -> list[_Stream]:
         groups = self._periods[period_index]

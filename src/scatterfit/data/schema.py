@@ -10,10 +10,6 @@ from scatterfit.config.data import DataConfig, Format, Quoting
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.errors import InvalidInputError
 
-HEADER_READ_SIZE = 4 << 10
-"""Of a large input, inspection first reads this much of every file."""
-OVERLAP_SIZE = 4096
-"""The bytes that are read past a range of text, which usually complete its last row."""
 MAX_ROW_SIZE = 65536
 """The limit on a text row, in bytes."""
 MAX_COLUMN_COUNT = 10_000
@@ -36,13 +32,9 @@ class HeaderSignature(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What inspection learns about a file. The first two attributes apply to every format."""
+    """What the first bytes of a text file say about it."""
 
     format: Format
-    is_compressed: bool = False
-    """Whether the file as a whole is gzip or zstd data."""
-    is_sequential: bool = False
-    """Whether line feeds do not delimit the rows, so that parsing must begin at the first row."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
     header_size: int = 0
@@ -50,19 +42,12 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     label: Source | None = None
     """None if the rows have no label."""
     fields: tuple[Source, ...] = ()
-    row_group_sizes: tuple[int, ...] = ()
-    """The row count of each row group of a Parquet file that is not compressed as a whole."""
     header_signature: HeaderSignature | None = None
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
-    """The columns of delimited text. Empty in what release 0.1.0 stored."""
+    """The columns of delimited text."""
     has_large_holdout_blocks: bool = False
     """Whether `data.holdout_fraction` holds out a few long byte ranges of this plain text."""
-
-    @property
-    def is_text(self) -> bool:
-        """Whether the file has lines, which are located by byte offset instead of row index."""
-        return self.format != "parquet"
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

@@ -5,6 +5,7 @@ import math
 from scatterfit.config.job import Job
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
+from scatterfit.data.formats.interface import Layout
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import load_family
 
@@ -47,17 +48,17 @@ RELAXED_SHARD_COUNTS = (
 than these mainly add requests. journal/model-families.md has the evidence."""
 MIN_FIELD_COUNT = 20
 """A row with fewer fields still takes about as long as one with this many."""
-STAGING_FACTOR = 1.4
-"""The work of a row that is decompressed and staged first, relative to a plain one."""
+COMPRESSION_FACTOR = 1.4
+"""The work of a compressed row, relative to a plain one."""
 
 
-def choose_shard_count(job: Job, summary: InputSummary, needs_staging: bool) -> int:
+def choose_shard_count(job: Job, summary: InputSummary, layout: Layout) -> int:
     """Return the fewest shards that train the input by `limits.deadline_seconds`, within bounds."""
     row_count = summary.row_count * job.training.epoch_count
     value_count = (
         row_count
         * max(summary.mean_value_count, MIN_FIELD_COUNT)
-        * (STAGING_FACTOR if needs_staging else 1)
+        * (COMPRESSION_FACTOR if layout.unit_size else 1)
     )
     values_per_shard = load_family(job.model).values_per_shard_second * job.limits.deadline_seconds
     relaxed_count = next(count for minimum, count in RELAXED_SHARD_COUNTS if row_count >= minimum)

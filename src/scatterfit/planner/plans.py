@@ -58,10 +58,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
     notes = _list_notes(job, inputs, environment, prediction)
     if not refusals:
         notes += list_limit_violations(job, inputs, environment, prediction, 1.0)
-    input_bytes = sum(
-        dataset.read_bytes - dataset.part_bytes + dataset.staged_file_bytes
-        for dataset in (inputs.train, inputs.holdout)
-    )
+    input_bytes = inputs.train.read_bytes + inputs.holdout.read_bytes
     cpu_seconds = prediction.cpu_seconds * LAMBDA_CPU_TIME_FACTOR
     return Plan(
         shard_count=training.shard_count,

@@ -4,19 +4,20 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import groupby
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
-from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.core.schedule import get_round_fraction, get_shard_span
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.inputs import PARQUET_IMPORT_SECONDS, InputProfile
-from scatterfit.planner.rows import RowPipeline, estimate_staging
+from scatterfit.planner.rows import SKIPPED_UNIT_FRACTION, RowPipeline, estimate_resident_load
 from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.control import Fleet
@@ -70,11 +71,15 @@ def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment)
 def _group_rounds(training: ResolvedTraining) -> list[tuple[int, float]]:
     """Return groups of consecutive rounds: their count and their mean fraction of the input."""
     groups = split_evenly(training.round_count, min(training.round_count, MAX_MODELED_ROUND_COUNT))
-    sizes = [
-        float(sum(end - start for start, end in list_shard_intervals(training, index + 1, 0)))
-        for index in range(training.round_count)
-    ]
-    return [(len(g), training.shard_count * sum(sizes[g.start : g.stop]) / len(g)) for g in groups]
+    sizes = [get_round_fraction(training, index + 1) for index in range(training.round_count)]
+    return [(len(g), float(sum(sizes[g.start : g.stop]) / len(g))) for g in groups]
+
+
+@lru_cache(maxsize=64)
+def _count_jumps(training: ResolvedTraining) -> float:
+    """Return the mean number of spans that a shard starts in a round."""
+    spans = (get_shard_span(training, index + 1, 0) for index in range(training.round_count))
+    return len(list(groupby(spans))) / training.round_count
 
 
 class _RunModel:
@@ -122,7 +127,7 @@ class _RunModel:
         train = self._inputs.train
         holdout = self._inputs.holdout
         cpu_seconds = train.parse_seconds + train.row_count * self._model.train_seconds_per_row
-        cpu_seconds = cpu_seconds * self._job.training.epoch_count + train.staging_seconds
+        cpu_seconds *= self._job.training.epoch_count
         cpu_seconds += holdout.row_count * self._model.evaluation_seconds_per_row
         fractions = [fraction for count, fraction in self._rounds for _ in range(min(count, 4))]
         peak_bytes = estimate_peak_bytes(
@@ -139,7 +144,7 @@ class _RunModel:
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
             + sum_seconds([self._creation, self._load]),
             step_seconds=dict(step_seconds),
-            cpu_seconds=cpu_seconds + holdout.parse_seconds + holdout.staging_seconds,
+            cpu_seconds=cpu_seconds + holdout.parse_seconds,
         )
 
     def _add_steps(self, steps: list[Step], count: int = 1) -> None:
@@ -151,22 +156,20 @@ class _RunModel:
     def _add_start(self) -> None:
         fleet = self._fleet
         datasets = (self._inputs.train, self._inputs.holdout)
-        staging = [estimate_staging(fleet, d) for d in datasets if d.staging_unit_count]
-        if staging:
-            staging.append(fleet.estimate_write("stage", fleet.shard_count, 0))
-            staging.append(fleet.estimate_commit(fleet.shard_count))
+        loads = [estimate_resident_load(fleet, d) for d in datasets if d.is_resident]
         creation = [self._creation] + [self._load] * (self._job.warm_start_run is not None)
-        self._add_steps([self._launch, *staging, *self._pipeline.prefetch_during(creation)])
+        self._add_steps([self._launch, *self._pipeline.prefetch_during(creation), *loads])
 
     def _add_rounds(self) -> None:
         model = self._model
         inputs = self._inputs
+        jump_count = _count_jumps(self._job.training)
         for count, fraction in self._rounds:
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
             exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
-                    "train", inputs.train, fraction, model.train_seconds_per_row
+                    "train", inputs.train, fraction, model.train_seconds_per_row, jump_count
                 )
                 self._add_steps([rows, *self._pipeline.prefetch_during(exchange)], repeat_count)
 
@@ -179,7 +182,7 @@ class _RunModel:
         digest_seconds = model.hash_bucket_count * model.value_count * DIGEST_SECONDS_PER_VALUE
         self._add_steps(
             [
-                self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds),
+                self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds, 1),
                 fleet.estimate_computation("evaluate", digest_seconds),
                 fleet.estimate_write("evaluate", count, EVALUATION_BYTES),
                 fleet.estimate_read("commit", 1, count, count * EVALUATION_BYTES),
@@ -213,14 +216,16 @@ class _RunModel:
         return count, overlap_seconds
 
     def _estimate_task_seconds(self) -> float:
-        """Staging resumes from checkpoints, so the longest task is a contribution or a slice."""
+        """The longest task is a slice, or a contribution that must decode a whole unit first."""
         fleet = self._fleet
         train = self._inputs.train
         payloads = self._max_payloads
         share = self._max_fraction / fleet.shard_count
+        read_share = 1 if train.is_resident else min(1, share + train.unit_fraction)
         row_seconds = max(
             fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),
-            fleet.estimate_transfer_time(share * train.read_bytes * train.download_factor),
+            fleet.estimate_cpu_time(SKIPPED_UNIT_FRACTION * read_share * train.parse_seconds),
+            fleet.estimate_transfer_time(read_share * train.read_bytes * train.download_count),
         )
         return max(
             row_seconds + fleet.estimate_transfer_time(payloads.contribution_bytes),

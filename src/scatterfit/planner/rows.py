@@ -1,9 +1,7 @@
-"""The steps that read input rows: staging, training and evaluation."""
+"""The steps that read input rows: training and evaluation."""
 
 import math
 
-from scatterfit.data.input_index import CHUNK_SIZE
-from scatterfit.data.staging.shards import PART_SIZE
 from scatterfit.planner.inputs import DatasetProfile
 from scatterfit.planner.steps import (
     REQUEST_SECONDS,
@@ -12,47 +10,26 @@ from scatterfit.planner.steps import (
     Step,
     sum_seconds,
 )
-from scatterfit.worker.prefetch import MAX_PENDING_BYTES, PREFETCHED_ROUND_COUNT
+from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 from scatterfit.worker.rounds.waiting import POLL_INTERVAL_FACTOR
 
 MAX_THREAD_COUNT = 4
-PREFETCH_CONNECTION_COUNT = math.ceil(MAX_PENDING_BYTES / CHUNK_SIZE)
+PREFETCH_CONNECTION_COUNT = 3
 POLLED_INPUT_FRACTION = 0.15
 """The share of a task's inputs that it polls at a time, on average over a long wait."""
-SKIPPED_ROW_GROUP_FRACTION = 0.3
-"""The share of a row group's CPU time that a task spends on the rows before its first one."""
+SKIPPED_UNIT_FRACTION = 0.4
+"""The share of a unit's CPU time that a shard spends on the rows before its first one."""
 
 
-def estimate_staging(fleet: FleetModel, dataset: DatasetProfile) -> Step:
-    """A worker decodes its files in one thread, while others download and upload."""
-    environment = fleet.environment
-    shard_count = fleet.shard_count
-    task_count = min(shard_count, dataset.staging_unit_count)
-    worker_task_count = math.ceil(task_count / fleet.fleet.worker_count)
-    unit_count = math.ceil(dataset.staging_unit_count / task_count) * worker_task_count
-    fraction = min(1.0, max(unit_count / dataset.staging_unit_count, dataset.max_unit_fraction))
-    download_count = dataset.download_count
-    read_bytes = download_count * fraction * dataset.staged_file_bytes
-    written_bytes = fraction * dataset.part_bytes
-    cpu_seconds = fraction * dataset.staging_seconds
-    blocked_seconds = fleet.estimate_transfer_time(fraction * dataset.blocking_bytes)
-    blocked_seconds += fraction * dataset.blocking_get_count * environment.estimate_read_seconds()
-    blocked_seconds *= download_count
-    seconds = max(
-        fleet.estimate_cpu_time(cpu_seconds) + blocked_seconds,
-        fleet.estimate_cpu_time(cpu_seconds + (read_bytes + written_bytes) * fleet.byte_seconds, 2),
-        fleet.estimate_transfer_time(max(read_bytes, written_bytes)),
-    )
-    # The first download and the last upload of a task overlap nothing.
-    edge_bytes = min(read_bytes, worker_task_count * 3 * CHUNK_SIZE)
-    edge_bytes += min(written_bytes, worker_task_count * PART_SIZE)
-    latency = 3 * environment.estimate_read_seconds() + 2 * environment.estimate_write_seconds()
-    seconds += fleet.estimate_transfer_time(edge_bytes) + worker_task_count * latency
-    get_count = dataset.staged_file_bytes / CHUNK_SIZE + dataset.staging_unit_count
-    get_count = download_count * (get_count + dataset.blocking_get_count) + task_count
-    put_count = task_count + 2 * math.floor(dataset.part_bytes / PART_SIZE)  # With checkpoints.
-    get_count += _count_polls(fleet, seconds)
-    return Step("stage", seconds, 0, 0, get_count, put_count, dataset.part_bytes)
+def estimate_resident_load(fleet: FleetModel, dataset: DatasetProfile) -> Step:
+    """Return the step in which every worker decodes all of a resident input."""
+    size = dataset.read_bytes * dataset.download_count
+    cpu_seconds = dataset.parse_seconds + size * fleet.byte_seconds
+    cpu_seconds += dataset.get_count * REQUEST_SECONDS
+    seconds = max(fleet.estimate_cpu_time(cpu_seconds), fleet.estimate_transfer_time(size))
+    seconds += 2 * fleet.environment.estimate_read_seconds()
+    get_count = dataset.get_count * dataset.download_count * fleet.fleet.worker_count
+    return Step("train", seconds, cpu_seconds, size, get_count)
 
 
 class RowPipeline:
@@ -76,23 +53,33 @@ class RowPipeline:
         return steps
 
     def consume_rows(
-        self, name: str, dataset: DatasetProfile, fraction: float, row_seconds: float
+        self,
+        name: str,
+        dataset: DatasetProfile,
+        fraction: float,
+        row_seconds: float,
+        jump_count: float,
     ) -> Step:
-        """Return the step in which all shards together process `fraction` of `dataset`."""
+        """Return the step in which all shards together process `fraction` of `dataset`.
+
+        Each shard starts `jump_count` spans in it, and otherwise continues its cursors.
+        """
         fleet = self._fleet
         count = self._fleet.worker_shard_count
         share = fraction * count / fleet.shard_count
-        overlap_share = count * dataset.row_group_fraction
-        size = (share + overlap_share) * dataset.read_bytes
         serial_seconds = share * dataset.row_count * row_seconds
         serial_seconds += count * self._task_overhead_seconds
-        get_count = fraction * dataset.segment_count
-        get_count += math.ceil(size / count / CHUNK_SIZE) * fleet.shard_count
-        # From here on, sizes count transferred bytes. A confirmed range is buffered only once.
-        size *= dataset.download_factor
-        get_count *= dataset.download_factor
-        capacity = self._capacity * dataset.download_factor
-        read_seconds = (share + SKIPPED_ROW_GROUP_FRACTION * overlap_share) * dataset.parse_seconds
+        entry_count = dataset.stream_count * (jump_count if dataset.unit_fraction else 1)
+        skipped_share = count * entry_count * dataset.unit_fraction * (fleet.shard_count > 1)
+        get_count = fraction * dataset.get_count + 2 * entry_count * fleet.shard_count
+        if dataset.is_resident:  # `estimate_resident_load` has the download.
+            share = skipped_share = get_count = 0
+        # Sizes count transferred bytes. A confirmed range is buffered only once.
+        size = (share + skipped_share) * dataset.read_bytes * dataset.download_count
+        get_count *= dataset.download_count
+        parsed_size = dataset.row_count * dataset.record_size
+        capacity = self._capacity * dataset.download_count * dataset.read_bytes / (parsed_size or 1)
+        read_seconds = (share + SKIPPED_UNIT_FRACTION * skipped_share) * dataset.parse_seconds
         read_seconds += size * fleet.byte_seconds
         read_seconds += get_count * count / fleet.shard_count * REQUEST_SECONDS
         self._target_bytes = min(capacity, PREFETCHED_ROUND_COUNT * size)
@@ -103,7 +90,7 @@ class RowPipeline:
             read_seconds - max(0, self._idle_cpu_seconds),
         )
         seconds = max(
-            fleet.estimate_cpu_time(serial_seconds),
+            fleet.estimate_cpu_time(max(serial_seconds, missing_seconds)),
             fleet.estimate_cpu_time(serial_seconds + missing_seconds, MAX_THREAD_COUNT),
             fleet.estimate_transfer_time(missing_bytes),
         )

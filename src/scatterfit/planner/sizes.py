@@ -4,23 +4,20 @@ import math
 from dataclasses import dataclass
 
 from scatterfit.core.grid import Grid
-from scatterfit.data.staging.shards import BYTES_PER_LIFETIME_SECOND, PART_SIZE
+from scatterfit.data.plan import WINDOW_SIZE
+from scatterfit.data.reader import CURSOR_CACHE_SIZE, MAX_CURSOR_SIZE, OPEN_AHEAD_SIZE
 from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
 from scatterfit.worker.budget import MemoryBudget
-from scatterfit.worker.prefetch import MAX_PENDING_BYTES, PREFETCHED_ROUND_COUNT
+from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
-UNREUSED_FRACTION = 0.25
-"""The part of the memory that staging frees and the rounds cannot reuse."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
 """DuckDB's library and its database."""
-STAGING_PART_COUNT = 9
-"""The memory of a staging task, in parts: its batches, their copies and the uploads."""
 
 
 @dataclass(frozen=True)
@@ -95,11 +92,18 @@ def estimate_peak_bytes(
     count = fleet.worker_shard_count
     concurrent_count = min(count, budget.merge_count)
     planned_fraction = sum(sorted(round_fractions)[-1 - PREFETCHED_ROUND_COUNT :])
-    planned_bytes = planned_fraction * train.read_bytes * count / fleet.shard_count
-    buffered_bytes = min(planned_bytes, budget.prefetch_bytes)
-    row_bytes = buffered_bytes * train.row_count * train.record_size / train.read_bytes
-    row_bytes += 2 * train.resident_bytes  # Loading holds the chunks and their concatenation.
-    row_bytes += min(planned_bytes, 2 * MAX_PENDING_BYTES)
+    planned_share = planned_fraction * count / fleet.shard_count
+    parsed_bytes = train.row_count * train.record_size
+    row_bytes = min(planned_share * parsed_bytes, budget.prefetch_bytes)
+    if train.is_resident:
+        row_bytes += 2 * parsed_bytes  # Loading holds the batches and their concatenation.
+    else:
+        cursor_bytes = train.stream_count * min(
+            train.unit_fraction * train.read_bytes, MAX_CURSOR_SIZE
+        )
+        row_bytes += min(planned_share * train.read_bytes, 3 * OPEN_AHEAD_SIZE) + cursor_bytes
+        row_bytes += min(count * cursor_bytes, max(cursor_bytes, CURSOR_CACHE_SIZE))
+        row_bytes += (train.stream_count > 1) * 3 * WINDOW_SIZE
     replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
     # A merge overwrites its slice. It copies one that also has dense parameters.
     copy_count = min(count, budget.cached_count + concurrent_count)
@@ -107,12 +111,7 @@ def estimate_peak_bytes(
     slice_bytes = (payloads.version_bytes - payloads.delta_bytes) / fleet.shard_count * copy_count
     training_bytes = payloads.touched_count * model.touched_size + payloads.contribution_bytes
     merge_bytes = concurrent_count * payloads.contribution_bytes + payloads.delta_bytes
-    part_size = min(PART_SIZE, fleet.fleet.lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
-    staging_bytes = min(
-        STAGING_PART_COUNT * part_size, 4 * train.part_bytes * train.max_unit_fraction
-    )
     round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
-    smaller, larger = sorted((round_bytes, staging_bytes))
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
     runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES
-    return runtime_bytes + larger + UNREUSED_FRACTION * smaller
+    return runtime_bytes + round_bytes

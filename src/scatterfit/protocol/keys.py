@@ -101,10 +101,6 @@ class KeyLayout:
             return Location(self.buckets[index], self.prefix + key)
         return self._get_striped(key)
 
-    def get_part(self, name: str) -> Location:
-        """Return the key of a part that staging wrote."""
-        return self._get_striped(f"staged/{name}")
-
     def get_uploaded_input(self, name: str) -> Location:
         """Return the key of the run's copy of a local input file."""
         return self._get_striped(f"inputs/{name}")

@@ -33,5 +33,5 @@ def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
 async def _compute_plan(job: Job, connection: Connection | None, environment: Environment) -> Plan:
     client = connection.client if connection else None
     job, inputs = await freeze_inputs(job, connection)
-    job, profile = await resolve_job(job, inputs, client, environment)
+    job, profile = resolve_job(job, inputs, client, environment)
     return create_plan(job, profile, environment)

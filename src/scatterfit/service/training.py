@@ -145,10 +145,7 @@ def train_reference(
         connection = None
         if has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))
-        part_directory = stack.enter_context(tempfile.TemporaryDirectory())
-        result = run_coroutine(
-            _compute_reference(job, connection, part_directory, output_directory)
-        )
+        result = run_coroutine(_compute_reference(job, connection, output_directory))
     return add_total_seconds(result, start_time)
 
 
@@ -164,7 +161,7 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     """Freeze the input and every open setting under a new run id, and upload local files."""
     job, inputs = await freeze_inputs(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
-    job, profile = await resolve_job(job, inputs, connection.client, environment)
+    job, profile = resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
     function = connection.platform.function
@@ -205,7 +202,7 @@ async def finish_run(
 
 
 async def _compute_reference(
-    job: Job, connection: Connection | None, part_directory: str, output_directory: OutputDirectory
+    job: Job, connection: Connection | None, output_directory: OutputDirectory
 ) -> RunResult:
     client = connection.client if connection else None
     base = None
@@ -216,7 +213,7 @@ async def _compute_reference(
     with ThreadBridge() as bridge:
         if connection is not None:
             base = await open_base_version(connection.client, connection.buckets, job, bridge)
-        storage = ClientStorage(client, bridge, part_directory)
+        storage = ClientStorage(client, bridge)
         reference = await asyncio.to_thread(
             run_reference,
             job.model,

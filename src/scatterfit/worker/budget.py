@@ -6,7 +6,7 @@ from scatterfit.config.job import ResolvedJob
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.grid import create_grid
 from scatterfit.models.family import load_family
-from scatterfit.worker.prefetch import MAX_PENDING_BYTES
+from scatterfit.worker.prefetch import MIN_BUFFER_BYTES
 
 STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
@@ -24,7 +24,7 @@ FLOAT32_MERGE_FACTOR = 2.0
 
 class MemoryBudget(NamedTuple):
     prefetch_bytes: int
-    """Downloaded bytes. Parsed text takes less."""
+    """The parsed rows that are buffered."""
     merge_count: int
     """The number of slices that are read, merged or written at a time."""
     cached_count: int
@@ -59,7 +59,7 @@ def _plan_prefetch(job: ResolvedJob, spare_bytes: int, memory_mb: int) -> int:
     )
     is_two_level = create_grid(job.training.shard_count).is_two_level
     max_bytes = two_level_bytes if is_two_level else one_level_bytes
-    return min(max_bytes, max(one_level_bytes + spare_bytes, MAX_PENDING_BYTES))
+    return min(max_bytes, max(one_level_bytes + spare_bytes, MIN_BUFFER_BYTES))
 
 
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:

@@ -34,7 +34,7 @@ def list_local_patterns(
     for directory in list_marker_directories(names):
         with suppress(OSError), os.scandir(directory) as entries:  # Nearly all do not exist.
             names += (entry.path for entry in entries)
-    selector = FileSelector(_LocalFileSystem(""), names, column_names)
+    selector = FileSelector(_LocalFileSystem(), names, column_names)
     return list(map(selector.select_files, listings))
 
 

@@ -16,7 +16,7 @@ def create_parser(name: str, schema: Schema, config: DataConfig, columns: Column
 
         return TableParser(name, schema, config, columns)
 
-    if needs_arrow(schema, config, columns):
+    if needs_arrow(schema.format, config, columns):
         return create_table_parser()
     if config.has_only_plain_columns:
         return TextParser(schema, columns)

@@ -35,8 +35,7 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
         return None
     follows_success = last_index == run.topology.result_round_index and accepts_result(control)
     replay = Replay(
-        # Success has deleted the staged rows, which round 0 writes.
-        first_round_index=0 if follows_success and run.spec.needs_staging else first_replayed_index,
+        first_round_index=first_replayed_index,
         last_round_index=last_replayed_index,
         generation=control.generation + 1,
         follows_success=follows_success,
@@ -62,14 +61,14 @@ async def _restore_manifests(run: Run, last_index: int) -> list[int]:
         for index, (commit, child) in enumerate(zip(commits, children, strict=False))
         if commit is None or (child is not None and child.manifest.parent_digest != commit.digest)
     ]
-    if 0 in lost_indices and not run.spec.needs_staging:
+    if 0 in lost_indices:
         await _replace_first_manifest(run, children[0])
         lost_indices.remove(0)
     return lost_indices
 
 
 async def _replace_first_manifest(run: Run, child: Commit | None) -> None:
-    """Without staging, no worker computes round 0: its manifest follows from the spec."""
+    """No worker computes round 0: its manifest follows from the spec."""
     manifest = Manifest(
         run_id=run.spec.run_id,
         round_index=0,
