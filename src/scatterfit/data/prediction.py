@@ -13,7 +13,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.files.content import HEAD_SIZE, SequentialContent, open_content, read_head
+from scatterfit.data.files.content import FIRST_READ_SIZE, SequentialContent, open_content, read_head
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.formats.interface import RowRequest, open_cursor
@@ -83,5 +83,5 @@ def _iterate_file_batches(file: InputFile, request: RowRequest) -> Iterator[RowB
             content = open_content(read_head(file, LocalStorage()))
         else:
             stream = stack.enter_context(path.open("rb"))
-            content = SequentialContent(file, iter(partial(stream.read, HEAD_SIZE), b""))
+            content = SequentialContent(file, iter(partial(stream.read, FIRST_READ_SIZE), b""))
         yield from open_cursor(content, request, 0, file.size).read_rows(0, file.size)

@@ -14,7 +14,7 @@ from scatterfit.data.files.compression import decompress_blocks, detect_compress
 from scatterfit.data.files.reading import FileReader, ReadAhead
 from scatterfit.errors import InvalidInputError
 
-HEAD_SIZE = 128 << 10
+FIRST_READ_SIZE = 128 << 10
 """The first request for a file, from which its format follows."""
 WHOLE_FILE_SIZE = 2 << 20
 """Up to this size, the first request is the only one."""
@@ -57,7 +57,7 @@ class StoredBlocks:
 
     def iterate_blocks(self) -> Iterator[Block]:
         """Yield the blocks. Beyond the scheduled ones, each is twice as large as the previous."""
-        size = HEAD_SIZE
+        size = FIRST_READ_SIZE
         while self._downloads or self._scheduled_end < self._reader.file.size:
             if not self._downloads:
                 self.prefetch_until(self._scheduled_end + size)
@@ -126,14 +126,14 @@ Content = PlainContent | SequentialContent
 
 def read_head(file: InputFile, source: FileSource) -> FileReader:
     """Return a reader that holds the first bytes of `file`, after one request."""
-    size = file.size if file.size <= WHOLE_FILE_SIZE else HEAD_SIZE
+    size = file.size if file.size <= WHOLE_FILE_SIZE else FIRST_READ_SIZE
     return FileReader(file, source).prefetch_ranges([range(size)])
 
 
 def open_content(reader: FileReader) -> Content:
     """Return the content of the file of which `read_head` has returned `reader`."""
     file = reader.file
-    head = reader.read_range(0, file.size if file.size <= WHOLE_FILE_SIZE else HEAD_SIZE)
+    head = reader.read_range(0, file.size if file.size <= WHOLE_FILE_SIZE else FIRST_READ_SIZE)
     if detect_compression(head) is None:
         return PlainContent(reader)
     stored = StoredBlocks(reader, len(head))

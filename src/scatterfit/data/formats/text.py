@@ -10,7 +10,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.files.content import (
-    HEAD_SIZE,
+    FIRST_READ_SIZE,
     OVERLAP_SIZE,
     READ_SIZE,
     Block,
@@ -78,7 +78,7 @@ class TextCursor:
     def describe_layout(self) -> Layout:
         """See `Cursor`."""
         content = self._content
-        head = content.read_head(HEAD_SIZE)[self._schema.header_size :]
+        head = content.read_head(FIRST_READ_SIZE)[self._schema.header_size :]
         is_seekable = isinstance(content, PlainContent) and not self._schema.is_sequential
         return Layout(
             format=self._schema.format,

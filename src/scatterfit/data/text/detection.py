@@ -8,18 +8,17 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
-from scatterfit.data.files.compression import decompress_prefix, detect_compression, iterate_blocks
-from scatterfit.data.files.reading import FileReader
+from scatterfit.data.files.content import FIRST_READ_SIZE, Content
 from scatterfit.data.text.headers import (
     Header,
     apply_column_names,
     select_header,
     split_first_row,
 )
+from scatterfit.data.text.json_keys import check_keys
 from scatterfit.data.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
-    HEADER_READ_SIZE,
     MAX_COLUMN_COUNT,
     MAX_ROW_SIZE,
     Schema,
@@ -31,38 +30,20 @@ from scatterfit.data.schema import (
 from scatterfit.data.text.repeated_headers import compute_header_signature
 from scatterfit.errors import InvalidInputError
 
-LARGE_TEXT_SIZE = 64 << 20
-"""Part of the definition of `data.holdout_fraction`: another value holds out other rows."""
+HEAD_SIZE = 1 << 20
+"""The uncompressed bytes at the start of a file that determine its schema."""
 
-_PREFIX_SIZES = (HEADER_READ_SIZE, 256 << 10, 4 << 20)
-_PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]")
-"""PARE means an encrypted footer. A text file may start with either, but continues with printable
-characters, unlike the Thrift header of a page or the 32-bit length of an encrypted one."""
 _JSON_OBJECT = re.compile(rb'\s*\{\s*["}]')
 _NUMBER = re.compile(r"-?[0-9.]+")
 _BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?[\r\n]*")
 
 
-def read_schema(reader: FileReader, config: DataConfig) -> Schema:
-    """Return the schema of a training or holdout file, usually after one small read."""
-    file = reader.file
-    for size in _PREFIX_SIZES:
-        prefix = reader.read_range(0, size)
-        if size >= file.size:
-            text = next(iterate_blocks(io.BufferedReader(io.BytesIO(prefix)), file.name), b"")
-            break
-        text, _ = decompress_prefix(prefix, file.name, 2 * MAX_ROW_SIZE)
-        if _has_first_row(text):
-            break
-    schema = detect_schema(text, file.name, config, is_prediction=False)
-    if detect_compression(prefix):
-        return replace(schema, is_compressed=True)
-    if not schema.is_text:
-        from scatterfit.data.arrow.parquet import read_row_group_sizes
-
-        return replace(schema, row_group_sizes=read_row_group_sizes(reader, config))
-    is_large = config.holdout_fraction is not None and file.size > LARGE_TEXT_SIZE
-    return replace(schema, has_large_holdout_blocks=is_large)
+def read_schema(content: Content, config: DataConfig, is_prediction: bool) -> Schema:
+    """Return the schema of a text file, usually without a further request."""
+    text = content.read_head(FIRST_READ_SIZE)
+    if not _has_header(text):
+        text = content.read_head(HEAD_SIZE)
+    return detect_schema(text, content.name, config, is_prediction)
 
 
 def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: bool) -> Schema:
@@ -71,10 +52,6 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     For prediction, `config.format` does not restrict the format, and no label is needed.
     """
     declared_format = None if is_prediction else config.format
-    if _PARQUET_MAGIC.match(text):
-        if declared_format not in (None, "parquet"):
-            raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
-        return Schema("parquet")
     check_format(text, name)
     start = _skip_blank_lines(text)
     first_line = text[start : start + MAX_ROW_SIZE + 1].partition(b"\n")[0]
@@ -95,6 +72,7 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
         if declared_format not in (None, "jsonl"):
             raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
         _check_line_breaks(first_line, name)
+        check_keys([(name, text)], config, has_label=not is_prediction)
         return json_schema
     if len(first_line) > MAX_ROW_SIZE:
         raise InvalidInputError(f"{name}: line 1: {OverlongRowError(0)}")
@@ -198,8 +176,7 @@ def _skip_blank_lines(text: bytes) -> int:
     return match.end() if match else 0
 
 
-def _has_first_row(text: bytes) -> bool:
-    """Return whether `text` is certain to contain the whole header, if the file has one."""
+def _has_header(text: bytes) -> bool:
+    """Return whether `text` is certain to name all columns, if the file does."""
     line, line_feed, _ = text[_skip_blank_lines(text) :].partition(b"\n")
-    is_complete = bool(line_feed) and line.count(b'"') % 2 == 0
-    return is_complete or len(text) > 2 * MAX_ROW_SIZE or bool(_PARQUET_MAGIC.match(text))
+    return bool(line_feed) and line.count(b'"') % 2 == 0 and not _JSON_OBJECT.match(line)

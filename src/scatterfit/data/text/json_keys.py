@@ -7,9 +7,6 @@ from contextlib import suppress
 import msgspec
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.files.compression import decompress_prefix
-from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.samples import select_evenly
 from scatterfit.data.schema import (
     find_partition_values,
     format_names,
@@ -17,21 +14,6 @@ from scatterfit.data.schema import (
     list_source_names,
 )
 from scatterfit.errors import InvalidInputError
-
-SAMPLED_FILE_COUNT = 16
-SAMPLE_SIZE = 1 << 20
-
-
-def check_stored_keys(readers: Sequence[FileReader], config: DataConfig) -> None:
-    """Like `check_keys`, for the heads of evenly spaced files. Usually one is read."""
-
-    def read_head(reader: FileReader) -> tuple[str, bytes]:
-        name = reader.file.name
-        return name, decompress_prefix(reader.read_range(0, SAMPLE_SIZE), name, SAMPLE_SIZE)[0]
-
-    readers = [reader for reader in readers if reader.file.size]
-    indices = select_evenly(len(readers), SAMPLED_FILE_COUNT)
-    check_keys((read_head(readers[index]) for index in indices), config, has_label=True)
 
 
 def check_keys(heads: Iterable[tuple[str, bytes]], config: DataConfig, has_label: bool) -> None:
