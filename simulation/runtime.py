@@ -9,14 +9,13 @@ from typing import TYPE_CHECKING, cast
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.model import Model
-from scatterfit.core.rows import RowBatch
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Store
-from scatterfit.worker.runtime import Result, RowSource
+from scatterfit.worker.runtime import Item, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
 from simulation.loop import Process
 from simulation.models import MODEL_TYPES
@@ -128,7 +127,7 @@ class SimulatedRuntime(Process):
             return await self.run_blocking(function)
 
     async def run_on_rows(
-        self, function: Callable[[Iterable[RowBatch]], Result], batches: AsyncIterator[RowBatch]
+        self, function: Callable[[Iterable[Item]], Result], batches: AsyncIterator[Item]
     ) -> Result:
         workload = self.world.scenario.workload
         received = []

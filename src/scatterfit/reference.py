@@ -4,15 +4,17 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import islice
+from itertools import chain, islice
+from pathlib import Path
 from queue import SimpleQueue
+from tempfile import TemporaryDirectory
 from typing import TypeVar
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import SegmentColumn
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
+from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import InputStorage
 from scatterfit.core.label_counts import check_trained_labels
@@ -29,20 +31,19 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import (
     Interval,
     get_holdout_interval,
-    list_check_intervals,
     list_shard_intervals,
     sum_first_epoch,
 )
-from scatterfit.core.segments import SegmentMetrics, combine_segments
-from scatterfit.core.skipped_rows import SkippedRowCounter
+from scatterfit.core.segments import SegmentMetrics
+from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.features.columns import get_features
-from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.set_aside import RowSplitter, SetAsideRows, decode_set_aside
 from scatterfit.data.staging.shards import stage_shard
 from scatterfit.models.factory import create_model
 from scatterfit.models.family import load_family
+from scatterfit.models.final_evaluation import Evaluator, FinalEvaluation
 from scatterfit.models.warm_start import BaseVersion, apply_warm_start
 
 MEMORY_PER_THREAD = 2**28
@@ -90,8 +91,9 @@ def run_reference(
         read_train = _create_reader(train, storage, grid, executor)
         read_holdout = _create_reader(holdout, storage, grid, executor) if holdout else None
     instance = apply_warm_start(create_model(model, training, summary, grid), base)
+    plan = plan_set_aside(train.config, training, summary, train.parsed_row_size, bool(holdout))
     result = run_rounds(
-        instance, training, grid, read_train, read_holdout, thread_count, train.config
+        instance, training, grid, read_train, read_holdout, thread_count, train.config, plan
     )
     check_trained_labels(model, training, result.history)
     return result
@@ -105,28 +107,34 @@ def run_rounds(
     read_holdout: Reader | None,
     thread_count: int,
     data: DataConfig,
+    plan: SetAsidePlan | None = None,
 ) -> ReferenceResult:
-    """Like `run_reference`, for any model and any thread-safe source of rows."""
+    """Like `run_reference`, for any model and any thread-safe source of rows.
+
+    Without a `plan`, no rows are set aside.
+    """
     thread_count = min(thread_count, grid.shard_count)
-    with ThreadPoolExecutor(thread_count) as trainers, ThreadPoolExecutor(thread_count) as mergers:
+    with (
+        TemporaryDirectory() as directory,
+        ThreadPoolExecutor(thread_count) as trainers,
+        ThreadPoolExecutor(thread_count) as mergers,
+    ):
         run = _Run(model, grid, trainers, mergers, thread_count)
+        set_aside = _SetAsideFiles(Path(directory), plan, data)
         try:
             for round_index in range(1, training.round_count + 1):
-                run.run_round(read_train, training, round_index)
+                run.run_round(read_train, training, round_index, set_aside)
                 totals = sum_first_epoch(run.history, training)
                 check_skipped_row_count(totals.skipped_row_count, data)
-            run.check_divergence(read_train, training)
-            metrics, segments, skipped_count = (
-                run.evaluate_holdout(read_holdout, get_features(data).segments)
-                if read_holdout
-                else (Metrics(), (), 0)
-            )
+            evaluator = Evaluator(data, training, plan, run.history)
+            evaluation, skipped_count = run.evaluate_model(evaluator, read_holdout, set_aside)
         finally:
             trainers.shutdown(cancel_futures=True)
     check_skipped_row_count(skipped_count, data)
     replica = run.replicas[0]
+    digest = replica.compute_digest()
     return ReferenceResult(
-        replica, run.history, metrics, replica.compute_digest(), skipped_count, segments
+        replica, run.history, evaluation.metrics, digest, skipped_count, evaluation.segments
     )
 
 
@@ -161,6 +169,31 @@ def _create_reader(
     return read_intervals
 
 
+@dataclass(frozen=True)
+class _SetAsideFiles:
+    """Keeps the rows that tasks set aside on disk, since a holdout can exceed the memory."""
+
+    directory: Path
+    plan: SetAsidePlan | None
+    data: DataConfig
+
+    def split_batches(
+        self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
+    ) -> Iterator[RowBatch]:
+        """Yield the rows to train on, and then store what was set aside."""
+        if self.plan is None:
+            yield from batches
+            return
+        splitter = RowSplitter(self.plan, self.data, shard_index, history)
+        yield from splitter.split_batches(batches)
+        if splitter.is_first_epoch:
+            (self.directory / f"{len(history)}-{shard_index}").write_bytes(splitter.encode_rows())
+
+    def iterate_rows(self, shard_index: int) -> Iterator[SetAsideRows]:
+        for index in range(self.plan.round_count if self.plan else 0):
+            yield decode_set_aside((self.directory / f"{index}-{shard_index}").read_bytes())
+
+
 class _Run:
     """The latest version, as replicas and as slice states.
 
@@ -178,14 +211,16 @@ class _Run:
         self.history: list[Statistics] = []
         self.replicas = list(trainers.map(lambda _: model.create_replica(), range(replica_count)))
 
-    def run_round(self, read: Reader, training: ResolvedTraining, round_index: int) -> None:
+    def run_round(
+        self, read: Reader, training: ResolvedTraining, round_index: int, set_aside: _SetAsideFiles
+    ) -> None:
         def train_shard(replica: Replica, shard_index: int) -> Contribution:
-            skipped = SkippedRowCounter()
-            batches = read(list_shard_intervals(training, round_index, shard_index))
-            result = replica.train_shard(
-                skipped.observe_batches(batches), shard_index, self.history
-            )
-            return Contribution(result.sections, skipped.add_count(result.statistics))
+            dropped = DroppedRowCounter()
+            intervals = list_shard_intervals(training, round_index, shard_index)
+            batches = dropped.observe_batches(read(intervals))
+            batches = set_aside.split_batches(batches, shard_index, self.history)
+            result = replica.train_shard(batches, shard_index, self.history)
+            return Contribution(result.sections, dropped.add_counts(result.statistics))
 
         contributions = self._map_shards(train_shard)
         statistics: list[Statistics] = []
@@ -198,30 +233,23 @@ class _Run:
         self.history.append(sum_statistics(statistics))
         self._merge_slices(merge_inputs)
 
-    def check_divergence(self, read: Reader, training: ResolvedTraining) -> None:
-        if intervals := list_check_intervals(training, self._grid.shard_count - 1):
-            self.replicas[0].evaluate_shard(map(RowBatch.mark_divergence_check, read(intervals)))
-
-    def evaluate_holdout(
-        self, read: Reader, columns: Sequence[SegmentColumn]
-    ) -> tuple[Metrics, tuple[SegmentMetrics, ...], int]:
-        """Return the metrics, those of the segments and the number of skipped rows."""
+    def evaluate_model(
+        self, evaluator: Evaluator, read_holdout: Reader | None, set_aside: _SetAsideFiles
+    ) -> tuple[FinalEvaluation, int]:
+        """Return the evaluation, and the number of skipped rows in a separate holdout."""
         shard_count = self._grid.shard_count
 
         def evaluate_shard(replica: Replica, shard_index: int) -> Buffer:
-            batches = assign_segments(
-                read([get_holdout_interval(shard_count, shard_index)]), columns
-            )
-            return replica.evaluate_shard(skipped[shard_index].observe_batches(batches))
+            interval = get_holdout_interval(shard_count, shard_index)
+            holdout = read_holdout([interval]) if read_holdout else ()
+            holdout = dropped[shard_index].observe_batches(holdout)
+            rows: Iterable[SetAsideRows | RowBatch]
+            rows = chain(set_aside.iterate_rows(shard_index), holdout)
+            return evaluator.evaluate_shard(replica, rows)
 
-        skipped = [SkippedRowCounter() for _ in range(shard_count)]
-        evaluations = list(self._map_shards(evaluate_shard))
-        sums, segments = combine_segments(self._model, evaluations, columns)
-        return (
-            self._model.compute_metrics(sums),
-            segments,
-            sum(counter.count for counter in skipped),
-        )
+        dropped = [DroppedRowCounter() for _ in range(shard_count)]
+        evaluation = evaluator.combine_shards(self._model, list(self._map_shards(evaluate_shard)))
+        return evaluation, sum(counter.skipped_count for counter in dropped)
 
     def _map_shards(self, task: Callable[[Replica, int], Result]) -> Iterator[Result]:
         """Start `task` for each shard, with exclusive use of a replica."""

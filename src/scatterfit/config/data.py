@@ -70,7 +70,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     features: FeatureSpec | None = None
     """Set by inspection, never by a job file. None in what release 0.1.0 stored."""
     is_holdout: bool = False
-    """Set by inspection, never by a job file. Selects the rows of `holdout_fraction`."""
+    """Without effect, and never set by a job file. Stored specs have this key."""
 
     def __post_init__(self) -> None:
         if self.holdout and self.holdout_fraction is not None:

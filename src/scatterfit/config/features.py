@@ -59,6 +59,15 @@ class SegmentColumn(msgspec.Struct, frozen=True):
     """The text of each hash. None is the missing value."""
 
 
+class HoldoutKey(msgspec.Struct, frozen=True):
+    """What `data.holdout_fraction` hashes. It stays along a warm-start chain."""
+
+    hash_keys: tuple[int, ...]
+    """The `hash_key` of each hashed field."""
+    has_context: bool
+    """Whether the preceding rows are hashed too, because independent rows have equal features."""
+
+
 class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Training, evaluation and serving all derive a row's hashes from this and nothing else."""
 
@@ -72,6 +81,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
+    holdout_key: HoldoutKey | None = None
 
     @property
     def scalar_fields(self) -> tuple[Field, ...]:

@@ -45,6 +45,8 @@ class Statistics(msgspec.Struct, frozen=True):
     """Each row's relative weight minus 1, times `LOSS_SCALE`. So it is 0 for unweighted rows."""
     positive_excess: int = msgspec.field(default=0, name="pos_excess")
     """The part of `weight_excess` that belongs to the positive rows."""
+    filtered_row_count: int = msgspec.field(default=0, name="filt")
+    """The rows that `data.filter` dropped. The caller of `train_shard` fills this in."""
 
     @property
     def weight_sum(self) -> float:

@@ -4,7 +4,7 @@ This module declares a batch's columns and their size without importing NumPy. `
 has every operation that must handle all columns.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
@@ -116,9 +116,7 @@ class RowBatch:
     skipped_row_count: int = 0
     """Malformed rows that were left out. Each is counted in exactly one batch of an input."""
     excluded_row_count: int = 0
-    """Rows that the filter left out, and rows of a table on the other side of a holdout split."""
-    is_divergence_check: bool = False
-    """Marks training rows among the holdout's batches. They are not part of the metrics."""
+    """Rows that the filter left out."""
     weights: "NDArray[np.float32] | None" = None
     """Shape (row_count,), finite and not negative. None if every row has the weight 1."""
     list_lengths: "NDArray[np.int32] | None" = None
@@ -141,7 +139,3 @@ class RowBatch:
     def list_value_count(self) -> int:
         """The number of values in all lists."""
         return 0 if self.list_hashes is None else len(self.list_hashes)
-
-    def mark_divergence_check(self) -> "RowBatch":
-        """Return these rows for the check. Training has already counted their skipped rows."""
-        return replace(self, is_divergence_check=True, skipped_row_count=0)

@@ -33,13 +33,6 @@ def list_round_positions(training: ResolvedTraining) -> list[float]:
     return [float(start + end) / 2 for start, end in segments]
 
 
-def list_check_intervals(training: ResolvedTraining, shard_index: int) -> list[Interval]:
-    """Return the training rows on which a shard checks the last version for divergence."""
-    fraction = Fraction(training.divergence_check_fraction or 0)
-    is_checking = fraction and shard_index + 1 == training.shard_count
-    return [(1 - fraction, Fraction(1))] if is_checking else []
-
-
 def get_holdout_interval(shard_count: int, shard_index: int) -> Interval:
     """Return the half-open interval of the holdout that a shard evaluates."""
     return _get_part(shard_count, shard_index)

@@ -105,25 +105,6 @@ def skip_optional_staging(dataset: Dataset) -> Dataset:
     return msgspec.structs.replace(dataset, staged_file_indices=())
 
 
-def describe_large_holdout(train: Dataset) -> Dataset:
-    """Return the rows that `data.holdout_fraction` leaves out of `train`, which is estimated."""
-    replace = msgspec.structs.replace
-    assert train.config.holdout_fraction is not None
-    ratio = train.config.holdout_fraction / (1 - train.config.holdout_fraction)
-    row_count = max(1, round(train.summary.row_count * ratio))
-    has_text = any(schema.is_text for schema in train.schemas)
-    holdout = replace(
-        train,
-        config=replace(train.config, is_holdout=True),
-        summary=replace(train.summary, row_count=row_count),
-        row_size=train.row_size * train.summary.row_count // row_count
-        if has_text
-        else train.row_size,
-        order=FILE_ORDER,
-    )
-    return skip_optional_staging(holdout)
-
-
 def describe_files(files: Sequence[InputFile]) -> str:
     """Return the name of the first file and the number of others, for an error message."""
     if not files:
@@ -136,8 +117,6 @@ def create_empty_input_error(
 ) -> InvalidInputError:
     """Return the error for files of which `config` selects no row."""
     cause = "the input is empty (no rows)"
-    if config.is_holdout:
-        cause = "data.holdout_fraction selects no row: raise it"
-    elif config.filter is not None:
+    if config.filter is not None:
         cause = "data.filter keeps no row" + " of those that were sampled" * is_sampled
     return InvalidInputError(f"{describe_files(files)}: {cause}")

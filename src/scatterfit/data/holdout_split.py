@@ -1,75 +1,91 @@
 """Which rows `data.holdout_fraction` holds out.
 
-A file is a sequence of equal blocks: single rows of Parquet, or byte ranges of uncompressed text,
-to which the rows that start in them belong. The blocks form strata of `1 / fraction`, and one
-pseudorandom block of each stratum is held out. So the choice follows from the file's name and a
-row's position alone: not from values, other files, shards or batches (journal/holdout-fraction.md).
+A hash of the row's features decides, so all copies of a row are on one side, whatever file they are
+in. Where independent rows have equal features, that would hold out whole values. The hash then
+includes the preceding rows. See journal/holdout-fraction.md.
 """
 
-import math
-import re
-from typing import NamedTuple
+from collections.abc import Sequence
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
-from scatterfit.config.data import DataConfig
-from scatterfit.data.schema import Schema
+from scatterfit.config.features import FeatureSpec, HoldoutKey
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, mix_bits
+from scatterfit.kernels.decorators import kernel
 
-TEXT_BLOCK_SIZE = 64
-LARGE_TEXT_STRATUM_SIZE = 4 << 20
-"""Of a large plain file, evaluation downloads only the held-out blocks, with one request each."""
-
-_PARTITION_DIRECTORY = re.compile(r".+=.*|[\d-]+")
-
-
-class HoldoutSplit(NamedTuple):
-    """The rows of one file that a dataset reads. Positions are row indices or byte offsets."""
-
-    seed: int
-    fraction: float
-    block_size: int
-    is_holdout: bool
-
-    def list_bounds(self, start: int, end: int) -> NDArray[np.int64]:
-        """Return the start and the end of each selected range within `start` to `end`, in order."""
-        first = max(0, math.floor(start // self.block_size * self.fraction) - 1)
-        last = math.ceil(end / self.block_size * self.fraction)
-        strata = np.arange(first, last + 1)
-        # A fraction too small for 64-bit positions selects none of a file's blocks.
-        limits = np.minimum(np.ceil(strata / self.fraction), 2.0**62 / self.block_size)
-        limits = limits.astype(np.int64)
-        choices = _mix_bits(strata[:-1].astype(np.uint64) + np.uint64(self.seed))
-        blocks = limits[:-1] + choices % np.maximum(np.diff(limits), 1)
-        bounds = np.column_stack((blocks, blocks + 1)).ravel() * self.block_size
-        held_bounds = np.clip(bounds, start, end)
-        return held_bounds if self.is_holdout else np.concatenate(([start], held_bounds, [end]))
-
-    def list_positions(self, start: int, end: int) -> NDArray[np.int64]:
-        """Return the selected positions within `start` to `end`, relative to `start`."""
-        sizes = np.diff(self.list_bounds(start, end), prepend=start)
-        return np.flatnonzero(np.repeat(np.arange(len(sizes)) % 2 == 1, sizes))
+CONTEXT_ROW_COUNT = 4
+MAX_ROW_COPY_COUNT = 8
+MAX_CONTEXT_COPY_COUNT = 2
+"""Further occurrences within a task are a frequent value and not copies: each gets its own hash."""
+COUNTER_COUNT = 2**15
+MAX_INDEPENDENT_REPEAT_SHARE = 0.05
+MAX_FREQUENT_SHARE = 0.5
 
 
-def create_split(file_name: str, config: DataConfig, schema: Schema | None) -> HoldoutSplit | None:
-    """Return the split of a text file with `schema`, or of a table. None selects all rows."""
-    fraction = config.holdout_fraction
-    if fraction is None:
-        return None
-    block_size = 1 if schema is None else TEXT_BLOCK_SIZE
-    if schema is not None and schema.has_large_holdout_blocks:
-        block_size = math.ceil(LARGE_TEXT_STRATUM_SIZE * fraction)
-    # Other directories are left out, so that a copy of the logs has the same holdout.
-    *directories, base_name = file_name.split("/")
-    key = "/".join([*filter(_PARTITION_DIRECTORY.fullmatch, directories), base_name])
-    seed = xxhash.xxh3_64_intdigest(key.encode(errors="surrogateescape"))
-    return HoldoutSplit(seed, fraction, block_size, config.is_holdout)
+def choose_holdout_key(
+    features: FeatureSpec, sample: Sequence[RowBatch], base: FeatureSpec | None
+) -> HoldoutKey:
+    """Return the key of the warm start's `base` if its fields remain, or else one for `sample`."""
+    hash_keys = tuple(field.hash_key for field in features.fields)
+    if base and base.holdout_key and set(base.holdout_key.hash_keys) <= set(hash_keys):
+        return base.holdout_key
+    fingerprints = np.concatenate([compute_fingerprints(batch, features) for batch in sample])
+    labels = np.concatenate([batch.labels for batch in sample])
+    return HoldoutKey(hash_keys, has_context=_has_independent_repeats(fingerprints, labels))
 
 
-def _mix_bits(values: NDArray[np.uint64]) -> NDArray[np.int64]:
-    """SplitMix64, without the sign bit."""
-    values = values * np.uint64(0x9E3779B97F4A7C15)
-    values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return ((values ^ (values >> np.uint64(31))) >> np.uint64(1)).astype(np.int64)
+def _has_independent_repeats(fingerprints: Fingerprints, labels: NDArray[np.float32]) -> bool:
+    """Copies of a row have the same label. Independent rows differ about as often as any two."""
+    _, counts = np.unique(fingerprints, return_counts=True)
+    if counts[counts > MAX_ROW_COPY_COUNT].sum() > MAX_FREQUENT_SHARE * len(labels):
+        return True
+    order = np.argsort(fingerprints, kind="stable")
+    has_other_label = np.diff(labels[order]) != 0
+    is_repeat = np.diff(fingerprints[order]) == 0
+    _, label_counts = np.unique(labels, return_counts=True)
+    conflict_count = np.count_nonzero(has_other_label & is_repeat)
+    expected_count = len(labels) - int(np.square(label_counts).sum()) / max(len(labels), 1)
+    return bool(conflict_count > MAX_INDEPENDENT_REPEAT_SHARE * expected_count)
+
+
+class SplitHasher:
+    """Hashes the consecutive batches of one task. The rows with the lowest hashes are held out."""
+
+    def __init__(self, features: FeatureSpec) -> None:
+        assert features.holdout_key is not None
+        self._features = features
+        self._key = features.holdout_key
+        self._state = np.zeros(2, np.uint64)
+        self._counters = np.zeros((COUNTER_COUNT, 2), np.uint64)
+
+    def hash_rows(self, batch: RowBatch) -> Fingerprints:
+        """The result does not depend on how the task's rows are divided into batches."""
+        hashes = compute_fingerprints(batch, self._features, set(self._key.hash_keys))
+        _add_context(hashes, self._key.has_context, self._state, self._counters)
+        return hashes
+
+
+@kernel
+def _add_context(
+    hashes: Fingerprints, has_context: bool, state: NDArray[np.uint64], counters: NDArray[np.uint64]
+) -> None:
+    """`state` is a hash of the last rows and one of all rows. `counters` is a direct-mapped cache
+    of hashes and their numbers of occurrences."""
+    context_hash = state[0]
+    running_hash = state[1]
+    max_count = np.uint64(MAX_CONTEXT_COPY_COUNT if has_context else MAX_ROW_COPY_COUNT)
+    for row in range(len(hashes)):
+        value = hashes[row]
+        running_hash = running_hash * np.uint64(0xD1342543DE82EF95) + (value | np.uint64(1))
+        if has_context:
+            context_hash = (context_hash << np.uint64(64 // CONTEXT_ROW_COUNT)) + value
+            value = mix_bits(context_hash)
+        index = value % np.uint64(COUNTER_COUNT)
+        count = counters[index, 1] if counters[index, 0] == value else np.uint64(0)
+        counters[index, 0] = value
+        counters[index, 1] = count + np.uint64(1)
+        hashes[row] = value if count < max_count else mix_bits(running_hash)
+    state[0] = context_hash
+    state[1] = running_hash

@@ -319,7 +319,7 @@ def _prefetch_text(
     dataset: Dataset, segment: Segment, chunk: Chunk, source: FileSource
 ) -> FileSource:
     """Return a source that holds the bytes that `read_text_range` reads first."""
-    is_whole_text = isinstance(segment, TextFile) and not dataset.config.is_holdout
+    is_whole_text = isinstance(segment, TextFile)
     if is_whole_text and dataset.get_schema(segment.file_index).quoting == "none":
         source = reader = FileReader(dataset.files[segment.file_index], source)
         reader.prefetch_ranges([range(max(chunk.start - 1, 0), chunk.end + OVERLAP_SIZE)])

@@ -54,8 +54,6 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text. Empty in what release 0.1.0 stored."""
-    has_large_holdout_blocks: bool = False
-    """Whether `data.holdout_fraction` holds out a few long byte ranges of this plain text."""
 
     @property
     def is_text(self) -> bool:

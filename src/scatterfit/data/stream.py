@@ -11,8 +11,8 @@ from scatterfit.data.files.compression import iterate_blocks
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import Schema
+from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import count_line_feeds
-from scatterfit.data.text.selection import SelectingParser
 
 
 class TextPosition(msgspec.Struct, frozen=True):
@@ -42,7 +42,7 @@ class StreamParser:
         self._config = config
         self._max_skipped_count = max_skipped_count
         self._header_size = schema.header_size
-        self._parser = SelectingParser(name, schema, config, columns)
+        self._parser = create_parser(name, schema, config, columns)
 
     def parse_block(self, block: bytes, is_final: bool = False) -> RowBatch:
         """Return the rows that `block` completes. If `is_final`, return all remaining rows."""
@@ -50,10 +50,9 @@ class StreamParser:
         text = memoryview(position.remainder + block)
         start = max(0, self._header_size - position.offset + len(position.remainder))
         rows = text[start:]
-        file_offset = position.offset + len(block) - len(rows)
         try:
             batch, size = self._parser.parse_text(
-                rows, file_offset, len(rows), is_final, self._max_skipped_count
+                rows, len(rows), is_final, self._max_skipped_count
             )
         except MalformedRowError as error:
             line_number = position.line_number + count_line_feeds(text[: start + error.offset])

@@ -16,21 +16,22 @@ def compile_other_kernels() -> None:
     """Compile the kernels of the other formats, which a worker loads when it first needs them."""
     import numpy as np
     import pyarrow as pa
+    from msgspec.structs import replace
 
     from scatterfit.config.data import DataConfig
+    from scatterfit.config.features import HoldoutKey
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.arrow.tables import TableConverter
     from scatterfit.data.features import lists
+    from scatterfit.data.holdout_split import SplitHasher
     from scatterfit.data.text.boundaries import find_row_start
     from scatterfit.data.text.delimited import DelimitedDecoder
-    from scatterfit.data.text.selection import SelectingParser
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
     DelimitedDecoder(create_criteo_schema(2), []).decode_text(b"\n", 1, is_final=True)
-    split_config = DataConfig(train=(), holdout_fraction=0.5)
-    selecting_parser = SelectingParser("", create_criteo_schema(2), split_config, _COLUMNS)
-    selecting_parser.parse_text(b"", 0, 0, is_final=True, max_skipped_count=0)
+    rows, _ = parser.parse_text(b"", 0, is_final=True)
+    SplitHasher(replace(_COLUMNS.features, holdout_key=HoldoutKey((), False))).hash_rows(rows)
     batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)

@@ -98,15 +98,11 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     record_size = dataset.parsed_row_size
     total_size = sum(f.size for f in dataset.files)
     staged_indices = {*dataset.staged_file_indices}
-    parse_seconds = staging_seconds = unread_size = decoded_row_count = 0.0
+    parse_seconds = staging_seconds = decoded_row_count = 0.0
     for index, file in enumerate(dataset.files):
         schema = dataset.get_schema(index)
-        read_size = float(file.size)
-        if dataset.config.is_holdout and schema.has_large_holdout_blocks:
-            read_size *= dataset.config.holdout_fraction or 1
-        unread_size += (file.size - read_size) * (index not in staged_indices)
         # Parquet is decoded before the filter. For text, `row_size` includes the dropped rows.
-        decoded_count = sum(schema.row_group_sizes) or row_count * read_size / total_size
+        decoded_count = sum(schema.row_group_sizes) or row_count * file.size / total_size
         decoded_row_count += decoded_count
         seconds = decoded_count * _estimate_row_seconds(dataset, schema)
         staging_seconds += seconds * (index in staged_indices)
@@ -133,7 +129,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
             needs_arrow(schema, dataset.config, dataset.columns) for schema in dataset.schemas
         ),
         has_expressions=bool(dataset.config.filter or dataset.config.derived),
-        read_bytes=total_size - staged_size - unread_size + part_bytes,
+        read_bytes=total_size - staged_size + part_bytes,
         parse_seconds=parse_seconds + part_bytes * PART_SECONDS_PER_BYTE,
         staged_file_bytes=staged_size,
         part_bytes=part_bytes,

@@ -105,6 +105,10 @@ class KeyLayout:
         """Return the key of a part that staging wrote."""
         return self._get_striped(f"staged/{name}")
 
+    def get_set_aside(self, round_index: int, shard_index: int) -> Location:
+        """Return the key of the rows that a training task set aside for the evaluation round."""
+        return self._get_striped(f"rounds/set-aside/{round_index:04}-{shard_index:04}")
+
     def get_uploaded_input(self, name: str) -> Location:
         """Return the key of the run's copy of a local input file."""
         return self._get_striped(f"inputs/{name}")

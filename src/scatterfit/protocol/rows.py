@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -11,7 +11,6 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import (
     get_holdout_interval,
-    list_check_intervals,
     list_shard_intervals,
 )
 from scatterfit.data.input_index import InputIndex, build_input_index, list_chunks, read_chunk
@@ -27,13 +26,6 @@ class Chunk(Protocol):
     @property
     def size(self) -> int:
         """The number of bytes to download."""
-
-
-class _CheckChunk(NamedTuple):
-    """Training rows that the evaluation reads for the divergence guard."""
-
-    training_chunk: Chunk
-    size: int
 
 
 class StoreRowSource:
@@ -78,20 +70,12 @@ class StoreRowSource:
             return [
                 chunk for part in intervals for chunk in list_chunks(self._input_indices[0], *part)
             ]
-        chunks: list[Chunk] = [
-            _CheckChunk(chunk, chunk.size)
-            for interval in list_check_intervals(spec.job.training, shard_index)
-            for chunk in list_chunks(self._input_indices[0], *interval)
-        ]
-        if self._inputs.holdout is not None:
-            interval = get_holdout_interval(spec.shard_count, shard_index)
-            chunks += list_chunks(self._input_indices[1], *interval)
-        return chunks
+        if self._inputs.holdout is None:
+            return []
+        interval = get_holdout_interval(spec.shard_count, shard_index)
+        return list_chunks(self._input_indices[1], *interval)
 
     async def read_chunk(self, round_index: int, chunk: Any) -> RowBatch:
-        if isinstance(chunk, _CheckChunk):
-            batch = await self.read_chunk(self._run.spec.round_count, chunk.training_chunk)
-            return batch.mark_divergence_check()
         is_holdout = self._run.topology.get_round_kind(round_index) is RoundKind.EVALUATION
         input_index = self._input_indices[1 if is_holdout else 0]
         with ThreadBridge() as bridge:

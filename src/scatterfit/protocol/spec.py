@@ -4,6 +4,7 @@ import msgspec
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.core.model import LAYOUT_VERSION
+from scatterfit.core.set_aside import SetAsidePlan
 
 
 class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,6 +22,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     max_one_level_shard_count: int
     inputs: msgspec.Raw
     """The frozen listing of the input files, which only the row source decodes."""
+    set_aside: SetAsidePlan | None = None
+    """None if training sets no rows aside, as in kernel version 3 and earlier."""
     needs_staging: bool
     staging_worker_count: int | None = None
     """If set, staging is long, and only this many workers run until version 0 is committed."""

@@ -17,7 +17,7 @@ import uvloop
 
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import KERNEL_VERSION, Model
-from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.core.rows import InputSummary
 from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.invoker import Event, LambdaLauncher
 from scatterfit.models.warm_start import apply_warm_start
@@ -33,7 +33,7 @@ from scatterfit.worker.allocator import (
     retain_freed_memory,
 )
 from scatterfit.worker.prefetch import MAX_PENDING_COUNT
-from scatterfit.worker.runtime import RowSource
+from scatterfit.worker.runtime import Item, RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
 
 Result = TypeVar("Result")
@@ -118,12 +118,12 @@ class LambdaRuntime(LambdaLauncher):
         return await asyncio.get_running_loop().run_in_executor(self._serial_executor, function)
 
     async def run_on_rows(
-        self, function: Callable[[Iterable[RowBatch]], Result], batches: AsyncIterator[RowBatch]
+        self, function: Callable[[Iterable[Item]], Result], batches: AsyncIterator[Item]
     ) -> Result:
-        async def get_next_batch() -> RowBatch | None:
+        async def get_next_batch() -> Item | None:
             return await anext(batches, None)
 
-        def iterate_batches() -> Iterator[RowBatch]:
+        def iterate_batches() -> Iterator[Item]:
             while (batch := bridge.run(get_next_batch())) is not None:
                 yield batch
 

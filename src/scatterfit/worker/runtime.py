@@ -11,6 +11,7 @@ from scatterfit.protocol.rows import Chunk
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
@@ -60,6 +61,6 @@ class Runtime(WorkerLauncher, Protocol):
         """Like `run_blocking`, but only after all earlier serial calls, even cancelled ones."""
 
     async def run_on_rows(
-        self, function: Callable[[Iterable[RowBatch]], Result], batches: AsyncIterator[RowBatch]
+        self, function: Callable[[Iterable[Item]], Result], batches: AsyncIterator[Item]
     ) -> Result:
         """Like `run_serially`, for a function that consumes `batches`."""

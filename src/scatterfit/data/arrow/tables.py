@@ -19,10 +19,9 @@ from scatterfit.data.arrow.row_hashing import (
     split_rows,
 )
 from scatterfit.data.arrow.segment_names import name_segment_values
-from scatterfit.data.arrow.selection import ColumnSelector, take_rows
+from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.holdout_split import create_split
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import list_job_steps, list_source_names
 
@@ -54,14 +53,11 @@ class TableConverter:
         self, batches: Iterable[pa.RecordBatch], first_row: int, max_skipped_count: int
     ) -> Iterator[RowBatch]:
         """Yield the rows of `batches`, the first of which is row `first_row` of the source."""
-        split = create_split(self._name, self._config, schema=None)
         for batch in batches:
             for start in range(0, batch.num_rows, self.batch_row_count):
                 try:
                     part = batch.slice(start, self.batch_row_count)
-                    first = first_row + start
-                    indices = split.list_positions(first, first + len(part)) if split else None
-                    for rows in self._convert(part, max_skipped_count, indices):
+                    for rows in self._convert(part, max_skipped_count):
                         max_skipped_count -= rows.skipped_row_count
                         yield rows
                 except MalformedRowError as error:
@@ -73,12 +69,10 @@ class TableConverter:
         """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them."""
         return concatenate_batches(list(self._convert(batch, max_skipped_count)))
 
-    def _convert(
-        self, batch: pa.RecordBatch, max_skipped_count: int, indices: Indices | None = None
-    ) -> Iterator[RowBatch]:
-        """Convert the rows `indices`. Each result accounts for consecutive rows of `batch`."""
+    def _convert(self, batch: pa.RecordBatch, max_skipped_count: int) -> Iterator[RowBatch]:
+        """Each result accounts for consecutive rows of `batch`."""
         offset = 0
-        for arrays, source_rows in self._select_rows(batch, indices):
+        for arrays, source_rows in self._select_rows(batch):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
             for rows in split_rows(arrays, row_count, self._context.features):
@@ -92,15 +86,10 @@ class TableConverter:
                 yield replace(converted, excluded_row_count=end - offset - (rows.stop - rows.start))
                 offset = end
 
-    def _select_rows(
-        self, batch: pa.RecordBatch, indices: Indices | None
-    ) -> Iterator[tuple[Arrays, Indices]]:
+    def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
-        if indices is not None:
-            arrays = take_rows(arrays, indices)
-            source_rows = np.append(indices, len(batch))
         if not self._steps:
             yield arrays, source_rows
             return

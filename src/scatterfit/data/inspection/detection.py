@@ -31,9 +31,6 @@ from scatterfit.data.schema import (
 from scatterfit.data.text.repeated_headers import compute_header_signature
 from scatterfit.errors import InvalidInputError
 
-LARGE_TEXT_SIZE = 64 << 20
-"""Part of the definition of `data.holdout_fraction`: another value holds out other rows."""
-
 _PREFIX_SIZES = (HEADER_READ_SIZE, 256 << 10, 4 << 20)
 _PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]")
 """PARE means an encrypted footer. A text file may start with either, but continues with printable
@@ -61,8 +58,7 @@ def read_schema(reader: FileReader, config: DataConfig) -> Schema:
         from scatterfit.data.arrow.parquet import read_row_group_sizes
 
         return replace(schema, row_group_sizes=read_row_group_sizes(reader, config))
-    is_large = config.holdout_fraction is not None and file.size > LARGE_TEXT_SIZE
-    return replace(schema, has_large_holdout_blocks=is_large)
+    return schema
 
 
 def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: bool) -> Schema:

@@ -67,7 +67,6 @@ def stage_shard(
     task_name = xxhash.xxh3_128_hexdigest(
         msgspec.msgpack.encode((identity, order) if order.is_mixed else identity)
     )
-    task_name += "-holdout" * dataset.config.is_holdout
     checkpoint = read_latest_checkpoint(task_name, storage) if units else Checkpoint()
     size_limit = int(lifetime_seconds * BYTES_PER_LIFETIME_SECOND)
 

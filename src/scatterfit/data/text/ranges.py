@@ -2,19 +2,15 @@
 
 import re
 
-from msgspec.structs import replace
-
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.batches import collect_batches
-from scatterfit.data.files.reading import FileReader
-from scatterfit.data.holdout_split import create_split
+from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import MAX_ROW_SIZE, OVERLAP_SIZE, Schema
-from scatterfit.data.text.parser import TERMINATOR, create_tokenizer, view_bytes
-from scatterfit.data.text.selection import SelectingParser
+from scatterfit.data.text.factory import create_parser
+from scatterfit.data.text.parser import TERMINATOR, Parser, create_tokenizer, view_bytes
 from scatterfit.data.text.text_kernels import PADDING_SIZE
 from scatterfit.errors import InvalidInputError
 
@@ -37,42 +33,19 @@ def read_text_range(
     """Return the rows that start in the bytes `start` to `end`, where `start < end`.
 
     This is one read, unless the last row extends about `OVERLAP_SIZE` bytes past `end` or the
-    quotes before `start` are ambiguous. The holdout of a large file takes one read per block.
+    quotes before `start` are ambiguous.
     """
     start = max(start, schema.header_size)
-    bounds = [start, end]
-    split = create_split(file.name, config, schema)
-    if split is not None and schema.has_large_holdout_blocks and start < end:
-        # Parsing these few ranges in place is faster than copying their rows.
-        bounds = split.list_bounds(start, end).tolist()
-        config = replace(config, holdout_fraction=None)
-        if not split.is_holdout:
-            storage = _prefetch_range(file, schema, start, end, storage)
-    parser = SelectingParser(file.name, schema, config, columns)
-    batches = [
-        _parse_range(file, schema, parser, first, last, config, storage)
-        for first, last in zip(bounds[::2], bounds[1::2], strict=True)
-        if first < last
-    ]
-    return collect_batches(batches, columns)
-
-
-def _prefetch_range(
-    file: InputFile, schema: Schema, start: int, end: int, storage: FileSource
-) -> FileSource:
-    """Return a source that serves the first read of each range within `start` to `end`."""
-    has_quotes = schema.quoting != "none"
-    first = start - (LOOKBEHIND_SIZE if has_quotes else 1)
-    last = end + (_ROW_OVERLAP_SIZE if has_quotes else OVERLAP_SIZE)
-    reader = FileReader(file, storage)
-    reader.prefetch_ranges([range(max(first, 0), last)])
-    return reader
+    if start >= end:
+        return create_empty_batch(columns)
+    parser = create_parser(file.name, schema, config, columns)
+    return _parse_range(file, schema, parser, start, end, config, storage)
 
 
 def _parse_range(
     file: InputFile,
     schema: Schema,
-    parser: SelectingParser,
+    parser: Parser,
     start: int,
     end: int,
     config: DataConfig,
@@ -86,7 +59,7 @@ def _parse_range(
         while True:
             text_end = first + len(text)
             batch, size = parser.parse_text(
-                text, first, end - first, text_end >= file.size, config.max_skipped_row_count
+                text, max(end - first, 0), text_end >= file.size, config.max_skipped_row_count
             )
             if first + size >= end:
                 return batch

@@ -1,6 +1,6 @@
 """A full copy of a hashed model."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,7 +12,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.exchange.partition import TablePartition, split_into_blocks
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.models.fm.divergence import FinalLossCheck, check_progressive_loss
+from scatterfit.models.fm.divergence import check_progressive_loss
 from scatterfit.models.fm.lazy_table import LazyTable
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.merge_rule import MergeRule
@@ -96,20 +96,10 @@ class HashedLearner:
         return [sections], statistics
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
-        """Raises `ModelError` if the batches of the divergence check have a high loss."""
-        check = FinalLossCheck(self._spec.step_settings)
-
-        def iterate_holdout() -> Iterator[tuple[Floats, RowBatch]]:
-            for batch in batches:
-                logits = compute_logits(self.arrays[0], self._spec.shape, self._bias, batch)
-                if batch.is_divergence_check:
-                    check.add_rows(logits, batch)
-                else:
-                    yield logits, batch
-
-        evaluation = evaluate_logits(iterate_holdout())
-        check.check_loss()
-        return evaluation
+        return evaluate_logits(
+            (compute_logits(self.arrays[0], self._spec.shape, self._bias, batch), batch)
+            for batch in batches
+        )
 
     def export_tensors(self) -> dict[str, Floats]:
         """`parameters` is a view: per hash bucket, the linear weight and then the factors."""

@@ -13,7 +13,8 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.label_counts import check_label_counts
-from scatterfit.data.dataset import Dataset, describe_large_holdout, skip_optional_staging
+from scatterfit.data.dataset import Dataset, skip_optional_staging
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import SMALL_INPUT_SIZE, inspect_files
@@ -100,6 +101,7 @@ async def inspect_inputs(
             )
 
     train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
+    _check_disjoint_files(train, holdout)
     train_samples: list[RowSample] = []
     holdout_samples: list[RowSample] = []
     order = OrderRequest(job.training.seed, list(holdout.values()))
@@ -113,25 +115,13 @@ async def inspect_inputs(
     if inputs.train.is_exact:
         summary = inputs.train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
-    copy_names = await _find_copies(inputs, train_samples, holdout_samples, client)
-    _check_holdout(
-        job,
-        [
-            file
-            for name, file in holdout.items()
-            if (name in train and file.size) or file.name in copy_names
-        ],
-    )
     if job.data.holdout_fraction is not None:
         holdout_samples = train_samples  # Both are drawn from the same rows.
     inputs = await asyncio.to_thread(_add_profiles, inputs, train_samples, holdout_samples)
+    if job.data.holdout_fraction is not None:
+        inputs = await asyncio.to_thread(_add_holdout_key, inputs, train_samples, base)
     if job.data.shuffle is None and inputs.train.order.is_mixed:
         _logger.warning("note: the training order is: %s", inputs.train.order.describe())
-    if job.data.holdout_fraction is not None:
-        if not inputs.train.is_exact:
-            return replace(inputs, holdout=describe_large_holdout(inputs.train))
-        config = replace(inputs.train.config, is_holdout=True)
-        return replace(inputs, holdout=await inspect_selection(train, config, FILE_ORDER, []))
     if inputs.holdout is None or inputs.train.needs_staging:
         return inputs
     # How the holdout is split does not affect the model, and staging would delay round 1.
@@ -149,27 +139,6 @@ def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
     return selection
 
 
-async def _find_copies(
-    inputs: Inputs,
-    train_samples: list["RowSample"],
-    holdout_samples: list["RowSample"],
-    client: StoreClient | None,
-) -> set[str]:
-    """Return the names of the holdout files that are copies of training rows."""
-    from scatterfit.data.inspection.copies import find_copied_bytes, find_copied_rows
-
-    if inputs.holdout is None:
-        return set()
-    names = await asyncio.to_thread(find_copied_rows, train_samples, holdout_samples)
-    if not (inputs.train.is_exact and inputs.holdout.is_exact):
-        with ThreadBridge() as bridge:
-            storage = ClientStorage(client, bridge)
-            names |= await asyncio.to_thread(
-                find_copied_bytes, inputs.train, inputs.holdout, storage
-            )
-    return names
-
-
 def _add_profiles(
     inputs: Inputs, train_samples: list["RowSample"], holdout_samples: list["RowSample"]
 ) -> Inputs:
@@ -178,14 +147,22 @@ def _add_profiles(
     return replace(inputs, train=add_profiles(inputs.train, train_samples, holdout_samples))
 
 
-def _check_holdout(job: Job, shared_files: list[InputFile]) -> None:
-    """Note holdout files that are also trained on, or refuse them if a gate relies on them."""
-    if not shared_files:
-        return
-    message = (
-        f"data.train also selects {len(shared_files)} of the files of data.holdout, or copies of "
-        f"their rows, such as {shared_files[0].name}, so the metrics overstate the model"
-    )
-    if job.registry is not None:
-        raise InvalidJobError(f"{message}, and the gate of [registry] cannot rely on them")
-    _logger.warning("note: %s", message)
+def _add_holdout_key(inputs: Inputs, samples: list["RowSample"], base: DataConfig | None) -> Inputs:
+    from scatterfit.data.holdout_split import choose_holdout_key
+
+    config = inputs.train.config
+    features = get_features(config)
+    batches = [batch for sample in samples for batch in sample.batches]
+    key = choose_holdout_key(features, batches, base.features if base else None)
+    config = replace(config, features=replace(features, holdout_key=key))
+    return replace(inputs, train=replace(inputs.train, config=config))
+
+
+def _check_disjoint_files(train: dict[str, InputFile], holdout: dict[str, InputFile]) -> None:
+    """The evaluation round finds copies of training rows in other files."""
+    if names := [file.name for name, file in holdout.items() if name in train and file.size]:
+        raise InvalidJobError(
+            f"data.train also selects {len(names)} of the files of data.holdout, such as "
+            f"{names[0]}, so the metrics would overstate the model; select each file only once, "
+            "or use data.holdout_fraction"
+        )

@@ -10,6 +10,7 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.core.model import KERNEL_VERSION, LAYOUT_VERSION
+from scatterfit.core.set_aside import plan_set_aside
 from scatterfit.errors import FunctionError, StoreError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
@@ -35,6 +36,7 @@ def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str
         unit.size for dataset in inputs.list_datasets() for unit in dataset.list_staging_units()
     ]
     is_staging_long = max(staged_sizes, default=0) > LONG_STAGING_BYTES
+    train = inputs.train
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
@@ -46,6 +48,9 @@ def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+        set_aside=plan_set_aside(
+            job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
+        ),
         needs_staging=bool(staged_sizes),
         staging_worker_count=-(-sum(staged_sizes) // max(staged_sizes))
         if is_staging_long

@@ -98,10 +98,6 @@ async def _upload_datasets(
     async with TaskScope() as scope:
         scope.start(_send_heartbeats(client, keys.get_uploaded_input(HEARTBEAT_NAME)))
         train = await upload_dataset("train", inputs.train)
-        if inputs.holdout and inputs.holdout.config.is_holdout:
-            copies = {file.name: file for file in train.files}
-            files = tuple(copies[file.name] for file in inputs.holdout.files)
-            return Inputs(train, replace(inputs.holdout, files=files))
         return Inputs(train, inputs.holdout and await upload_dataset("holdout", inputs.holdout))
 
 

@@ -2,20 +2,24 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
+from random import Random
 
 import msgspec
 
 from scatterfit.config.job import Job
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently
+from scatterfit.core.concurrency import ThreadBridge, gather, map_concurrently
 from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.comparison_config import combine_configs, get_feature_keys
 from scatterfit.data.comparison_rows import sample_same_rows
+from scatterfit.errors import ObjectMissingError
 from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
 from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.set_aside import read_set_aside
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.replicas import create_run_model
 
@@ -26,10 +30,12 @@ READ_THREAD_COUNT = 4
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     """Score each model with its own features. Raises if the holdout cannot supply them."""
-    if _has_same_features(candidate.spec.job, incumbent.spec.job):
-        candidate_rows = incumbent_rows = await _read_holdout_sample(candidate)
-    else:
+    if not _has_same_features(candidate.spec.job, incumbent.spec.job):
         candidate_rows, incumbent_rows = await _parse_holdout_twice(candidate, incumbent.spec.job)
+    elif candidate.spec.job.data.holdout_fraction:
+        candidate_rows = incumbent_rows = await _read_held_out_rows(candidate)
+    else:
+        candidate_rows = incumbent_rows = await _read_holdout_sample(candidate)
     return Comparison(
         await _evaluate_run(candidate, candidate_rows),
         await _evaluate_run(incumbent, incumbent_rows),
@@ -43,15 +49,38 @@ def _has_same_features(job: Job, other: Job) -> bool:
 
 async def _parse_holdout_twice(run: Run, other_job: Job) -> list[list[RowBatch]]:
     """Return the same rows with the features of `run`, and with those of `other_job`."""
-    holdout = msgspec.json.decode(run.spec.inputs, type=Inputs).holdout
-    assert holdout is not None
+    inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
+    dataset = inputs.holdout or inputs.train
+    if run.spec.job.data.holdout_fraction and run.spec.set_aside is None:
+        raise ObjectMissingError(f"run {run.spec.run_id} has no stored rows of its holdout")
     feature_sets = [
-        (holdout.config, holdout.options),
-        (combine_configs(holdout.config, other_job.data), get_row_options(other_job.model)),
+        (dataset.config, dataset.options),
+        (combine_configs(dataset.config, other_job.data), get_row_options(other_job.model)),
     ]
     with ThreadBridge() as bridge:
         storage = StoreInputStorage(run.client, run.keys, bridge)
-        return await asyncio.to_thread(sample_same_rows, holdout, feature_sets, storage)
+        return await asyncio.to_thread(sample_same_rows, dataset, feature_sets, storage)
+
+
+async def _read_held_out_rows(run: Run) -> list[RowBatch]:
+    """Return the rows of `data.holdout_fraction` that a random subset of the tasks set aside."""
+    from scatterfit.data.set_aside import decode_set_aside  # Loads Numba.
+
+    round_count = run.spec.set_aside.round_count if run.spec.set_aside else 0
+    tasks = list(product(range(1, round_count + 1), run.topology.shards))
+    Random(0).shuffle(tasks)
+    batches = []
+    size = 0
+    while tasks and size < MAX_SAMPLE_BYTES:
+        payloads = await gather(read_set_aside(run, *task) for task in tasks[:READ_THREAD_COUNT])
+        del tasks[:READ_THREAD_COUNT]
+        for payload in filter(None, payloads):
+            if (batch := decode_set_aside(payload).holdout) is not None:
+                batches.append(batch)
+                size += batch.hashes.nbytes + 4 * batch.list_value_count
+    if not batches:
+        raise ObjectMissingError(f"run {run.spec.run_id} has no stored rows of its holdout")
+    return batches
 
 
 async def _read_holdout_sample(run: Run) -> list[RowBatch]:
@@ -66,11 +95,9 @@ async def _read_holdout_sample(run: Run) -> list[RowBatch]:
             for chunk in source.list_chunks(round_index, shard_index)
         ]
         stride = 1 + sum(chunk.size for chunk in chunks) // MAX_SAMPLE_BYTES
-        batches = await map_concurrently(
+        return await map_concurrently(
             lambda chunk: source.read_chunk(round_index, chunk), chunks[::stride], READ_THREAD_COUNT
         )
-    # The divergence check reads the candidate's training rows, which the incumbent need not fit.
-    return [batch for batch in batches if not batch.is_divergence_check]
 
 
 async def _evaluate_run(run: Run, batches: list[RowBatch]) -> Metrics:

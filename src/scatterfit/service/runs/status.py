@@ -48,6 +48,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     skipped_row_count: int = 0
     """The malformed training rows that the committed rounds left out."""
     holdout_skipped_row_count: int = 0
+    filtered_row_count: int = 0
+    """The rows of `data.train` that `data.filter` dropped in the committed rounds."""
     metrics: Metrics | None = None
     """The quality of the final model on the holdout."""
     segment_metrics: tuple[SegmentMetrics, ...] = ()
@@ -93,6 +95,7 @@ def summarize_history(
         row_count=totals.row_count,
         positive_count=totals.positive_count,
         skipped_row_count=totals.skipped_row_count,
+        filtered_row_count=totals.filtered_row_count,
         progressive_losses=tuple(
             part.scaled_loss_sum / LOSS_SCALE / part.weight_sum if part.weight_sum else None
             for part in history

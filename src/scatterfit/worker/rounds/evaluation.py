@@ -1,20 +1,23 @@
 """The round that evaluates the last version and commits the run's result."""
 
 from collections.abc import Iterable
+from typing import TYPE_CHECKING
 
 import msgspec
 
-from scatterfit.config.features import SegmentColumn
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import ProbabilisticModel, Replica, Statistics
+from scatterfit.core.model import Replica, Statistics
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.segments import combine_segments
-from scatterfit.data.features.columns import get_features
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import RunComplete
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
+from scatterfit.worker.rounds.set_aside import iterate_set_aside
+
+if TYPE_CHECKING:
+    from scatterfit.data.set_aside import SetAsideRows
+    from scatterfit.models.final_evaluation import Evaluator
 
 
 class EvaluationRound(Round):
@@ -33,16 +36,14 @@ class EvaluationRound(Round):
         await self._wait_for_commit(self._read_manifest())
 
     async def _evaluate_holdout(self, task: Task) -> None:
-        def evaluate_shard(replica: Replica, rows: Iterable[RowBatch]) -> bytes:
+        def evaluate_shard(replica: Replica, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
             digest = replica.compute_digest() if task.shard_index == 0 else ""
-            if columns := self._get_segment_columns():
-                from scatterfit.data.features.segments import assign_segments  # Loads NumPy.
+            evaluation = self._create_evaluator().evaluate_shard(replica, rows)
+            return msgspec.msgpack.encode((digest, evaluation))
 
-                rows = assign_segments(rows, columns)
-            return msgspec.msgpack.encode((digest, replica.evaluate_shard(rows)))
-
-        payload, skipped = await self._operations.consume_rows(task, evaluate_shard)
-        await self._operations.write_shard_output(task, [payload], skipped.add_count(Statistics()))
+        set_aside = iterate_set_aside(self._worker, task.shard_index, self._history)
+        payload, dropped = await self._operations.consume_rows(task, evaluate_shard, set_aside)
+        await self._operations.write_shard_output(task, [payload], dropped.add_counts(Statistics()))
 
     async def _commit_result(self, task: Task) -> None:
         operations = self._operations
@@ -57,17 +58,16 @@ class EvaluationRound(Round):
 
     def _combine_evaluations(self, payloads: list[Buffer], skipped_row_count: int) -> Evaluation:
         pairs = [msgspec.msgpack.decode(payload, type=tuple[str, bytes]) for payload in payloads]
-        model = self._worker.model
-        model_digest = pairs[0][0]
-        evaluations = [evaluation for _, evaluation in pairs]
-        sums, segments = combine_segments(model, evaluations, self._get_segment_columns())
-        bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
-        return Evaluation(
-            model_digest, model.compute_metrics(sums), bins, skipped_row_count, segments
-        )
+        shards = [evaluation for _, evaluation in pairs]
+        evaluator = self._create_evaluator()
+        metrics, bins, segments = evaluator.combine_shards(self._worker.model, shards)
+        return Evaluation(pairs[0][0], metrics, bins, skipped_row_count, segments)
 
-    def _get_segment_columns(self) -> tuple[SegmentColumn, ...]:
-        return get_features(self._worker.run.spec.job.data).segments
+    def _create_evaluator(self) -> "Evaluator":
+        from scatterfit.models.final_evaluation import Evaluator  # Loads Numba.
+
+        spec = self._worker.run.spec
+        return Evaluator(spec.job.data, spec.job.training, spec.set_aside, self._history)
 
     def _can_exit_early(self) -> bool:
         """The core workers stay to take over whatever the evaluation still lacks."""

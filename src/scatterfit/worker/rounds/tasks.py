@@ -1,14 +1,14 @@
 """The operations from which tasks are built. A task reads stored objects and creates one."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.model import Replica, Statistics
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.skipped_rows import SkippedRowCounter
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.coverage import check_complete, create_coverage, sum_coverage
@@ -29,6 +29,7 @@ from scatterfit.worker.exceptions import RoundCorrupted
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.waiting import Waiter
 
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
@@ -54,17 +55,27 @@ class TaskOperations:
         self._waiter = waiter
 
     async def consume_rows(
-        self, task: Task, function: Callable[[Replica, Iterable[RowBatch]], Result]
-    ) -> tuple[Result, SkippedRowCounter]:
-        """Return `function` of the parent version and the shard's rows."""
-        skipped = SkippedRowCounter()
+        self,
+        task: Task,
+        function: Callable[[Replica, Iterable[RowBatch | Item]], Result],
+        first_items: AsyncIterator[Item] | None = None,
+    ) -> tuple[Result, DroppedRowCounter]:
+        """Return `function` of the parent version and of the shard's rows, after `first_items`."""
+        dropped = DroppedRowCounter()
         worker = self._worker
         key = RowKey(task.round_index, task.shard_index)
 
-        def count_batches(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
-            for batch in skipped.observe_batches(batches):
-                worker.progress.record_advance()
+        async def iterate_items() -> AsyncIterator[RowBatch | Item]:
+            if first_items is not None:
+                async for item in first_items:
+                    yield item
+            async for batch in worker.prefetcher.iterate_batches(key):
                 yield batch
+
+        def count_items(items: Iterable[RowBatch | Item]) -> Iterator[RowBatch | Item]:
+            for item in dropped.observe_batches(items):
+                worker.progress.record_advance()
+                yield item
 
         with worker.progress.mark_busy():
             async with worker.row_lock:
@@ -72,12 +83,11 @@ class TaskOperations:
                 try:
                     with self.record_work(f"compute {task.step}"):
                         result = await worker.runtime.run_on_rows(
-                            lambda batches: function(replica, count_batches(batches)),
-                            worker.prefetcher.iterate_batches(key),
+                            lambda items: function(replica, count_items(items)), iterate_items()
                         )
                 finally:
                     worker.prefetcher.release(key)
-        return result, skipped
+        return result, dropped
 
     async def read_inputs(self, task: Task) -> tuple[list[Header], list[Buffer]]:
         """Wait for the sections that `task` reads, and return them in summation order."""

@@ -1,11 +1,14 @@
 """The round that computes version N from version N - 1."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
-from scatterfit.core.model import SliceState
+from scatterfit.core.model import Contribution, Replica, SliceState
+from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.protocol.coverage import (
     check_complete,
@@ -15,10 +18,12 @@ from scatterfit.protocol.coverage import (
 )
 from scatterfit.protocol.outputs import join_digests, predict_payload_sizes, split_digests
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes, Section
+from scatterfit.protocol.set_aside import write_set_aside
 from scatterfit.protocol.topology import RoundKind, Step, Task
 from scatterfit.protocol.versions import open_version
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
+from scatterfit.worker.rounds.set_aside import create_splitter
 from scatterfit.worker.rounds.tasks import get_max_size, translate_corruption
 from scatterfit.worker.timing import MERGE_PHASE, ROUND
 
@@ -47,11 +52,22 @@ class TrainingRound(Round):
         self._record_durations()
 
     async def _compute_contribution(self, task: Task) -> None:
-        contribution, skipped = await self._operations.consume_rows(
-            task, lambda replica, rows: replica.train_shard(rows, task.shard_index, self._history)
-        )
-        statistics = skipped.add_count(contribution.statistics)
-        await self._operations.write_shard_output(task, contribution.sections, statistics)
+        run = self._worker.run
+        shard_index = task.shard_index
+
+        def train_shard(replica: Replica, rows: Iterable[RowBatch]) -> tuple[Contribution, bytes]:
+            if run.spec.set_aside is None:
+                return replica.train_shard(rows, shard_index, self._history), b""
+            splitter = create_splitter(run.spec, shard_index, self._history)
+            result = replica.train_shard(splitter.split_batches(rows), shard_index, self._history)
+            return result, splitter.encode_rows() if splitter.is_first_epoch else b""
+
+        (contribution, set_aside), dropped = await self._operations.consume_rows(task, train_shard)
+        statistics = dropped.add_counts(contribution.statistics)
+        writes = [self._operations.write_shard_output(task, contribution.sections, statistics)]
+        if set_aside:
+            writes.insert(0, write_set_aside(run, self._index, shard_index, set_aside))
+        await gather(writes)
 
     async def _sum_contributions(self, task: Task) -> None:
         headers, sections = await self._operations.read_inputs(task)

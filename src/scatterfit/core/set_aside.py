@@ -1,0 +1,55 @@
+"""How many rows each training task of the first epoch sets aside. Imports no kernel."""
+
+import math
+
+import msgspec
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.rows import InputSummary
+from scatterfit.core.schedule import count_rounds
+
+SAMPLE_ROW_COUNT = 400_000
+FINGERPRINT_COUNT = 500_000
+MAX_TASK_SIZE = 32 << 20
+"""The bytes of held-out rows that one task is expected to store at most."""
+MAX_ROUND_SIZE_RATIO = 2.5
+"""The rows of the largest round over those of the mean round."""
+
+
+class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
+    """Rates that are the same for all tasks, so that every sample is uniform."""
+
+    round_count: int
+    """The rounds of the first epoch, whose tasks set rows aside."""
+    sample_stride: int
+    """One of this many consecutive training rows is sampled."""
+    evaluated_fraction: float
+    """The fraction of all rows that is held out and stored: at most `data.holdout_fraction`."""
+    fingerprint_fraction: float
+    """The fraction of the distinct rows that is compared with a separate holdout."""
+    task_size: int
+    """The expected bytes that the largest task stores."""
+
+
+def plan_set_aside(
+    data: DataConfig,
+    training: ResolvedTraining,
+    summary: InputSummary,
+    row_size: int,
+    has_separate_holdout: bool,
+) -> SetAsidePlan:
+    """Return the plan for parsed rows of `row_size` bytes."""
+    row_count = max(summary.row_count, 1)
+    round_count = count_rounds(training, 1)
+    input_size = row_count * row_size / training.shard_count
+    input_size *= min(1, MAX_ROUND_SIZE_RATIO / round_count)
+    stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
+    evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
+    return SetAsidePlan(
+        round_count=round_count,
+        sample_stride=stride,
+        evaluated_fraction=evaluated_fraction,
+        fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
+        task_size=math.ceil(input_size * (evaluated_fraction + 1 / stride)),
+    )

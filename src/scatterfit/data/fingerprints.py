@@ -1,0 +1,53 @@
+"""64-bit hashes of whole rows, which depend on neither the file format nor the row's position."""
+
+from collections.abc import Collection
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from scatterfit.config.features import FeatureSpec
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import compute_field_hashes
+from scatterfit.kernels.decorators import inline_kernel, kernel
+
+Fingerprints = NDArray[np.uint64]
+"""One uniform hash per row."""
+
+
+def compute_fingerprints(
+    batch: RowBatch, features: FeatureSpec, hash_keys: Collection[int] | None = None
+) -> Fingerprints:
+    """Hash each row's fields with `hash_keys`, by default all. The label is not hashed."""
+    multipliers = [
+        xxhash.xxh32_intdigest(b"", field.hash_key) | 1
+        if hash_keys is None or field.hash_key in hash_keys
+        else 0
+        for field in features.fields
+    ]
+    hashes = np.require(compute_field_hashes(batch), requirements=("C", "W"))
+    return _hash_rows(hashes, np.array(multipliers, np.uint32))
+
+
+def select_lowest(fingerprints: Fingerprints, fraction: float) -> NDArray[np.bool_]:
+    """Return which `fingerprints` lie in the lowest `fraction` of their range."""
+    return fingerprints >> np.uint64(1) < np.uint64(fraction * 2**63)
+
+
+@inline_kernel
+def mix_bits(value: np.uint64) -> np.uint64:
+    """The output function of SplitMix64."""
+    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return value ^ (value >> np.uint64(31))
+
+
+@kernel
+def _hash_rows(hashes: NDArray[np.uint32], multipliers: NDArray[np.uint32]) -> Fingerprints:
+    fingerprints = np.empty(len(hashes), np.uint64)
+    for row in range(len(hashes)):
+        total = np.uint64(0)
+        for index in range(hashes.shape[1]):
+            total += np.uint64(hashes[row, index]) * np.uint64(multipliers[index])
+        fingerprints[row] = mix_bits(total)
+    return fingerprints

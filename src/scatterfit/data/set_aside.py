@@ -1,0 +1,137 @@
+"""The rows that a training task sets aside for the evaluation round, which decodes no input twice.
+
+They are a function of the task's rows in their order, however those are divided into batches.
+"""
+
+import dataclasses
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import Statistics
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.set_aside import SetAsidePlan
+from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.fingerprints import select_lowest
+from scatterfit.data.holdout_overlap import (
+    ROW_GROUP,
+    RowGroups,
+    merge_row_groups,
+    sample_row_groups,
+)
+from scatterfit.data.holdout_split import SplitHasher
+
+_EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
+"""The data type, the shape and the bytes of each array."""
+
+
+@dataclasses.dataclass(frozen=True)
+class SetAsideRows:
+    """What one task has set aside. Rows are in training order, and None stands for no rows."""
+
+    round_index: int
+    sample: RowBatch | None
+    """A uniform sample of the rows that the task has trained on."""
+    holdout: RowBatch | None
+    """Rows of `data.holdout_fraction`, which no task has trained on."""
+    row_groups: RowGroups
+    """Training rows for the comparison with a separate holdout."""
+
+
+class RowSplitter:
+    """Divides the rows of one attempt at the task that follows the rounds of `history`."""
+
+    def __init__(
+        self, plan: SetAsidePlan, data: DataConfig, shard_index: int, history: Sequence[Statistics]
+    ) -> None:
+        self._plan = plan
+        self._features = get_features(data)
+        self._holdout_fraction = data.holdout_fraction or 0.0
+        self._hasher = SplitHasher(self._features) if self._holdout_fraction else None
+        self._shard_index = shard_index
+        self._round_index = len(history) + 1
+        # With one shard, this makes the sample independent of the number of rounds.
+        self._row_index = sum(statistics.row_count for statistics in history)
+        self._sample: list[RowBatch] = []
+        self._holdout: list[RowBatch] = []
+        self._row_groups: list[RowGroups] = []
+        self.is_first_epoch = self._round_index <= plan.round_count
+        """Later epochs leave out the held-out rows again, and set nothing aside."""
+
+    def split_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
+        """Yield the rows to train on."""
+        return map(self.split_batch, batches)
+
+    def split_batch(self, batch: RowBatch) -> RowBatch:
+        """Return the rows to train on among the task's next rows."""
+        if self._hasher is not None:
+            hashes = self._hasher.hash_rows(batch)
+            if self.is_first_epoch:
+                is_evaluated = select_lowest(hashes, self._plan.evaluated_fraction)
+                _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
+            is_trained = ~select_lowest(hashes, self._holdout_fraction)
+            batch = select_rows(batch, np.flatnonzero(is_trained))
+        if self.is_first_epoch:
+            _append_rows(self._sample, batch, self._choose_sample(batch.row_count))
+            if fraction := self._plan.fingerprint_fraction:
+                self._row_groups.append(sample_row_groups(batch, self._features, fraction))
+        return batch
+
+    def encode_rows(self) -> bytes:
+        """Return what was set aside, for `decode_set_aside`."""
+        row_groups = merge_row_groups(self._row_groups).tobytes()
+        batches = map(_encode_batches, (self._sample, self._holdout))
+        return msgspec.msgpack.encode((self._round_index, *batches, row_groups))
+
+    def _choose_sample(self, row_count: int) -> NDArray[np.int64]:
+        """Return one pseudorandom row of every `sample_stride`. A fixed one could alias."""
+        stride = self._plan.sample_stride
+        start = self._row_index
+        self._row_index += row_count
+        if stride == 1:
+            return np.arange(row_count)
+        strata = np.arange(start // stride, -(-self._row_index // stride))
+        offsets = [
+            xxhash.xxh3_64_intdigest(stratum.to_bytes(8), self._shard_index) % stride
+            for stratum in strata.tolist()
+        ]
+        rows = strata * stride + np.array(offsets, np.int64) - start
+        return rows[(rows >= 0) & (rows < row_count)]
+
+
+def decode_set_aside(data: Buffer) -> SetAsideRows:
+    round_index, sample, holdout, row_groups = msgspec.msgpack.decode(
+        data, type=tuple[int, _EncodedBatch, _EncodedBatch, bytes]
+    )
+    groups = np.frombuffer(row_groups, ROW_GROUP)
+    return SetAsideRows(round_index, _decode_batch(sample), _decode_batch(holdout), groups)
+
+
+def _append_rows(batches: list[RowBatch], batch: RowBatch, rows: NDArray[np.int64]) -> None:
+    if len(rows):
+        batches.append(select_rows(batch, rows))
+
+
+def _encode_batches(batches: Sequence[RowBatch]) -> _EncodedBatch:
+    arrays = vars(concatenate_batches(batches)) if batches else {}
+    return {
+        name: (array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
+        for name, array in arrays.items()
+        if isinstance(array, np.ndarray)
+    }
+
+
+def _decode_batch(encoded: _EncodedBatch) -> RowBatch | None:
+    """The copies are aligned and writable, as the signatures of the kernels require."""
+    arrays: dict[str, Any] = {
+        name: np.frombuffer(data, dtype).reshape(shape).copy()
+        for name, (dtype, shape, data) in encoded.items()
+    }
+    return RowBatch(**arrays) if arrays else None

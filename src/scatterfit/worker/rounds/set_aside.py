@@ -1,0 +1,65 @@
+"""Reads back the rows that a shard's training tasks have set aside."""
+
+from collections.abc import AsyncIterator, Sequence
+from functools import partial
+from typing import TYPE_CHECKING
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import gather
+from scatterfit.core.model import Statistics
+from scatterfit.core.set_aside import MAX_TASK_SIZE
+from scatterfit.protocol.set_aside import read_set_aside, write_set_aside
+from scatterfit.protocol.spec import RunSpec
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.prefetch import RowKey
+
+if TYPE_CHECKING:
+    from scatterfit.data.set_aside import RowSplitter, SetAsideRows
+
+MAX_READ_COUNT = 32
+
+
+def create_splitter(
+    spec: RunSpec, shard_index: int, history: Sequence[Statistics]
+) -> "RowSplitter":
+    """Return the splitter of the task that follows the rounds of `history`."""
+    from scatterfit.data.set_aside import RowSplitter  # Loads Numba.
+
+    assert spec.set_aside is not None
+    return RowSplitter(spec.set_aside, spec.job.data, shard_index, history)
+
+
+async def iterate_set_aside(
+    worker: WorkerContext, shard_index: int, history: Sequence[Statistics]
+) -> AsyncIterator["SetAsideRows"]:
+    """Yield the rows of each round in order. The caller holds `worker.row_lock`."""
+    from scatterfit.data.set_aside import decode_set_aside  # Loads Numba.
+
+    if (plan := worker.run.spec.set_aside) is None:
+        return
+    round_indices = range(1, plan.round_count + 1)
+    read_count = min(max(MAX_TASK_SIZE // plan.task_size, 1), MAX_READ_COUNT)
+    for start in range(0, plan.round_count, read_count):
+        indices = round_indices[start : start + read_count]
+        payloads = await gather(read_set_aside(worker.run, index, shard_index) for index in indices)
+        for index, payload in zip(indices, payloads, strict=True):
+            yield decode_set_aside(
+                payload or await _recompute_rows(worker, shard_index, history[: index - 1])
+            )
+
+
+async def _recompute_rows(
+    worker: WorkerContext, shard_index: int, history: Sequence[Statistics]
+) -> Buffer:
+    """Read a task's input again. Storing the result saves a successor that work."""
+    key = RowKey(len(history) + 1, shard_index)
+    splitter = create_splitter(worker.run.spec, shard_index, history)
+    try:
+        async for batch in worker.prefetcher.iterate_batches(key):
+            await worker.runtime.run_blocking(partial(splitter.split_batch, batch))
+            worker.progress.record_advance()
+    finally:
+        worker.prefetcher.release(key)
+    payload = await worker.runtime.run_blocking(splitter.encode_rows)
+    await write_set_aside(worker.run, *key, payload)
+    return payload
