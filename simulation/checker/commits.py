@@ -60,10 +60,11 @@ def _check_version(
     for index, output in enumerate(slices):
         is_complete = (output.shards, output.contribution_hash) == expected
         ledger.require(is_complete, 1, f"slice {index} of {name} sums other contributions")
-    row_count = sum(output.statistics["row_count"] for output in contributions)
+    row_count = sum(output.statistics.get("row_count", 0) for output in contributions)
     *earlier_totals, totals = fields["history"]
     is_extension = earlier_totals == parent.manifest.fields.get("history", [])
-    ledger.require(is_extension and totals["row_count"] == row_count, 1, f"{name} miscounts rows")
+    is_counted = totals.get("row_count", 0) == row_count
+    ledger.require(is_extension and is_counted, 1, f"{name} miscounts rows")
     parameters = [output.payloads[1] for output in slices]
     if ledger.history.has_trace_model:
         _check_trace(ledger, version, parameters, contributions, parent)

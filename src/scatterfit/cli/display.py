@@ -151,6 +151,7 @@ def format_result(result: RunResult) -> str:
         ("model digest", result.model_digest),
         ("rows", _describe_rows(result)),
         ("skipped rows", _describe_skipped_rows(result)),
+        ("filtered rows", f"{result.filtered_row_count:,}" if result.filtered_row_count else None),
     ]
     if result.metrics is not None:
         metrics = msgspec.structs.asdict(result.metrics).items()

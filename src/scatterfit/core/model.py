@@ -23,7 +23,7 @@ or the hashes of features have another meaning. That breaks every warm-start cha
 LOSS_SCALE = 2**24
 
 
-class Statistics(msgspec.Struct, frozen=True):
+class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """Integer totals over the training rows of some shards in one round.
 
     The loss and the prediction of a row are multiplied by its relative weight
@@ -40,12 +40,13 @@ class Statistics(msgspec.Struct, frozen=True):
     """For types `fm` and `linear`: each row's predicted probability, times `LOSS_SCALE`."""
     label_bits: int = 0
     """For task `multiclass`: the result of `compute_label_bits`. Parts combine by bitwise OR."""
-    # The stored names are short, because a section's header has a fixed size.
+    # A section's header has a fixed size. So the stored names are short, and zeros are omitted:
+    # no model has both of the preceding fields.
     weight_excess: int = msgspec.field(default=0, name="excess")
     """Each row's relative weight minus 1, times `LOSS_SCALE`. So it is 0 for unweighted rows."""
     positive_excess: int = msgspec.field(default=0, name="pos_excess")
     """The part of `weight_excess` that belongs to the positive rows."""
-    filtered_row_count: int = msgspec.field(default=0, name="filt")
+    filtered_row_count: int = msgspec.field(default=0, name="filtered")
     """The rows that `data.filter` dropped. The caller of `train_shard` fills this in."""
 
     @property
