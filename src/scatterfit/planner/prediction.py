@@ -9,7 +9,7 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
-from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.core.schedule import count_rounds, list_shard_intervals
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
@@ -177,8 +177,11 @@ class _RunModel:
         count = self._grid.shard_count
         row_seconds = model.evaluation_seconds_per_row
         digest_seconds = model.hash_bucket_count * model.value_count * DIGEST_SECONDS_PER_VALUE
+        # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
+        task_count = count * count_rounds(self._job.training, 1)
         self._add_steps(
             [
+                Step("evaluate", 0.0, get_count=task_count, put_count=task_count),
                 self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds),
                 fleet.estimate_computation("evaluate", digest_seconds),
                 fleet.estimate_write("evaluate", count, EVALUATION_BYTES),
