@@ -18,9 +18,9 @@ from tests.models.helpers import train_rounds
 DATA = DataConfig(train="logs.tsv")
 
 
-def prepare_job(directory, row_count, shard_count):
+def prepare_job(directory, row_count, shard_count, seed=0):
     """Return the labels and the arguments of `run_reference`. All rows have the same length."""
-    random = np.random.default_rng(0)
+    random = np.random.default_rng(seed)
     keys = random.integers(0, 4, (row_count, 39))
     labels = (random.random(row_count) < 0.1 + 0.7 * (keys[:, 20] == 0)).astype(int)
     np.savetxt(directory / "logs.tsv", np.column_stack([labels, keys]), "%d", "\t")
@@ -28,7 +28,7 @@ def prepare_job(directory, row_count, shard_count):
     dataset = inspect_files(list_local_files(str(directory / "logs.tsv")), DATA, storage)
     training = TrainingConfig(shard_count=shard_count, round_count=4, schedule="equal")
     configs = resolve_model(ModelConfig(), training, dataset.summary)
-    return labels, (*configs, dataset.summary, dataset, dataset, storage)
+    return labels, (*configs, dataset.summary, dataset, None, storage)
 
 
 @pytest.mark.parametrize("shard_count", [1, 3, 50])
@@ -49,10 +49,12 @@ def test_fewer_rows_than_shards_are_counted_once(tmp_path):
 
 
 def test_exported_predictions_reproduce_the_metrics(tmp_path):
-    labels, arguments = prepare_job(tmp_path, 8000, 2)
-    result = run_reference(*arguments)
+    _, arguments = prepare_job(tmp_path, 8000, 2)
+    (tmp_path / "holdout").mkdir()
+    labels, holdout_arguments = prepare_job(tmp_path / "holdout", 2000, 2, seed=1)
+    result = run_reference(*arguments[:4], holdout_arguments[3], arguments[5])
     export_model(tmp_path / "model", result.replica, *arguments[:3], DATA, {})
-    predictions = load_model(tmp_path / "model").predict(tmp_path / "logs.tsv")
+    predictions = load_model(tmp_path / "model").predict(tmp_path / "holdout" / "logs.tsv")
     log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
     assert result.metrics.log_loss == pytest.approx(log_loss)
     assert result.metrics.normalized_entropy < 0.9

@@ -7,7 +7,6 @@ from scatterfit.config.model import TrainingConfig
 from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import (
     get_holdout_interval,
-    list_check_intervals,
     list_shard_intervals,
     sum_first_epoch,
 )
@@ -56,7 +55,5 @@ def test_strided_rounds_sample_the_start_and_end_with_the_latest_rows():
     assert last[-1][1] == 1
 
 
-def test_holdout_is_covered_once_and_one_shard_checks_for_divergence():
+def test_holdout_is_covered_once():
     assert_partition([get_holdout_interval(3, index) for index in range(3)])
-    training = TrainingConfig(shard_count=3, divergence_check_fraction=0.25)
-    assert [list_check_intervals(training, index) for index in range(3)] == [[], [], [(0.75, 1)]]

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from pyarrow import csv
 
 import scatterfit
@@ -10,7 +11,8 @@ from scatterfit.emulator.launcher import open_local_emulator
 from tests.jobs import INSTANT_EMULATOR
 
 
-def test_gate_compares_models_on_the_held_out_rows_that_the_filter_keeps(tmp_path):
+@pytest.mark.parametrize("has_same_features", [False, True])
+def test_gate_compares_on_the_held_out_rows_that_the_filter_keeps(tmp_path, has_same_features):
     random = np.random.default_rng(0)
     strong, weak, source = random.integers(0, 4, (3, 20_000))
     clicks = 2 * (random.random(20_000) < 1 / (1 + np.exp(3.5 - 0.9 * strong - 0.6 * weak)))
@@ -26,8 +28,12 @@ def test_gate_compares_models_on_the_held_out_rows_that_the_filter_keeps(tmp_pat
     job = {"model": {"parameter_count": 40_000}, "training": {"shard_count": 2, "round_count": 2}}
     results = []
     with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
-        for columns in (["doubled", "weak"], ["weak"]):
-            job["data"] = data | {"categorical": columns}
+        for is_candidate in (False, True):
+            job["data"] = data | {"categorical": ["doubled", "weak"]}
+            if is_candidate and has_same_features:
+                job["training"] |= {"linear_learning_rate": 1e-4, "factor_learning_rate": 1e-4}
+            elif is_candidate:
+                job["data"]["categorical"] = ["weak"]
             nightly_job = job | {"registry": {"warm_start": False}}
             results.append(scatterfit.train(nightly_job, platform=platform))
     incumbent, candidate = results

@@ -19,7 +19,7 @@ CONTEXT_ROW_COUNT = 4
 MAX_ROW_COPY_COUNT = 8
 MAX_CONTEXT_COPY_COUNT = 2
 """Further occurrences within a task are a frequent value and not copies: each gets its own hash."""
-COUNTER_COUNT = 2**15
+CACHE_SET_COUNT = 2**14
 MAX_INDEPENDENT_REPEAT_SHARE = 0.05
 MAX_FREQUENT_SHARE = 0.5
 
@@ -58,7 +58,7 @@ class SplitHasher:
         self._features = features
         self._key = features.holdout_key
         self._state = np.zeros(2, np.uint64)
-        self._counters = np.zeros((COUNTER_COUNT, 2), np.uint64)
+        self._counters = np.zeros((CACHE_SET_COUNT, 4), np.uint64)
 
     def hash_rows(self, batch: RowBatch) -> Fingerprints:
         """The result does not depend on how the task's rows are divided into batches."""
@@ -71,8 +71,8 @@ class SplitHasher:
 def _add_context(
     hashes: Fingerprints, has_context: bool, state: NDArray[np.uint64], counters: NDArray[np.uint64]
 ) -> None:
-    """`state` is a hash of the last rows and one of all rows. `counters` is a direct-mapped cache
-    of hashes and their numbers of occurrences."""
+    """`state` is a hash of the last rows and one of all rows. `counters` is a two-way LRU cache:
+    each set has two pairs of a hash and its number of occurrences."""
     context_hash = state[0]
     running_hash = state[1]
     max_count = np.uint64(MAX_CONTEXT_COPY_COUNT if has_context else MAX_ROW_COPY_COUNT)
@@ -82,8 +82,12 @@ def _add_context(
         if has_context:
             context_hash = (context_hash << np.uint64(64 // CONTEXT_ROW_COUNT)) + value
             value = mix_bits(context_hash)
-        index = value % np.uint64(COUNTER_COUNT)
-        count = counters[index, 1] if counters[index, 0] == value else np.uint64(0)
+        index = value % np.uint64(CACHE_SET_COUNT)
+        count = counters[index, 1]
+        if counters[index, 0] != value:
+            count = counters[index, 3] if counters[index, 2] == value else np.uint64(0)
+            counters[index, 2] = counters[index, 0]
+            counters[index, 3] = counters[index, 1]
         counters[index, 0] = value
         counters[index, 1] = count + np.uint64(1)
         hashes[row] = value if count < max_count else mix_bits(running_hash)

@@ -18,9 +18,9 @@ from scatterfit.data.batches import concatenate_batches, get_batch_size
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.files.reading import FileReader
+from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.input_index import list_chunks, read_chunk
 from scatterfit.data.inspection import files as inspection
-from scatterfit.data.inspection.copies import create_row_sample
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.row_order import OrderRequest, RowOrder
 from scatterfit.data.schema import MAX_LIST_LENGTH
@@ -294,7 +294,8 @@ def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
     input_index = create_input_index(storage, 1, config, order=OrderRequest())
     assert input_index.dataset.order.reason == "rows are grouped by 'tags'"
     batches = read_input(input_index, storage)
-    assert len(set(create_row_sample(storage.files[0], batches).fingerprints)) == 2 * 20
+    features = input_index.dataset.config.features
+    assert len({*np.concatenate([compute_fingerprints(b, features) for b in batches])}) == 20
 
 
 @pytest.mark.parametrize(

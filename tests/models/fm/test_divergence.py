@@ -1,24 +1,37 @@
 import pytest
 
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import LOSS_SCALE, Statistics
 from scatterfit.errors import ModelError
-from tests.models.helpers import build_model, generate_batch, get_parameters
+from scatterfit.models.fm.divergence import (
+    check_final_loss,
+    find_first_checked_round,
+    measure_sample_loss,
+)
+from tests.models.helpers import build_model, generate_batch, get_parameters, split_batch
 
 BATCH = generate_batch(2000)
 
 
-def test_only_training_rows_fail_a_bad_final_model():
+def test_shards_that_are_too_small_alone_fail_a_bad_final_model_together():
     replica = build_model().create_replica()
-    get_parameters(replica)[:, 0] = 2
-    replica.evaluate_shard([BATCH])
+    totals = Statistics(2000, int(BATCH.labels.sum()))
+    check_final_loss([measure_sample_loss(replica, [BATCH])], totals)
+    get_parameters(replica)[:, 0] = 0.5
+    batches = split_batch(BATCH, range(20, 2000, 20))
+    parts = [measure_sample_loss(replica, [batch]) for batch in batches]
+    check_final_loss(parts[:1], totals)
     with pytest.raises(ModelError, match="diverged: the final log loss on 2000 training rows"):
-        replica.evaluate_shard([BATCH.mark_divergence_check()])
+        check_final_loss(parts, totals)
 
 
-def test_checked_rows_are_not_part_of_the_metrics():
-    replica = build_model().create_replica()
-    batches = [generate_batch(100, seed=1).mark_divergence_check(), BATCH]
-    assert replica.evaluate_shard(batches) == replica.evaluate_shard([BATCH])
+@pytest.mark.parametrize(("fraction", "expected"), [(0, 4), (0.01, 3), (0.5, 3), (0.6, 2), (1, 1)])
+def test_last_rounds_of_the_first_epoch_are_checked(fraction, expected):
+    training = ResolvedTraining(
+        shard_count=1, round_count=6, epoch_count=2, divergence_check_fraction=fraction
+    )
+    history = [Statistics(count) for count in (20, 30, 50) * 2]
+    assert find_first_checked_round(history, training) == expected
 
 
 def test_high_progressive_loss_stops_the_next_round_unless_the_guard_is_disabled():

@@ -12,9 +12,11 @@ from scatterfit.data.inspection.weights import profile_weights
 from scatterfit.errors import ModelError
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.fm.divergence import check_final_loss, measure_sample_loss
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.fm.training import MAX_LOGIT_CHANGE
+from scatterfit.models.row_weights import compute_relative_weights, count_rows
 from tests.models.helpers import get_parameters, split_batch, train_rounds
 
 
@@ -56,10 +58,15 @@ def create_model_for_rows(batch, shard_count, model_type="fm", **settings):
     return create_model(*resolve_model(model, training, summary), summary, create_grid(shard_count))
 
 
+def check_divergence(replica, batch):
+    totals = count_rows(batch.labels, compute_relative_weights(batch, np.float32(1)))
+    check_final_loss([measure_sample_loss(replica, [batch])], totals)
+
+
 def train_replica(batch, shard_count, model_type="fm"):
     model = create_model_for_rows(batch, shard_count, model_type)
     replica, _, _ = train_rounds(model, create_grid(shard_count), batch, 12)
-    replica.evaluate_shard([batch.mark_divergence_check()])
+    check_divergence(replica, batch)
     return replica
 
 
@@ -178,7 +185,7 @@ def test_divergence_check_is_weighted():
     labels = (np.arange(batch.row_count) % 2).astype(np.float32)
     batch = replace(batch, labels=labels, weights=10 - 9 * labels)
     replica = create_model_for_rows(batch, 1).create_replica()
-    replica.evaluate_shard([batch.mark_divergence_check()])
+    check_divergence(replica, batch)
     get_parameters(replica)[:, 0] = np.log(10) / batch.hashes.shape[1]
     with pytest.raises(ModelError, match="final log loss"):
-        replica.evaluate_shard([batch.mark_divergence_check()])
+        check_divergence(replica, batch)

@@ -1,9 +1,8 @@
-"""Inputs that would give a wrong model or wrong metrics: tables, one class, and copied holdouts."""
+"""Inputs that would give a wrong model: tables and one class."""
 
 import asyncio
 import gzip
 import random
-import re
 from pathlib import Path
 
 import pyarrow as pa
@@ -11,7 +10,7 @@ import pytest
 
 import scatterfit
 from scatterfit.data.files.listing import list_local_files
-from scatterfit.errors import InvalidInputError, InvalidJobError, StoreError
+from scatterfit.errors import InvalidInputError, StoreError
 from scatterfit.service.preparation.inputs import inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -30,7 +29,6 @@ TABLES = {
     "Paimon": ("schema/schema-0", "day=1/bucket-0"),
     "Hive ACID": ("day=1/base_0000005/_metadata_acid", "day=1/delta_0000006_0000006_0000"),
 }
-COPY_NOTE = "data.train also selects 1 of the files of data.holdout"
 
 
 @pytest.fixture(autouse=True)
@@ -171,53 +169,3 @@ def test_workers_decide_on_one_class_from_all_rows(monkeypatch):
     result = scatterfit.train(create_job("none"))
     assert (result.state, result.exit_status) == ("failed", 2)
     assert "all 2000 training rows have the label 0" in result.reason
-
-
-@pytest.mark.usefixtures("_any_size")
-@pytest.mark.parametrize("ad_count", [2, 10**6])
-@pytest.mark.parametrize("name", ENCODERS)
-def test_copy_of_a_training_file_is_noted_or_refused(name, ad_count, caplog):
-    days = [generate_rows(500, seed, ad_count) for seed in range(3)]
-    contents = {f"train/{index}": ENCODERS["gzip"](days[index]) for index in range(2)}
-    holdout = {"holdout/new": ENCODERS[name](days[2]), "holdout/old": ENCODERS[name](days[1])}
-    write_files(contents | holdout)
-    inspect_job(None, "train", "holdout")
-    assert re.search(f"{COPY_NOTE}.* such as .*holdout/old,", caplog.text)
-    with pytest.raises(InvalidJobError, match="cannot rely on them"):
-        inspect_job(None, "train", "holdout", registry={"warm_start": False})
-
-
-def test_random_subset_of_the_training_rows_is_noted(caplog):
-    rows = generate_rows(2000, ad_count=2000)
-    subset = random.Random(0).sample(rows, 200)
-    write_files({"train": ENCODERS["csv"](rows), "holdout": ENCODERS["parquet"](subset)})
-    inspect_job(None, "train", "holdout")
-    assert COPY_NOTE in caplog.text
-
-
-@pytest.mark.parametrize("root", ["", "s3://logs/"], ids=["disk", "bucket"])
-@pytest.mark.parametrize("is_copy", [False, True])
-def test_file_outside_the_samples_is_compared_by_its_bytes(root, is_copy, caplog, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_COUNT", 1)
-    first, second = (ENCODERS["csv"](generate_rows(1000, seed)) for seed in range(2))
-    holdout = second if is_copy else second[:-3] + b"x\r\n"
-    contents = {"train/0": first, "train/1": second, "holdout/0": holdout}
-    headers = dict.fromkeys(["train/2", "holdout/1"], ENCODERS["csv"]([]))
-    inspect_job(write_files(contents | headers), root + "train", root + "holdout")
-    assert re.findall(r"also selects (\d+)", caplog.text) == ["1"] * is_copy
-
-
-@pytest.mark.parametrize("is_sorted", [False, True])
-@pytest.mark.parametrize("click_rate", [0.005, 0.3])
-@pytest.mark.parametrize("ad_count", [1, 3, 30, 300, 1000])
-def test_independent_rows_with_few_values_are_no_copy(ad_count, click_rate, is_sorted, caplog):
-    contents = {}
-    for seed, row_count in enumerate([5000, 1, 60, 60, 300, 300, 5000]):
-        rows = generate_rows(row_count, seed, ad_count, click_rate)
-        if is_sorted:
-            rows.sort(key=lambda row: (row["label"], row["ad_id"]))
-        contents[f"holdout/{seed}" if seed else "train"] = ENCODERS["csv"](rows)
-    write_files(contents)
-    inspect_job(None, "train", "holdout")
-    assert "data.train also selects" not in caplog.text

@@ -107,12 +107,10 @@ def test_prefetched_headers_change_no_result(job, tmp_path, monkeypatch, pattern
     assert asyncio.run(inspect_inputs(scatterfit.load_job(job), client)) == expected
 
 
-def test_holdout_that_is_trained_on_is_noted_or_refused(job, caplog):
-    job["data"]["max_skipped_row_count"] = 30
-    scatterfit.plan(job)
-    assert "data.train also selects 1 of the files of data.holdout" in caplog.text
-    with pytest.raises(InvalidJobError, match="cannot rely on them"):
-        scatterfit.plan({**job, "registry": {"warm_start": False}})
+def test_holdout_file_that_is_trained_on_is_refused(job):
+    job["data"]["holdout"] = "logs/csv"
+    with pytest.raises(InvalidJobError, match=r"also selects 1 of the files of data\.holdout"):
+        scatterfit.plan(job)
 
 
 def test_file_behind_a_symbolic_link_is_not_read_twice(job, tmp_path):

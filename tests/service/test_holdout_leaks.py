@@ -1,0 +1,128 @@
+"""A holdout gives the metrics of independent rows, or is refused."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from pyarrow import csv, parquet
+
+import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.errors import InvalidInputError
+from tests.jobs import INSTANT_EMULATOR
+
+REFUSAL = "data.holdout repeats rows of data.train"
+
+
+@pytest.fixture(autouse=True)
+def _enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def generate_table(row_count, user_count, seed=0, click_rate=0.5):
+    """A user's click rate is 0.4 or 1.6 times `click_rate`, and `site` is noise."""
+    random = np.random.default_rng(seed)
+    users = random.integers(0, user_count, row_count)
+    labels = random.random(row_count) < click_rate * (0.4 + 1.2 * (users % 2))
+    return pa.table({"label": labels, "user": users, "site": random.integers(0, 3, row_count)})
+
+
+def create_job(train, holdout=None, **data):
+    data = {"train": train, "categorical": ["user"], **data}
+    return {
+        "data": data | ({"holdout": holdout} if holdout else {"holdout_fraction": 0.2}),
+        "model": {"type": "linear", "parameter_count": 2**20},
+        "training": {"shard_count": 2, "round_count": 4},
+        "emulator": INSTANT_EMULATOR,
+    }
+
+
+def write_tables(**tables):
+    for name, table in tables.items():
+        parquet.write_table(table, name)
+
+
+def shuffle_rows(table):
+    return table.take(np.random.default_rng(0).permutation(len(table)))
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+@pytest.mark.parametrize("user_count", [2, 100, 5000, 40_000, 10**9])
+def test_holdout_fraction_gives_the_metrics_of_independent_rows(user_count, copy_count):
+    table = generate_table(25_000, user_count)
+    write_tables(first=table, kept=table[:20_000], new=generate_table(20_000, user_count, seed=1))
+    csv.write_csv(table, "second")
+    csv.write_csv(table[:20_000], "kept_again")
+    result = scatterfit.train_reference(create_job(["first", "second"][:copy_count]))
+    expected = scatterfit.train_reference(create_job(["kept", "kept_again"][:copy_count], "new"))
+    assert result.row_count == pytest.approx(20_000 * copy_count, rel=0.02)
+    assert result.metrics.auc == pytest.approx(expected.metrics.auc, abs=0.03)
+
+
+def test_shuffled_copies_of_a_row_are_on_one_side():
+    write_tables(train=shuffle_rows(pa.concat_tables([generate_table(20_000, 10**9)] * 5)))
+    result = scatterfit.train_reference(create_job("train"))
+    assert result.metrics.auc == pytest.approx(0.5, abs=0.03)
+
+
+@pytest.mark.parametrize("user_count", [5000, 10**9])
+def test_warm_start_has_not_seen_the_holdout_after_a_compaction_and_a_new_feature(
+    user_count, tmp_path
+):
+    table = generate_table(20_000, user_count)
+    table = table.set_column(0, "label", shuffle_rows(table)["label"])
+    compacted = table if user_count == 5000 else table.sort_by("user")
+    write_tables(first=table[:7000], second=table[7000:], compacted=compacted)
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        base = scatterfit.train(create_job(["first", "second"]), platform=platform)
+        job = create_job("compacted", categorical=["site", "user"])
+        result = scatterfit.train(job | {"warm_start_run": base.run_id}, platform=platform)
+    assert result.metrics.auc == pytest.approx(0.5, abs=0.03)
+
+
+@pytest.mark.parametrize(
+    ("user_count", "copied_count", "new_count", "delivery_count"),
+    [(10**9, 2000, 1, 1), (10**9, 400, 1600, 1), (10**9, 2000, 0, 3), (100_000, 2000, 10, 1)],
+)
+@pytest.mark.parametrize("fingerprint_count", [5000, 10**6])
+def test_holdout_with_training_rows_is_refused(
+    user_count, copied_count, new_count, delivery_count, fingerprint_count, monkeypatch
+):
+    monkeypatch.setattr("scatterfit.core.set_aside.FINGERPRINT_COUNT", fingerprint_count)
+    table = generate_table(10_000, user_count)
+    parts = [shuffle_rows(table)[:copied_count], generate_table(new_count, user_count, seed=1)]
+    write_tables(train=pa.concat_tables([table] * delivery_count))
+    csv.write_csv(pa.concat_tables(parts), "holdout")
+    with pytest.raises(InvalidInputError, match=REFUSAL):
+        scatterfit.train_reference(create_job("train", "holdout"))
+
+
+def test_workers_fail_a_run_whose_holdout_has_training_rows():
+    table = generate_table(2000, 10**9)
+    write_tables(train=table, holdout=table[500:])
+    result = scatterfit.train(create_job("train", "holdout"))
+    assert (result.state, result.exit_status, result.metrics) == ("failed", 2, None)
+    assert REFUSAL in result.reason
+
+
+@pytest.mark.parametrize("click_rate", [0.005, 0.5])
+@pytest.mark.parametrize("user_count", [1, 30, 1000, 5000, 50_000])
+def test_independent_rows_with_equal_features_are_accepted(user_count, click_rate):
+    train, holdout = (generate_table(5000, user_count, seed, click_rate) for seed in range(2))
+    write_tables(train=train, holdout=holdout)
+    assert scatterfit.train_reference(create_job("train", "holdout")).metrics.log_loss
+
+
+def test_daily_rows_of_the_same_users_are_accepted():
+    users = pa.array(range(5000))
+    train, holdout = (generate_table(5000, 2, seed).set_column(1, "user", users) for seed in (0, 1))
+    write_tables(train=train, holdout=holdout)
+    assert scatterfit.train_reference(create_job("train", "holdout")).metrics.log_loss
+
+
+def test_holdout_fraction_that_selects_no_row_is_refused():
+    write_tables(train=generate_table(100, 10**9))
+    job = create_job("train")
+    job["data"]["holdout_fraction"] = 1e-300
+    with pytest.raises(InvalidInputError, match=r"data\.holdout_fraction selects no row"):
+        scatterfit.train_reference(job)
