@@ -29,13 +29,15 @@ RECORD_KEYS = (
 OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
-SMALL_INPUT_SIZE = "scatterfit.data.inspection.files.SMALL_INPUT_SIZE"
+SMALL_INPUT_SIZES = (
+    "scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE",
+    "scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE",
+)
 SMALL_INPUT_CONSTANTS = {
-    "scatterfit.data.shuffling.MIN_BLOCK_COUNT": 32,
-    "scatterfit.data.files.compression.BLOCK_SIZE": 16 << 10,
-    "scatterfit.data.staging.shards.BYTES_PER_LIFETIME_SECOND": 1 << 10,
+    "scatterfit.data.plan.MIN_BLOCK_COUNT": 32,
+    "scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE": 16 << 10,
 }
-"""With these, a small file has several blocks and staged parts, and a shuffle few requests."""
+"""With these, a small file has several blocks, and a shuffle few requests."""
 
 
 def create_chaos_scenario(seed: int) -> Scenario:
@@ -72,7 +74,6 @@ def create_chaos_scenario(seed: int) -> Scenario:
 def _draw_fleet(seed: int, random: Random) -> Scenario:
     shard_count = random.choice([1, 2, 2, 3, 3, 4, 4, 4, 4, 5, 6, 9])
     worker_count = random.choice([shard_count, random.randint(1, shard_count)])
-    needs_staging = random.random() < 0.3
     return Scenario(
         seed=seed,
         model=random.choice(["trace", "trace", "sum"]),
@@ -81,8 +82,6 @@ def _draw_fleet(seed: int, random: Random) -> Scenario:
         worker_count=worker_count,
         round_count=random.randint(1, 5),
         max_one_level_shard_count=random.choice([1, 1, 48]),
-        needs_staging=needs_staging,
-        staging_worker_count=1 if needs_staging and random.random() < 0.3 else None,
         lifetime_seconds=random.choice([10, 20, 900, 900]),
         bucket_count=random.randint(1, 3),
         concurrency_quota=random.choice([random.randint(1, worker_count), 1000, 1000, 1000]),
@@ -100,7 +99,7 @@ def _add_real_job(scenario: Scenario, random: Random) -> Scenario:
     constants = {
         SECTION_READ_SIZE: random.choice([16 << 10, 8 << 20]),
         **SMALL_INPUT_CONSTANTS,
-        SMALL_INPUT_SIZE: random.choice([0, 64 << 20]),
+        **dict.fromkeys(SMALL_INPUT_SIZES, random.choice([0, 64 << 20])),
     }
     return replace(scenario, real_job=job, constants=constants)
 
@@ -205,7 +204,6 @@ def _list_damage(random: Random, scenario: Scenario) -> list[Fault]:
     faults = [
         Fault("changed_object", seconds=seconds, at_seconds=random.uniform(0, ACTIVE_SECONDS)),
         create_damage(logs, "deleted_object", seconds),
-        create_damage("staged/*", seconds=seconds),
         create_damage("runs/*", "not_found", seconds),
     ]
     if not scenario.has_trace_model:

@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import asyncio
 import math
 import zlib
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import AsyncIterator
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
-from scatterfit.errors import ModelError
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind, get_round_kind
@@ -19,6 +20,8 @@ from scatterfit.storage.interface import Location
 if TYPE_CHECKING:
     from simulation.runtime import SimulatedRuntime
     from simulation.world import World
+
+READ_AHEAD_BYTES = 20 << 20
 
 
 class Chunk(NamedTuple):
@@ -32,6 +35,7 @@ class Batch(NamedTuple):
     """Depends on the chunk's label and on the bytes that were read."""
     round_fraction: float
     """The chunk's size as a fraction of a shard's input in one round."""
+    size: int
     skipped_row_count: int = 0
 
 
@@ -68,7 +72,7 @@ class InputFiles:
 
     def create_batch(self, chunk: Chunk, data: Buffer) -> Batch:
         checksum = zlib.crc32(data[:1024], zlib.crc32(repr(chunk.label).encode()))
-        return Batch(checksum, chunk.size / self._workload.input_bytes)
+        return Batch(checksum, chunk.size / self._workload.input_bytes, chunk.size)
 
     def list_reference_batches(self, round_index: int, shard_index: int) -> list[Batch]:
         """Return the rows that a single machine reads from the unchanged input."""
@@ -82,23 +86,23 @@ class SimulatedRowSource:
         self._run = run
         self._inputs = runtime.world.inputs
         self._workload = runtime.world.scenario.workload
+        self.downloaded_bytes = 0
 
-    async def stage_shard(self, shard_index: int, on_progress: Callable[[], None]) -> bytes:
-        await self._runtime.processor.consume(self._workload.stage_seconds)
-        return str(shard_index).encode()
+    async def iterate_batches(self, round_index: int, shard_index: int) -> AsyncIterator[Batch]:
+        """Read ahead, as the data layer does. After an interruption, those reads run out."""
+        chunks = self._inputs.list_chunks(round_index, shard_index)
+        reads: deque[asyncio.Task[Batch]] = deque()
+        for index, chunk in enumerate(chunks):
+            while len(reads) * chunk.size < READ_AHEAD_BYTES and index + len(reads) < len(chunks):
+                reads.append(asyncio.create_task(self._read_chunk(chunks[index + len(reads)])))
+                reads[-1].add_done_callback(lambda read: read.cancelled() or read.exception())
+            yield await reads.popleft()
 
-    def set_staged(self, staged: Sequence[bytes]) -> None:
-        shards = range(self._run.spec.shard_count if self._run.spec.needs_staging else 0)
-        if [int(output) for output in staged] != list(shards):
-            raise ModelError(f"staged = {staged} is not one output per shard")
-
-    def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
-        return self._inputs.list_chunks(round_index, shard_index)
-
-    async def read_chunk(self, round_index: int, chunk: Chunk) -> Batch:
+    async def _read_chunk(self, chunk: Chunk) -> Batch:
         inputs = self._inputs
         file = inputs.files[sum(chunk.label) % len(inputs.files)]
         data = await read_input_range(self._run.client, file, 0, inputs.get_stored_size(chunk))
+        self.downloaded_bytes += chunk.size
         await self._runtime.has_kernels.wait()
         batch = inputs.create_batch(chunk, data)
         await self._runtime.processor.consume(self._workload.parse_seconds * batch.round_fraction)

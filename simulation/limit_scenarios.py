@@ -19,12 +19,6 @@ SHAPES = {
     "long tasks": replace(_BASE, workload=Workload(train_seconds=40)),
     "short lifetime": replace(_BASE, lifetime_seconds=12),
     "low quota": replace(_BASE, shard_count=12, concurrency_quota=2),
-    "long staging": replace(
-        _BASE,
-        needs_staging=True,
-        staging_worker_count=1,
-        workload=Workload(train_seconds=2, stage_seconds=20),
-    ),
     "64 workers": replace(_BASE, shard_count=64, workload=Workload(train_seconds=8)),
     "300 workers": replace(
         _BASE, shard_count=300, bucket_count=8, workload=Workload(train_seconds=8)

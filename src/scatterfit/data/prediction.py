@@ -11,9 +11,14 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
-from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowBatch, RowOptions
+from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.files.content import FIRST_READ_SIZE, SequentialContent, open_content, read_head
+from scatterfit.data.files.content import (
+    FIRST_READ_SIZE,
+    SequentialContent,
+    open_content,
+    read_head,
+)
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.formats.interface import RowRequest, open_cursor

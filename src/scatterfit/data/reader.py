@@ -93,10 +93,19 @@ class RangeReader:
 class RowReader:
     """Reads the rows of a dataset's shards. Several threads may read different shards."""
 
-    def __init__(self, dataset: Dataset, shard_count: int, source: FileSource) -> None:
+    def __init__(
+        self,
+        dataset: Dataset,
+        shard_count: int,
+        source: FileSource,
+        request: RowRequest | None = None,
+    ) -> None:
+        """With a `request` for other features, the rows and their order stay the same."""
+        request = request or dataset.request
+        self._columns = request.columns
         self._dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
-        self._ranges = RangeReader(dataset.files, dataset.request, source)
+        self._ranges = RangeReader(dataset.files, request, source)
         self._lock = threading.Lock()
         self._resident_rows: ResidentRows | None = None
         self._cursors: dict[int, Cursors] = {}
@@ -147,7 +156,6 @@ class RowReader:
             )
             for i in range(count)
         ]
-        columns = self._dataset.columns
         for window in windows:
             batches = []
             for reader, ranges in zip(readers, window.streams, strict=False):
@@ -156,7 +164,7 @@ class RowReader:
                         batches.append(batch)
                     else:
                         yield batch
-            yield shuffle_window(batches, columns, [self._dataset.order.seed, window.seed])
+            yield shuffle_window(batches, self._columns, [self._dataset.order.seed, window.seed])
 
     def _load_resident_rows(self) -> "ResidentRows":
         from scatterfit.data.batches import collect_batches
@@ -169,7 +177,7 @@ class RowReader:
         with self._lock:
             if self._resident_rows is None:
                 contents = list(map_ahead(read_file, list_whole_ranges(dataset.files)))
-                rows = collect_batches(list(chain.from_iterable(contents)), dataset.columns)
+                rows = collect_batches(list(chain.from_iterable(contents)), self._columns)
                 if dataset.is_exact and rows.row_count != dataset.summary.row_count:
                     raise InvalidInputError(
                         f"{describe_files(dataset.files)}: the input changed after it was "

@@ -35,6 +35,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the first bytes of a text file say about it."""
 
     format: Format
+    is_sequential: bool = False
+    """Whether line feeds do not delimit the rows, so that parsing must begin at the first row."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
     header_size: int = 0
@@ -46,8 +48,6 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text."""
-    has_large_holdout_blocks: bool = False
-    """Whether `data.holdout_fraction` holds out a few long byte ranges of this plain text."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

@@ -15,7 +15,6 @@ from scatterfit.protocol.backups import create_both_copies, prefer_backup, read_
 from scatterfit.protocol.records import find_last_record, wait_until_visible
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run, list_last_index
-from scatterfit.protocol.topology import RoundKind
 
 REPAIRABLE_FAILURE = re.compile(
     r"(?!abandoned while )("

@@ -11,8 +11,6 @@ from scatterfit.errors import (
     ObjectChangedError,
     StoreUnavailableError,
 )
-from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location

@@ -17,7 +17,6 @@ from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import read_record, wait_until_visible
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import RoundKind
 from scatterfit.storage.interface import Location, ObjectInfo
 
 RETRY_GRACE_SECONDS = 8.0

@@ -40,10 +40,12 @@ class StoreRowSource:
         self, round_index: int, shard_index: int
     ) -> AsyncGenerator[RowBatch, None]:
         batches = self._read_rows(round_index, shard_index)
-        await self._has_kernels.wait()
-        loop = asyncio.get_running_loop()
-        while batch := await loop.run_in_executor(self._executor, next, batches, None):
+        while batch := await self._read_batch(batches):
             yield batch
+
+    async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
+        await self._has_kernels.wait()
+        return await asyncio.get_running_loop().run_in_executor(self._executor, next, batches, None)
 
     @cached_property
     def _training_reader(self) -> RowReader:
@@ -52,7 +54,7 @@ class StoreRowSource:
     @cached_property
     def _holdout_reader(self) -> RowReader | None:
         holdout = self._inputs.holdout
-        return holdout and RowReader(holdout, self._run.spec.shard_count, self._files)
+        return RowReader(holdout, self._run.spec.shard_count, self._files) if holdout else None
 
     def _read_rows(self, round_index: int, shard_index: int) -> Iterator[RowBatch]:
         spec = self._run.spec

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import tempfile
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path

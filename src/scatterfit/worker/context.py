@@ -13,7 +13,7 @@ from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.prefetch import Prefetcher
 from scatterfit.worker.replica import ReplicaLoader
-from scatterfit.worker.runtime import RowSource, Runtime
+from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
 

@@ -14,7 +14,6 @@ from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.run import Run, commit_initial_version, read_run
-from scatterfit.protocol.topology import RoundKind
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.context import WorkerContext
@@ -24,7 +23,7 @@ from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
-from scatterfit.worker.runtime import RowSource, Runtime
+from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import STARTUP, Durations, Progress, Timeline
 
 

@@ -56,9 +56,9 @@ def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -
     create_decompressor, error_type = _load_codec(compression)
     decompressor = create_decompressor()
     size = _INPUT_SIZES[compression]
-    for block in map(memoryview, blocks):
+    for block in blocks:
         for offset in range(0, len(block), size):
-            data: Buffer = block[offset : offset + size]
+            data: Buffer = memoryview(block)[offset : offset + size]
             while data:
                 if decompressor.eof:
                     if not (data := bytes(data).lstrip(_PADDING)):
@@ -74,7 +74,7 @@ def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -
         raise InvalidInputError(f"{name}: truncated {compression} data: the file ends too early")
 
 
-def _load_codec(compression: str) -> tuple[Callable[[], Any], type[Exception]]:
+def _load_codec(compression: str) -> tuple[Callable[[], Any], Any]:
     """Return a factory of decompressors for one member or frame each, and their error type."""
     if compression == "gzip":
         from isal import isal_zlib

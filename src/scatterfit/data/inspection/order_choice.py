@@ -61,7 +61,11 @@ def choose_order(
     if grouping.is_grouped and is_label_sorted and not (is_resident or config.shuffle):
         raise _create_order_error(dataset, "the label and by another column", MAX_RESIDENT_SIZE)
     if grouping.is_grouped:
-        labels = (values for key, values in partitions.items() if has_label_key and _is_label(key, dataset))
+        labels = (
+            values
+            for key, values in partitions.items()
+            if has_label_key and _is_label(key, dataset)
+        )
         groups = _number_values(next(labels, [None] * len(names)))
     if grouping.are_files_periods:
         periods = np.arange(len(names))

@@ -36,7 +36,7 @@ def cut_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowBlock]:
     blocks = []
     for index in select_evenly(rows.row_count // BLOCK_ROW_COUNT, MAX_BLOCK_COUNT):
         start = index * BLOCK_ROW_COUNT
-        sample = samples[np.searchsorted(sample_ends, start, side="right")]
+        sample = samples[int(np.searchsorted(sample_ends, start, side="right"))]
         blocks.append(_cut_block(rows, start, sample.file_index, start / rows.row_count))
     return blocks
 

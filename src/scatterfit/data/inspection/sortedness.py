@@ -140,4 +140,6 @@ def _find_longest_streak(mask: Mask) -> int:
 
 def _count_matches(first: NDArray[np.uint32], second: NDArray[np.uint32]) -> NDArray[np.uint8]:
     """Compare the first half of each block with the second half of each other one, row by row."""
-    return np.stack([(block[:LAG] == second[:, LAG:]).sum(axis=1, dtype=np.uint8) for block in first])
+    return np.stack(
+        [(block[:LAG] == second[:, LAG:]).sum(axis=1, dtype=np.uint8) for block in first]
+    )

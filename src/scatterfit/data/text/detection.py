@@ -1,6 +1,5 @@
 """Derives the schema of a file from its first bytes."""
 
-import io
 import json
 import re
 from contextlib import suppress
@@ -9,14 +8,6 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.data.files.content import FIRST_READ_SIZE, Content
-from scatterfit.data.text.headers import (
-    Header,
-    apply_column_names,
-    select_header,
-    split_first_row,
-)
-from scatterfit.data.text.json_keys import check_keys
-from scatterfit.data.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
@@ -27,6 +18,14 @@ from scatterfit.data.schema import (
     list_source_names,
     match_columns,
 )
+from scatterfit.data.text.headers import (
+    Header,
+    apply_column_names,
+    select_header,
+    split_first_row,
+)
+from scatterfit.data.text.json_keys import check_keys
+from scatterfit.data.text.other_formats import check_format
 from scatterfit.data.text.repeated_headers import compute_header_signature
 from scatterfit.errors import InvalidInputError
 

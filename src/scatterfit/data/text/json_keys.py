@@ -1,7 +1,7 @@
 """Checks that a sample of JSON lines has the job's columns, since a single row may lack any key."""
 
 import codecs
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 import msgspec

@@ -1,24 +1,18 @@
 """Fills in what a job leaves open."""
 
-import asyncio
 import logging
-from functools import partial
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, PlannedJob, ResolvedJob
 from scatterfit.config.section import extend_section
-from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.files.rereading import retry_damaged_reads
 from scatterfit.models.defaults import choose_shard_count, resolve_model
 from scatterfit.planner.choice import choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
-from scatterfit.planner.skew import measure_skew
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.service.preparation.inputs import ClientStorage
 from scatterfit.storage.client import StoreClient
 
 _logger = logging.getLogger(__name__)
@@ -29,9 +23,7 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
 
     These never depend on `[workers]`, the holdout, the platform or this machine.
     """
-    shard_count = job.training.shard_count or choose_shard_count(
-        job, train.summary, train.layout
-    )
+    shard_count = job.training.shard_count or choose_shard_count(job, train.summary, train.layout)
     training = replace(job.training, shard_count=shard_count)
     model, training = resolve_model(job.model, training, train.summary)
     return extend_section(job, ResolvedJob, model=model, training=training)

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -13,16 +12,16 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, gather
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
-from scatterfit.data.dataset import Dataset, describe_large_holdout, skip_optional_staging
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.schema import HEADER_READ_SIZE, list_source_names
+from scatterfit.data.schema import list_source_names
 from scatterfit.errors import (
     InvalidJobError,
 )
 from scatterfit.models.family import get_row_options
-from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
-from scatterfit.service.preparation.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
+from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.service.preparation.listing import URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
 
 _logger = logging.getLogger(__name__)
@@ -73,7 +72,8 @@ def _inspect_files(
     source: FileSource,
     base: DataConfig | None,
 ) -> Inputs:
-    from scatterfit.data.inspection.files import inspect_files  # Loads Numba.
+    from scatterfit.data.holdout_split import choose_holdout_key  # Loads Numba.
+    from scatterfit.data.inspection.files import inspect_files
     from scatterfit.data.inspection.profiling import add_profiles
 
     options = get_row_options(job.model)
@@ -81,6 +81,12 @@ def _inspect_files(
     if train.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
+    if job.data.holdout_fraction:
+        features = get_features(train.config)
+        key = choose_holdout_key(features, [rows], base.features if base else None)
+        train = replace(
+            train, config=replace(train.config, features=replace(features, holdout_key=key))
+        )
     holdout = None
     holdout_rows = rows if job.data.holdout_fraction else None
     if holdout_files:

@@ -10,13 +10,13 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.core.model import KERNEL_VERSION, LAYOUT_VERSION
+from scatterfit.core.set_aside import plan_set_aside
 from scatterfit.errors import FunctionError, StoreError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
 from scatterfit.protocol.control import append_control, create_control, create_first_control
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.run import Run, commit_initial_version, create_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
@@ -28,6 +28,7 @@ def create_run_id(job: PlannedJob) -> str:
 
 
 def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str, ...]) -> RunSpec:
+    train = inputs.train
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
@@ -39,6 +40,9 @@ def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+        set_aside=plan_set_aside(
+            job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
+        ),
     )
 
 

@@ -1,20 +1,19 @@
 """Scores a candidate and the incumbent on the same rows of the candidate's holdout."""
 
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from scatterfit.config.job import Job
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently
+from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.comparison_config import combine_configs, get_feature_keys
 from scatterfit.data.comparison_rows import sample_same_rows
+from scatterfit.errors import ObjectMissingError
 from scatterfit.models.family import get_row_options
 from scatterfit.nightly.gate import Comparison
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
-from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.replicas import create_run_model
@@ -22,16 +21,21 @@ from scatterfit.service.runs.replicas import create_run_model
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     """Score each model with its own features. Raises if the holdout cannot supply them."""
-    holdout = msgspec.json.decode(candidate.spec.inputs, type=Inputs).holdout
-    assert holdout is not None
+    job = candidate.spec.job
+    inputs = msgspec.json.decode(candidate.spec.inputs, type=Inputs)
+    holdout = inputs.train if job.data.holdout_fraction else inputs.holdout
+    if holdout is None or (job.data.holdout_fraction and candidate.spec.set_aside is None):
+        raise ObjectMissingError(f"run {candidate.spec.run_id} has no stored rows of its holdout")
     feature_sets = [(holdout.config, holdout.options)]
     other_job = incumbent.spec.job
-    if not _has_same_features(candidate.spec.job, other_job):
+    if not _has_same_features(job, other_job):
         config = combine_configs(holdout.config, other_job.data)
         feature_sets.append((config, get_row_options(other_job.model)))
     with ThreadBridge() as bridge:
         source = StoreFileSource(candidate.client, bridge)
-        samples = await asyncio.to_thread(sample_same_rows, holdout, feature_sets, source)
+        samples = await asyncio.to_thread(
+            sample_same_rows, holdout, job.training, feature_sets, source
+        )
     return Comparison(
         await _evaluate_run(candidate, samples[0]), await _evaluate_run(incumbent, samples[-1])
     )

@@ -13,7 +13,6 @@ from scatterfit.protocol.control import Control, append_control, find_latest_con
 from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import RoundKind
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress

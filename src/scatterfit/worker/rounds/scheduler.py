@@ -8,7 +8,7 @@ from typing import Any
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.topology import RoundKind, Step, Task
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.budget import STEP_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
