@@ -11,12 +11,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.input_files import FileRange, InputFile
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.resolution import create_feature_spec
-from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
+from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.staging.shards import stage_shard
+from scatterfit.data.reader import RangeReader, RowReader
 
 CONFIG = DataConfig(train="unused")
 COLUMNS = get_columns(CONFIG)
@@ -24,28 +24,17 @@ BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 
 
 class MemoryStorage:
-    """An `InputStorage` whose files are named day_0, day_1 and so on. It records read sizes."""
+    """A `FileSource` whose files are named day_0, day_1 and so on. It records read sizes."""
 
     def __init__(self, *contents):
         self.contents = {f"day_{index}": content for index, content in enumerate(contents)}
         self.files = [InputFile(name, len(content)) for name, content in self.contents.items()]
-        self.parts = {}
         self.read_sizes = []
 
     def read_file(self, file, start, end):
         assert 0 <= start < end <= file.size
         self.read_sizes.append(end - start)
         return self.contents[file.name][start:end]
-
-    def read_part(self, name, start, end):
-        self.read_sizes.append(end - start)
-        return self.parts[name][start:end]
-
-    def find_part(self, name):
-        return self.parts.get(name)
-
-    def write_part(self, name, data):
-        assert self.parts.setdefault(name, bytes(data)) == data
 
 
 def make_line(label=b"1", number=b"7", token=b"68fd1e64"):
@@ -120,20 +109,25 @@ def fix_logarithmic_bins(config):
     return replace(config, features=create_feature_spec(config))
 
 
-def create_input_index(storage, shard_count=3, config=None, **arguments):
+def create_reader(storage, shard_count=3, config=None, **arguments):
     config = config or fix_logarithmic_bins(CONFIG)
-    dataset = inspect_files(storage.files, config, storage, **arguments)
-    shard_indices = range(shard_count if dataset.needs_staging else 0)
-    staged = [stage_shard(dataset, index, shard_count, storage) for index in shard_indices]
-    return build_input_index(dataset, staged)
+    dataset, _ = inspect_files(storage.files, config, storage, **arguments)
+    return RowReader(dataset, shard_count, storage)
 
 
-def read_intervals(input_index, storage, positions=()):
-    """Return the rows of each interval between 0, the sorted `positions` and 1."""
-    return [
-        list_rows(
-            read_chunk(input_index, chunk, storage)
-            for chunk in list_chunks(input_index, start, end)
-        )
-        for start, end in pairwise([Fraction(0), *sorted(positions), Fraction(1)])
-    ]
+def read_batches(reader, positions=()):
+    """Return the batches of each interval between 0, the sorted `positions` and 1."""
+    bounds = pairwise([Fraction(0), *map(Fraction, sorted(positions)), Fraction(1)])
+    return [list(reader.read_rows((start, end))) if start < end else [] for start, end in bounds]
+
+
+def read_intervals(reader, positions=()):
+    """Like `read_batches`, with [label, *hashes] for each row."""
+    return list(map(list_rows, read_batches(reader, positions)))
+
+
+def read_file_range(storage, config, start=0, end=None, columns=None):
+    """Return the batches of a range of the first file, without inspection."""
+    request = RowRequest(config, columns or get_columns(config))
+    file_range = FileRange(0, start, storage.files[0].size if end is None else end)
+    return RangeReader(storage.files, request, storage).read_range(file_range)

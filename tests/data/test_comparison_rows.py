@@ -22,7 +22,7 @@ def sample_files(directory, other_values):
         indices = range(1000 * file_index, 1000 * (file_index + 1))
         rows = (f"{index % 2},{index},{other_values.get(index, 0)}\n" for index in indices)
         (directory / f"{file_index}.csv").write_text("label,index,other\n" + "".join(rows))
-    storage = LocalStorage("")
+    storage = LocalStorage()
     dataset = inspect_files(list_local_files(str(directory)), CONFIG, storage, OPTIONS)
     feature_sets = [(CONFIG, OPTIONS), (replace(CONFIG, numeric=("index", "other")), OPTIONS)]
     return comparison_rows.sample_same_rows(dataset, feature_sets, storage)

@@ -9,16 +9,16 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
+from scatterfit.data.input_index import list_chunks, read_chunk
 
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.input_index import list_chunks, read_chunk
 from scatterfit.data.row_order import RowOrder
 from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
-from tests.data.helpers import MemoryStorage, create_input_index, list_rows, read_intervals
+from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_intervals
 
 ROWS = generate_rows(60)
 HEADER = b"clicked,price,ad_id,site\n"
@@ -26,15 +26,15 @@ HEADER = b"clicked,price,ad_id,site\n"
 
 @pytest.fixture(params=[0, 10**8], ids=["large", "small"])
 def _any_size(request, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", request.param)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", request.param)
 
 
 def read_all(storage, config=CONFIG, **arguments):
-    input_index = create_input_index(storage, config=config, **arguments)
+    reader = create_reader(storage, config=config, **arguments)
     intervals = pairwise(Fraction(index, 17) for index in range(18))
-    chunks = [chunk for interval in intervals for chunk in list_chunks(input_index, *interval)]
-    batches = [read_chunk(input_index, chunk, storage) for chunk in chunks]
-    return collect_batches(batches, input_index.dataset.columns)
+    chunks = [chunk for interval in intervals for chunk in list_chunks(reader, *interval)]
+    batches = [read_chunk(reader, chunk, storage) for chunk in chunks]
+    return collect_batches(batches, reader.dataset.columns)
 
 
 @settings(deadline=None, derandomize=True)
@@ -55,19 +55,19 @@ def test_mixed_formats_give_each_row_once_in_order(
     ]
     storage = MemoryStorage(*contents, b"")
     with (
-        patch("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size),
+        patch("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size),
         patch("scatterfit.data.inspection.files.MAX_DIRECT_ROW_GROUP_SIZE", max_row_group_size),
-        patch("scatterfit.data.input_index.CHUNK_SIZE", 300),
+        patch("scatterfit.data.reader.CHUNK_SIZE", 300),
         patch("scatterfit.data.files.compression.BLOCK_SIZE", 200),
         patch("scatterfit.data.staging.shards.PART_SIZE", 100),
     ):
-        input_index = create_input_index(storage, shard_count, CONFIG)
+        reader = create_reader(storage, shard_count, CONFIG)
         assert list(
-            chain(*read_intervals(input_index, storage, positions))
+            chain(*read_intervals(reader, positions))
         ) == compute_expected_rows(ROWS)
     assert (
-        msgspec.json.decode(msgspec.json.encode(input_index.dataset), type=Dataset)
-        == input_index.dataset
+        msgspec.json.decode(msgspec.json.encode(reader.dataset), type=Dataset)
+        == reader.dataset
     )
 
 

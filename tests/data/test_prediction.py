@@ -4,10 +4,10 @@ from itertools import repeat
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.stream import StreamParser
 
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.schema import create_criteo_schema
-from scatterfit.data.stream import StreamParser
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import (
     COLUMNS,

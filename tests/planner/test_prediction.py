@@ -136,7 +136,7 @@ def test_payload_sizes_match_the_encodings(tmp_path, monkeypatch, model_type, en
             "training": {"shard_count": shard_count, "round_count": 1, "encoding": encoding},
         }
     )
-    storage = LocalStorage(tmp_path)
+    storage = LocalStorage()
     grid = create_grid(shard_count)
     dataset = inspect_files(list_local_files(str(path)), job.data, storage)
     job = resolve_computation(job, dataset)

@@ -4,7 +4,7 @@ import math
 from contextlib import suppress
 from dataclasses import replace
 
-from scatterfit.data import input_index
+from scatterfit.data import reader
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.protocol import inputs, outputs, replay, run, sections
@@ -110,13 +110,13 @@ def test_shuffle_depends_on_the_staged_parts(expect_violation):
         real_job=RandomJob(tables, logs),
         constants={**SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE: 0},
     )
-    read_window = input_index._read_window
+    read_window = reader._read_window
 
-    def seed_by_segment(input_index, window, storage):
+    def seed_by_segment(reader, window, storage):
         seed = window.chunks[-1].segment_index
-        return read_window(input_index, replace(window, seed=seed), storage)
+        return read_window(reader, replace(window, seed=seed), storage)
 
-    expect_violation(scenario, [(input_index, "_read_window", seed_by_segment)], 5, "the model is")
+    expect_violation(scenario, [(reader, "_read_window", seed_by_segment)], 5, "the model is")
 
 
 def test_lost_slice_is_replayed_without_a_stall():

@@ -1,10 +1,4 @@
-"""Every operation that handles all columns of a `RowBatch`. A new column is added to each.
-
-A record, in which staged parts store a row, is the label (float32), the hashes (uint32), and then
-whichever the job has of the numeric values (float32), the weight (float32), the list lengths
-(int32) and the segment hashes (uint32), little-endian. Its size is `Columns.record_size`. The
-values of the lists are stored separately.
-"""
+"""Every operation that handles all columns of a `RowBatch`. A new column is added to each."""
 
 from collections import ChainMap
 from collections.abc import Sequence
@@ -28,7 +22,7 @@ _ROW_ARRAY_NAMES = (
     "segment_hashes",
     "segment_indices",
 )
-"""The arrays of a batch whose first axis is the row, in the order of a record."""
+"""The arrays of a batch whose first axis is the row."""
 
 
 def build_batch(
@@ -43,8 +37,21 @@ def build_batch(
 
 def create_empty_batch(columns: Columns) -> RowBatch:
     """Return a batch without rows."""
-    batch = decode_records([np.empty((0, columns.record_size // 4), np.uint32)], columns)
-    return replace(batch, list_hashes=np.empty(0, np.uint32)) if columns.list_count else batch
+
+    def create_array(dtype: type[np.generic], *shape: int) -> NDArray[Any]:
+        return np.empty((0, *shape), dtype)
+
+    list_count = columns.list_count
+    segment_count = columns.segment_count
+    hashes = create_array(np.uint32, columns.field_count)
+    values = create_array(np.float32, columns.value_count)
+    return replace(
+        build_batch(columns, create_array(np.float32), hashes, values),
+        weights=create_array(np.float32) if columns.has_weights else None,
+        list_lengths=create_array(np.int32, list_count) if list_count else None,
+        list_hashes=create_array(np.uint32) if list_count else None,
+        segment_hashes=create_array(np.uint32, segment_count) if segment_count else None,
+    )
 
 
 def compute_field_hashes(batch: RowBatch) -> NDArray[np.uint32]:
@@ -124,36 +131,3 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
 def collect_batches(batches: Sequence[RowBatch], columns: Columns) -> RowBatch:
     """Like `concatenate_batches`, for a sequence that may be empty."""
     return concatenate_batches(batches) if batches else create_empty_batch(columns)
-
-
-def encode_records(batch: RowBatch) -> NDArray[np.uint32]:
-    """Return one record per row."""
-    arrays = (getattr(batch, name) for name in _ROW_ARRAY_NAMES)
-    return np.column_stack([array.view(np.uint32) for array in arrays if array is not None])
-
-
-def decode_records(blocks: Sequence[NDArray[np.uint32]], columns: Columns) -> RowBatch:
-    """Return the rows of one or more blocks of records, without `list_hashes`.
-
-    Each value is copied once. A record may be followed by further words, which are ignored.
-    """
-    start = 0
-
-    def take_words(count: int, dtype: type[np.generic]) -> NDArray[Any]:
-        nonlocal start
-        start += count
-        return np.concatenate([records[:, start - count : start] for records in blocks]).view(dtype)
-
-    batch = build_batch(
-        columns,
-        take_words(1, np.float32).ravel(),
-        take_words(columns.field_count, np.uint32),
-        take_words(columns.value_count, np.float32),
-    )
-    segment_count = columns.segment_count
-    return replace(
-        batch,
-        weights=take_words(1, np.float32).ravel() if columns.has_weights else None,
-        list_lengths=take_words(columns.list_count, np.int32) if columns.list_count else None,
-        segment_hashes=take_words(segment_count, np.uint32) if segment_count else None,
-    )

@@ -73,9 +73,8 @@ def sample_same_rows(
                 start += batch.row_count
             results.append(collect_batches(selected, request.columns))
             if start != len(mask) or not np.array_equal(results[-1].labels, results[0].labels):
-                raise InvalidInputError(
-                    f"{describe_files(dataset.files)}: rows are malformed for only one of the models"
-                )
+                names = describe_files(dataset.files)
+                raise InvalidInputError(f"{names}: rows are malformed for only one of the models")
         return results
 
     samples = map_ahead(read_part, parts, READER_COUNT)

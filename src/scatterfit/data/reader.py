@@ -103,7 +103,7 @@ class RowReader:
         """With a `request` for other features, the rows and their order stay the same."""
         request = request or dataset.request
         self._columns = request.columns
-        self._dataset = dataset
+        self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
         self._ranges = RangeReader(dataset.files, request, source)
         self._lock = threading.Lock()
@@ -128,13 +128,13 @@ class RowReader:
 
         If the rest of `span` is read next with the same `shard_index`, it continues the cursors.
         """
-        if self._dataset.is_resident:
+        if self.dataset.is_resident:
             yield from self._load_resident_rows().read_rows(interval)
             return
         span = span or interval
         windows = self._plan.list_windows(interval, span)
         cursors = self._cursors.pop(shard_index, {})
-        if self._dataset.order.is_mixed:
+        if self.dataset.order.is_mixed:
             yield from self._mix_windows(windows, cursors)
         else:
             ranges = [file_range for window in windows for file_range in window.streams[0]]
@@ -164,7 +164,7 @@ class RowReader:
                         batches.append(batch)
                     else:
                         yield batch
-            yield shuffle_window(batches, self._columns, [self._dataset.order.seed, window.seed])
+            yield shuffle_window(batches, self._columns, [self.dataset.order.seed, window.seed])
 
     def _load_resident_rows(self) -> "ResidentRows":
         from scatterfit.data.batches import collect_batches
@@ -173,7 +173,7 @@ class RowReader:
         def read_file(file_range: FileRange) -> list[RowBatch]:
             return self._ranges.read_range(file_range) if file_range.size else []
 
-        dataset = self._dataset
+        dataset = self.dataset
         with self._lock:
             if self._resident_rows is None:
                 contents = list(map_ahead(read_file, list_whole_ranges(dataset.files)))

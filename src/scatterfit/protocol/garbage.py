@@ -52,7 +52,7 @@ async def sweep_finished_run(run: Run) -> None:
         raise ValueError(f"run {run.spec.run_id} has no committed result")
     if run.spec.job.registry is not None and not await run.client.head(run.keys.promotion):
         return  # The gate reads the holdout, and the active marker lets the watchdog retry it.
-    listings = await gather(list_directory(run, name) for name in ("rounds", "staged", "inputs"))
+    listings = await gather(list_directory(run, name) for name in ("rounds", "inputs"))
     await run.client.delete(location for listing in listings for location in listing)
     await remove_active_markers(run)
 

@@ -24,13 +24,12 @@ from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.expressions import evaluation
 from scatterfit.data.arrow.expressions.conversion import convert_column
 from scatterfit.data.arrow.expressions.queries import run_query
-from scatterfit.data.inspection import files
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.export import METADATA_KEY, TENSOR_FILE_NAME
 from tests.data.formats import encode_csv, encode_table
-from tests.data.helpers import MemoryStorage, create_input_index, list_rows, read_intervals
+from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_intervals
 
 NOON = datetime.datetime(2026, 3, 1, 12)
 DERIVED = {
@@ -76,7 +75,7 @@ ENCODERS = {
 
 def read_rows(config, *contents):
     storage = MemoryStorage(*contents)
-    return read_intervals(create_input_index(storage, config=config), storage)[0]
+    return read_intervals(create_reader(storage, config=config))[0]
 
 
 def derive_row(row):
@@ -261,20 +260,20 @@ def test_row_that_could_take_too_much_memory_is_refused():
 @pytest.mark.parametrize("name", ["parquet", "csv"])
 @pytest.mark.parametrize("period", [1, 50])
 def test_large_input_is_estimated_and_split_by_the_kept_rows(name, period, monkeypatch):
-    monkeypatch.setattr(files, "SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     table = pa.table({"label": [0, 1, 1] * 5000, "x": range(15_000)})
     content = encode_table(table, row_group_size=1000) if name == "parquet" else None
     storage = MemoryStorage(content or ENCODERS[name](table.to_pylist()))
     config = DataConfig(train=(), categorical=("x",), filter=f"x % 5 > 0 AND x // 5 % {period} = 0")
-    input_index = create_input_index(storage, config=config)
-    counts = list(map(len, read_intervals(input_index, storage, [Fraction(1, 2)])))
+    reader = create_reader(storage, config=config)
+    counts = list(map(len, read_intervals(reader, [Fraction(1, 2)])))
     assert sum(counts) == 12_000 // period
-    assert input_index.dataset.summary.row_count == pytest.approx(sum(counts), rel=0.1)
+    assert reader.dataset.summary.row_count == pytest.approx(sum(counts), rel=0.1)
     assert counts[0] == pytest.approx(counts[1], rel=0.2)
 
 
 def test_filter_that_the_first_samples_miss_is_estimated_from_more(monkeypatch):
-    monkeypatch.setattr(files, "SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     contents = [b"label,x\n" + b"1,%d\n0,%d\n" % (x, x) * 50 for x in range(100, 164)]
     config = DataConfig(train=(), categorical=("x",), filter="x = 102", shuffle=False)
     assert inspect_contents(config, *contents).summary.row_count == 100

@@ -10,6 +10,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.input_index import list_chunks, read_chunk
+from scatterfit.data.stream import iterate_stored_batches
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow import parquet_decoding, row_hashing
@@ -19,14 +21,12 @@ from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.fingerprints import compute_fingerprints
-from scatterfit.data.input_index import list_chunks, read_chunk
 from scatterfit.data.inspection import files as inspection
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.row_order import OrderRequest, RowOrder
 from scatterfit.data.schema import MAX_LIST_LENGTH
-from scatterfit.data.stream import iterate_stored_batches
 from scatterfit.errors import CorruptObjectError, InvalidInputError
-from tests.data.helpers import MemoryStorage, create_input_index, hash_token
+from tests.data.helpers import MemoryStorage, create_reader, hash_token
 
 LOG_CONFIG = DataConfig(
     train=(),
@@ -102,10 +102,10 @@ def encode_parquet(table, **options):
     return output.getvalue()
 
 
-def read_input(input_index, storage, interval_count=7):
+def read_input(reader, storage, interval_count=7):
     positions = [Fraction(index, interval_count) for index in range(interval_count + 1)]
-    chunks = [c for bounds in pairwise(positions) for c in list_chunks(input_index, *bounds)]
-    return [read_chunk(input_index, chunk, storage) for chunk in chunks]
+    chunks = [c for bounds in pairwise(positions) for c in list_chunks(reader, *bounds)]
+    return [read_chunk(reader, chunk, storage) for chunk in chunks]
 
 
 @pytest.mark.parametrize("create_type", [pa.list_, pa.large_list, pa.list_view, pa.large_list_view])
@@ -147,11 +147,11 @@ def test_missing_struct_field_is_an_error_unless_optional():
     config = DataConfig(train=(), categorical=("device.model",))
     storage = MemoryStorage(encode_parquet(generate_log(5)))
     with pytest.raises(InvalidInputError, match="'device' has the fields 'id', 'os'"):
-        create_input_index(storage, config=config)
-    input_index = create_input_index(
+        create_reader(storage, config=config)
+    reader = create_reader(
         storage, config=replace(config, optional_columns=("device.model",))
     )
-    assert list_features(read_input(input_index, storage)) == [(hash_token(0, b""),)] * 5
+    assert list_features(read_input(reader, storage)) == [(hash_token(0, b""),)] * 5
 
 
 def test_cross_depends_on_each_member_and_not_on_their_order():
@@ -212,7 +212,7 @@ def test_row_group_of_huge_lists_is_rejected_before_decoding(monkeypatch):
     monkeypatch.setattr(parquet_decoding, "MAX_UNSTEPPED_VALUE_COUNT", 100)
     storage = MemoryStorage(encode_parquet(pa.table({"label": [1], "x": [[0] * 5000]})))
     with pytest.raises(InvalidInputError, match="'x' has 5000 list values in a row group"):
-        create_input_index(storage, config=DataConfig(train=(), categorical=("x",)))
+        create_reader(storage, config=DataConfig(train=(), categorical=("x",)))
 
 
 @pytest.mark.parametrize("weight", [-1.0, np.inf, 1e39, "heavy"])
@@ -240,16 +240,16 @@ def test_segment_is_the_exact_value_also_of_a_binned_member():
 )
 def test_input_has_the_rows_of_its_table(monkeypatch, is_small, order):
     if not is_small:
-        monkeypatch.setattr(inspection, "SMALL_INPUT_SIZE", 1)
+        monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 1)
     monkeypatch.setattr(parquet_decoding, "MIN_DICTIONARY_ROW_COUNT", 100)
     table = generate_log(3000)
     storage = MemoryStorage(encode_parquet(table, row_group_size=700))
-    input_index = create_input_index(storage, 2, LOG_CONFIG, order=order)
-    dataset = input_index.dataset
+    reader = create_reader(storage, 2, LOG_CONFIG, order=order)
+    dataset = reader.dataset
     converter = TableConverter(table.schema.names, "", dataset.config, dataset.columns, True)
     expected = converter.convert_batch(table.to_batches()[0], 0)
     arrange = sorted if order.is_mixed else list
-    assert arrange(list_records(read_input(input_index, storage))) == arrange(
+    assert arrange(list_records(read_input(reader, storage))) == arrange(
         list_records([expected])
     )
     summary = dataset.summary
@@ -278,11 +278,11 @@ def test_other_struct_fields_are_not_downloaded():
 
 def test_damaged_list_values_are_detected():
     storage = MemoryStorage(encode_parquet(generate_log(100)))
-    input_index = create_input_index(storage, 1, LOG_CONFIG)
+    reader = create_reader(storage, 1, LOG_CONFIG)
     name, part = max(storage.parts.items(), key=lambda item: len(item[1]))
     storage.parts[name] = part[:-100] + b"x" + part[-99:]
     with pytest.raises(CorruptObjectError, match="block 1"):
-        read_input(input_index, storage)
+        read_input(reader, storage)
 
 
 def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
@@ -291,10 +291,10 @@ def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
     table = pa.table({"label": random.random(len(tags)) < 0.3, "tags": tags})
     storage = MemoryStorage(encode_parquet(table))
     config = DataConfig(train=(), categorical=("tags",))
-    input_index = create_input_index(storage, 1, config, order=OrderRequest())
-    assert input_index.dataset.order.reason == "rows are grouped by 'tags'"
-    batches = read_input(input_index, storage)
-    features = input_index.dataset.config.features
+    reader = create_reader(storage, 1, config, order=OrderRequest())
+    assert reader.dataset.order.reason == "rows are grouped by 'tags'"
+    batches = read_input(reader, storage)
+    features = reader.dataset.config.features
     assert len({*np.concatenate([compute_fingerprints(b, features) for b in batches])}) == 20
 
 

@@ -14,7 +14,7 @@ from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.helpers import (
     MemoryStorage,
-    create_input_index,
+    create_reader,
     hash_category,
     hash_number,
     list_rows,
@@ -37,7 +37,7 @@ ENCODINGS = {
 
 def read_training_rows(content, config=formats.CONFIG):
     storage = MemoryStorage(content)
-    return read_intervals(create_input_index(storage, config=config), storage)[0]
+    return read_intervals(create_reader(storage, config=config))[0]
 
 
 def replace_last(content, old, new):
@@ -152,16 +152,16 @@ def test_dictionary_entries_are_not_repeated_in_memory(entry_count, is_numeric):
 @pytest.mark.parametrize("kind", [pa.string(), pa.large_string(), pa.binary(), pa.binary(5)])
 @pytest.mark.parametrize("row_group_size", [700, 9000])
 def test_dictionary_and_stepped_columns_stay_aligned(monkeypatch, kind, row_group_size):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.arrow.parquet_decoding.MAX_STRING_BATCH_SIZE", 20_000)
     values = [(row % 2, b"x%04d" % (row % 7), b"x%04x" % row) for row in range(18_000)]
     labels, few, many = zip(*values, strict=True)
     table = pa.table({"many": pa.array(many, kind), "label": labels, "few": pa.array(few, kind)})
     storage = MemoryStorage(formats.encode_table(table, row_group_size=row_group_size))
-    input_index = create_input_index(
+    reader = create_reader(
         storage, config=DataConfig(train=(), categorical=("few", "many"))
     )
-    first, second = read_intervals(input_index, storage, [0.3])
+    first, second = read_intervals(reader, [0.3])
     assert first + second == [
         [label, hash_category(0, few), hash_category(1, many)] for label, few, many in values
     ]

@@ -4,9 +4,9 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pytest
+from scatterfit.data.arrow.parquet import iterate_parquet_batches
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.arrow.parquet import iterate_parquet_batches
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.prediction import iterate_input_batches

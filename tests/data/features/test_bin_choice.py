@@ -15,7 +15,7 @@ from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection import files
-from tests.data.helpers import MemoryStorage, create_input_index, read_intervals
+from tests.data.helpers import MemoryStorage, create_reader, read_intervals
 
 CONFIG = DataConfig(train=(), numeric=("value",))
 FRACTIONS = np.random.default_rng(0).random(20_000)
@@ -101,14 +101,14 @@ def test_every_notation_and_division_into_files_gives_the_same_hashes():
         for write_table in (csv.write_csv, parquet.write_table):
             parts = (encode_rows(part, write_table) for part in (column[:300], column[300:]))
             storage = MemoryStorage(*parts)
-            (rows,) = read_intervals(create_input_index(storage, config=CONFIG), storage)
+            (rows,) = read_intervals(create_reader(storage, config=CONFIG))
             assert [row[1] for row in rows] == expected_hashes
 
 
 def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
     values = np.sort(NARROW_SAMPLES["latitude"])
     parts = [encode_rows(part, csv.write_csv) for part in np.split(values, 40)]
-    monkeypatch.setattr(files, "SMALL_INPUT_SIZE", sum(map(len, parts)) - 1)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", sum(map(len, parts)) - 1)
     storage = MemoryStorage(*parts)
     dataset = files.inspect_files(storage.files, CONFIG, storage)
     boundaries = dataset.config.features.fields[0].boundaries

@@ -6,7 +6,7 @@ from scatterfit.errors import InvalidInputError
 
 
 def test_part_is_written_once(tmp_path):
-    storage = LocalStorage(tmp_path / "parts")
+    storage = LocalStorage()
     storage.write_part("name", b"first")
     storage.write_part("name", b"second")
     assert storage.read_part("name", 1, 4) == b"irs"
@@ -15,7 +15,7 @@ def test_part_is_written_once(tmp_path):
 def test_file_that_changed_size_is_rejected(tmp_path):
     (tmp_path / "day_0").write_bytes(b"abcd")
     (file,) = list_local_files(str(tmp_path))
-    storage = LocalStorage(tmp_path / "parts")
+    storage = LocalStorage()
     assert storage.read_file(file, 1, 3) == b"bc"
     (tmp_path / "day_0").write_bytes(b"abcde")
     with pytest.raises(InvalidInputError, match="day_0: the file changed"):

@@ -41,14 +41,14 @@ def test_large_input_is_estimated_from_samples(is_compressed):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_an_incomplete_zstd_block_does_not_lower_the_estimate(monkeypatch, seed):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     text = generate_text(Workload(seed=seed, skew=0.5 + 0.2 * seed), 0, 20_000, 20_000)
     dataset = inspect_storage(MemoryStorage(zstandard.compress(text)))
     assert dataset.summary.row_count == pytest.approx(20_000, rel=0.04)
 
 
 def test_size_limit_applies_to_uncompressed_bytes(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", len(TEXT))
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", len(TEXT))
     assert inspect_storage(MemoryStorage(gzip.compress(TEXT))).is_exact
     assert not inspect_storage(MemoryStorage(gzip.compress(TEXT + b"\n"))).is_exact
 

@@ -4,13 +4,13 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.inspection.path_dates import parse_path_dates
 
 import scatterfit
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.inspection.path_dates import parse_path_dates
 from scatterfit.data.row_order import FILE_ORDER, OrderRequest
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage
@@ -82,7 +82,7 @@ def replace_ads(rows, generation_count):
 )
 def encoding(request, monkeypatch):
     name, size_limit = request.param
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", size_limit)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", size_limit)
     monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 3000)
     monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_ROW_COUNT", 512)
     return name

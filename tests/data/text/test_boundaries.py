@@ -3,11 +3,11 @@ from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.stream import StreamParser
+from scatterfit.data.text.ranges import read_text_range
 
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.text.detection import detect_schema
-from scatterfit.data.stream import StreamParser
-from scatterfit.data.text.ranges import read_text_range
 from tests.data import formats
 from tests.data.formats import compute_expected_rows, encode_csv, generate_rows
 from tests.data.helpers import MemoryStorage, list_rows

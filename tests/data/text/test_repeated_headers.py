@@ -2,12 +2,12 @@ import gzip
 
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.text.ranges import read_text_range
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.text.ranges import read_text_range
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import BYTE_ORDER_MARK, MemoryStorage, list_rows
 

@@ -8,8 +8,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.malformed_rows import MalformedRowError
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.parser import TextParser
 from scatterfit.data.text.table_parser import TableParser
 from scatterfit.errors import InvalidInputError
@@ -60,7 +60,7 @@ def test_rows_and_first_error_equal_those_of_the_direct_parser(lines, is_final, 
 @pytest.mark.parametrize("small_input_size", [0, 10**8])
 @pytest.mark.parametrize("name", ["csv", "quoted csv", "semicolons", "gzip", "jsonl"])
 def test_weights_and_crosses_equal_those_of_parquet(name, small_input_size, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", small_input_size)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size)
     rows = [row | {"price": index % 7 / 2} for index, row in enumerate(generate_rows(200))]
     batch = read_all(MemoryStorage(ENCODERS[name](rows), b""), WEIGHTED)
     expected = read_all(MemoryStorage(ENCODERS["parquet"](rows)), WEIGHTED)

@@ -42,7 +42,7 @@ def write_json_lines(path, rows):
     ],
 )
 def test_class_without_weight_is_refused(tmp_path, monkeypatch, small_input_size, weight, cause):
-    monkeypatch.setattr(files, "SMALL_INPUT_SIZE", small_input_size)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size)
     write_parquet(tmp_path / "rows", ROWS)
     with pytest.raises(InvalidInputError, match=f"all 300 training rows {cause}"):
         train_digest(tmp_path, weight="weight", derived={"weight": weight})

@@ -38,7 +38,7 @@ def _enter_directory(tmp_path, monkeypatch):
 
 @pytest.fixture(params=[0, 10**8], ids=["large", "small"])
 def _any_size(request, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", request.param)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", request.param)
 
 
 def generate_rows(row_count, seed=0, ad_count=10**6, click_rate=0.3):
@@ -156,7 +156,7 @@ def test_training_rows_of_one_class_are_refused(label):
 
 
 def test_workers_decide_on_one_class_from_all_rows(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 64)
     rows = generate_rows(2000, click_rate=0)
     click = {"label": 1, "ad_id": 7}

@@ -22,7 +22,7 @@ from tests.jobs import INSTANT_EMULATOR
 def job(tmp_path, monkeypatch):
     """A large input in three formats with 30 malformed rows, and a holdout with 10."""
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     rows = generate_rows(1000)
     rows[::100] = [{**row, "clicked": 7} for row in rows[::100]]
     (tmp_path / "logs").mkdir()
@@ -39,7 +39,7 @@ def job(tmp_path, monkeypatch):
 @pytest.fixture
 def small_holdout(job, tmp_path, monkeypatch):
     """Make `logs` a small input, and add a large plain file and a small compressed one."""
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 2**19)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 2**19)
     (tmp_path / "large").write_bytes(ENCODERS["csv"](generate_rows(30_000)))
     (tmp_path / "zstd").write_bytes(ENCODERS["zstd"](generate_rows(100)))
     job["data"]["max_skipped_row_count"] = 30

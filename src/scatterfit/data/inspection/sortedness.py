@@ -95,7 +95,7 @@ class Agreements:
         return np.asarray(far * 2 > self.compute_mean(self.distinct_pairs))
 
     def count_occurrences(self, field_index: int, pairs: Mask) -> float:
-        """Return the median number of separate ranges in which a block's values occur in `pairs`."""
+        """Return the median number of separate ranges of `pairs` that have a block's values."""
         counts = self._counts[:, :, field_index]
         is_match = pairs & (counts > np.diagonal(counts)[:, None] / 4)
         is_range_start = np.diff(is_match.astype(np.int8), prepend=0) == 1

@@ -7,7 +7,7 @@ from scatterfit.config.faults import FaultRule
 
 _MANIFEST = r"/manifests/\d+\.json$"
 _LOG_KEY = r"^(?!runs/)|^runs/[^/]+/inputs/"
-_DATA_KEY = r"^runs/[^/]+/(inputs|staged|rounds|versions)/"
+_DATA_KEY = r"^runs/[^/]+/(inputs|rounds|versions)/"
 _INTERMEDIATE_KEY = r"^runs/[^/]+/rounds/\d+/"
 
 
