@@ -41,6 +41,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     format: Format
     is_compressed: bool = False
     """Whether the file as a whole is gzip or zstd data."""
+    is_sequential: bool = False
+    """Whether line feeds do not delimit the rows, so that parsing must begin at the first row."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
     header_size: int = 0
