@@ -141,7 +141,6 @@ INVALID_CONTENTS = {
     "line 2: the row is longer than the limit": HEADER + b"1,2,3," + b"x" * 70_000,
     "10004 columns are more than the limit": b"x," * 10_000 + HEADER,
     "the file is UTF-16": HEADER.decode().encode("utf-16"),
-    "lines end with CR alone": (HEADER + b"1,2,3,4\n").replace(b"\n", b"\r"),
     "zip data is not supported": b"PK\x03\x04" + bytes(20),
     "truncated zstd": zstandard.compress(formats.encode_csv(ROWS))[:-3],
     "corrupt zstd": zstandard.compress(formats.encode_csv(ROWS)) + b"garbage",

@@ -20,8 +20,8 @@ class MalformedRowError(Exception):
 class OverlongRowError(MalformedRowError):
     """A row of text exceeds the limit. It cannot be skipped, because its end is unknown."""
 
-    def __init__(self, offset: int) -> None:
-        super().__init__(offset, f"the row is longer than the limit of {MAX_ROW_SIZE} bytes")
+    def __init__(self, offset: int, limit: int = MAX_ROW_SIZE) -> None:
+        super().__init__(offset, f"the row is longer than the limit of {limit} bytes")
 
 
 def describe_invalid_number(value: object, location: str) -> str:

@@ -17,7 +17,6 @@ from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.inspection.detection import detect_schema
-from scatterfit.data.inspection.json_keys import check_keys
 from scatterfit.data.schema import list_source_names
 from scatterfit.data.stream import StreamParser
 from scatterfit.errors import InvalidInputError
@@ -89,8 +88,6 @@ def _iterate_file_batches(
         first_block = next(remaining_blocks, b"")
         blocks = chain([first_block], remaining_blocks)
         schema = detect_schema(first_block, name, config, is_prediction=True)
-        if schema.format == "jsonl":
-            check_keys([(name, first_block)], config, has_label=False)
         if schema.is_text:
             yield from StreamParser(name, schema, config, columns, 0).parse_blocks(blocks)
             return

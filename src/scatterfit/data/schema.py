@@ -15,7 +15,9 @@ HEADER_READ_SIZE = 4 << 10
 OVERLAP_SIZE = 4096
 """The bytes that are read past a range of text, which usually complete its last row."""
 MAX_ROW_SIZE = 65536
-"""The limit on a text row, in bytes."""
+"""The limit on a row of delimited text, in bytes."""
+MAX_JSON_ROW_SIZE = 16 << 20
+"""The limit on a JSON record, and on a line of several records."""
 MAX_COLUMN_COUNT = 10_000
 MAX_LIST_LENGTH = 1024
 """The limit on the values that one list field, or one cross of lists, has in a row."""
@@ -43,6 +45,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the file as a whole is gzip or zstd data."""
     is_sequential: bool = False
     """Whether line feeds do not delimit the rows, so that parsing must begin at the first row."""
+    has_cr_line_ends: bool = False
+    """Whether the lines of delimited text end with CR alone."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
     header_size: int = 0
@@ -56,6 +60,9 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text. Empty in what release 0.1.0 stored."""
+    absent_keys: tuple[str, ...] = ()
+    """The optional columns that a job with a filter reads in expressions, and that no row at the
+    start of these JSON lines has."""
     has_large_holdout_blocks: bool = False
     """Whether `data.holdout_fraction` holds out a few long byte ranges of this plain text."""
 

@@ -23,11 +23,13 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features import lists
     from scatterfit.data.text.boundaries import find_row_start
     from scatterfit.data.text.delimited import DelimitedDecoder
+    from scatterfit.data.text.json_lines import JsonDecoder
     from scatterfit.data.text.selection import SelectingParser
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
     DelimitedDecoder(create_criteo_schema(2), []).decode_text(b"\n", 1, is_final=True)
+    JsonDecoder("", ["a.b"], {}).decode_text(b'{"a": {"b": 1}}', 1, is_final=True)
     split_config = DataConfig(train=(), holdout_fraction=0.5)
     selecting_parser = SelectingParser("", create_criteo_schema(2), split_config, _COLUMNS)
     selecting_parser.parse_text(b"", 0, 0, is_final=True, max_skipped_count=0)

@@ -11,7 +11,7 @@ from pyarrow import feather, orc
 
 from scatterfit.data.inspection.other_formats import check_format
 from scatterfit.errors import InvalidInputError
-from tests.data.formats import encode_csv, encode_json_lines, generate_rows
+from tests.data.formats import encode_csv, generate_rows
 from tests.data.helpers import MemoryStorage
 from tests.data.test_formats import read_all
 
@@ -54,7 +54,6 @@ CONTENTS = {
     "Vowpal Wabbit": b"-1 2.0 'tag|n price:4.25 |c ad_id=117\n",
     "JSON array": b'[{"clicked": 1}]',
     "indented JSON": b'{\r\n  "clicked": 1\r\n}',
-    "concatenated JSON": encode_json_lines(ROWS * 100).replace(b"\n", b""),
 }
 
 

@@ -102,7 +102,7 @@ def test_label_spellings():
         (make_line(number=b"12a"), "invalid number '12a' in column 2"),
         (make_line(number=b"\xb1"), "invalid number"),
         (make_line() + b"\t", "expected 40 tab-separated fields, found 41"),
-        (b"\t" * 5000, "found 5001"),
+        (b"1" + b"\t" * 5000, "found 5001"),
         (b"1,2,3", "found 1"),
         (make_line(token=b"x" * MAX_ROW_SIZE), "longer than the limit"),
     ],

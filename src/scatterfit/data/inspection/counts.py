@@ -22,7 +22,6 @@ from scatterfit.data.files.compression import decompress_prefix, iterate_blocks
 from scatterfit.data.files.reading import create_reader, map_ahead
 from scatterfit.data.inspection.copies import RowSample, create_row_sample
 from scatterfit.data.inspection.detection import read_schema
-from scatterfit.data.inspection.json_keys import check_stored_keys
 from scatterfit.data.inspection.samples import (
     MAX_RUN_COUNT,
     RUN_ROW_COUNT,
@@ -127,8 +126,6 @@ class Inspection:
         self._readers = list(map_files(lambda f: create_reader(f, storage, prefetch_size), files))
         map_readers = map if self._may_be_small else map_ahead
         self.schemas = list(map_readers(lambda reader: read_schema(reader, config), self._readers))
-        pairs = zip(self._readers, self.schemas, strict=True)
-        check_stored_keys([reader for reader, schema in pairs if schema.format == "jsonl"], config)
         self._lock = threading.Lock()
         self._text_size = 0
         self._sampled_file_indices: set[int] = set()

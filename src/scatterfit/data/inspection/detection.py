@@ -16,6 +16,7 @@ from scatterfit.data.inspection.headers import (
     select_header,
     split_first_row,
 )
+from scatterfit.data.inspection.json_keys import find_absent_keys
 from scatterfit.data.inspection.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
@@ -33,14 +34,17 @@ from scatterfit.errors import InvalidInputError
 
 LARGE_TEXT_SIZE = 64 << 20
 """Part of the definition of `data.holdout_fraction`: another value holds out other rows."""
+HEAD_SIZE = 1 << 20
+"""The uncompressed bytes at the start of a file that determine its schema."""
 
 _PREFIX_SIZES = (HEADER_READ_SIZE, 256 << 10, 4 << 20)
 _PARQUET_MAGIC = re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]")
 """PARE means an encrypted footer. A text file may start with either, but continues with printable
 characters, unlike the Thrift header of a page or the 32-bit length of an encrypted one."""
-_JSON_OBJECT = re.compile(rb'\s*\{\s*["}]')
+_JSON_OBJECT = re.compile(rb'[\s\x1e]*\{\s*["}]')
 _NUMBER = re.compile(r"-?[0-9.]+")
-_BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?[\r\n]*")
+_BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?(?:[,;|\t\r\n]*[\r\n](?=[^\r\n])|[\r\n]*)")
+"""Includes the rows of only delimiters that precede another row."""
 
 
 def read_schema(reader: FileReader, config: DataConfig) -> Schema:
@@ -51,8 +55,8 @@ def read_schema(reader: FileReader, config: DataConfig) -> Schema:
         if size >= file.size:
             text = next(iterate_blocks(io.BufferedReader(io.BytesIO(prefix)), file.name), b"")
             break
-        text, _ = decompress_prefix(prefix, file.name, 2 * MAX_ROW_SIZE)
-        if _has_first_row(text):
+        text, _ = decompress_prefix(prefix, file.name, HEAD_SIZE)
+        if len(text) >= HEAD_SIZE or (config.format != "jsonl" and _has_header(text)):
             break
     schema = detect_schema(text, file.name, config, is_prediction=False)
     if detect_compression(prefix):
@@ -68,7 +72,9 @@ def read_schema(reader: FileReader, config: DataConfig) -> Schema:
 def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: bool) -> Schema:
     """Return the schema of the file whose uncompressed content starts with `text`.
 
-    For prediction, `config.format` does not restrict the format, and no label is needed.
+    `text` is the whole file or has at least `HEAD_SIZE` bytes. Raises `InvalidInputError` if the
+    file lacks a column. For prediction, `config.format` does not restrict the format, and no
+    label is needed.
     """
     declared_format = None if is_prediction else config.format
     if _PARQUET_MAGIC.match(text):
@@ -89,13 +95,15 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
         )
     if declared_format == "parquet":
         raise InvalidInputError(f"{name}: not a Parquet file, but data.format is 'parquet'")
-    if b"\r" in first_line.rstrip(b"\r") and b"\n" not in text[start:].rstrip(b"\n"):
-        raise InvalidInputError(f"{name}: lines end with CR alone; save the file with LF or CRLF")
-    if declared_format == "jsonl" or _is_json_lines(text[start : start + 2 * MAX_ROW_SIZE]):
+    if declared_format == "jsonl" or _is_json(text[start : start + 2 * MAX_ROW_SIZE], config):
         if declared_format not in (None, "jsonl"):
             raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
-        _check_line_breaks(first_line, name)
-        return json_schema
+        absent_keys = find_absent_keys(text[:HEAD_SIZE], name, config, not is_prediction)
+        is_sequential = len(first_line) > MAX_ROW_SIZE
+        return replace(json_schema, is_sequential=is_sequential, absent_keys=absent_keys)
+    if _has_cr_line_ends(text[start : start + MAX_ROW_SIZE]):
+        schema = detect_schema(text.replace(b"\r", b"\n"), name, config, is_prediction)
+        return replace(schema, is_sequential=True, has_cr_line_ends=True)
     if len(first_line) > MAX_ROW_SIZE:
         raise InvalidInputError(f"{name}: line 1: {OverlongRowError(0)}")
     candidates = split_first_row(text, start, config, is_prediction)
@@ -170,19 +178,22 @@ def _create_delimited_schema(
     )
 
 
-def _is_json_lines(text: bytes) -> bool:
-    """The first value of delimited text can be a JSON object too, but a delimiter follows it."""
-    return bool(_JSON_OBJECT.match(text)) and not _skip_json_value(text).startswith(
-        tuple(",\t;|\x01")
-    )
+def _is_json(text: bytes, config: DataConfig) -> bool:
+    """The first value of delimited text can be a JSON object too, but a delimiter follows it.
+
+    A comma may also separate records, but text without a header needs `config.column_names`.
+    """
+    if not _JSON_OBJECT.match(text):
+        return False
+    return not (config.column_names and _skip_json_value(text).startswith(tuple(",\t;|\x01")))
 
 
-def _check_line_breaks(first_line: bytes, name: str) -> None:
-    if _skip_json_value(first_line).lstrip().startswith("{"):
-        raise InvalidInputError(
-            f"{name}: concatenated JSON objects without line breaks are not supported; write one "
-            "object per line (in Amazon Data Firehose, enable the new line delimiter)"
-        )
+def _has_cr_line_ends(text: bytes) -> bool:
+    """Quoted values may contain line feeds, and a file with line feeds may contain a stray CR."""
+    if b"\r" not in text.partition(b"\n")[0].rstrip(b"\r"):
+        return False
+    unquoted = b"".join(text.split(b'"')[::2]).rstrip(b"\r\n")
+    return b"\r" in unquoted and b"\n" not in unquoted
 
 
 def _skip_json_value(text: bytes) -> str:
@@ -198,8 +209,8 @@ def _skip_blank_lines(text: bytes) -> int:
     return match.end() if match else 0
 
 
-def _has_first_row(text: bytes) -> bool:
-    """Return whether `text` is certain to contain the whole header, if the file has one."""
+def _has_header(text: bytes) -> bool:
+    """Return whether `text` is certain to name all columns, if the file does."""
     line, line_feed, _ = text[_skip_blank_lines(text) :].partition(b"\n")
-    is_complete = bool(line_feed) and line.count(b'"') % 2 == 0
-    return is_complete or len(text) > 2 * MAX_ROW_SIZE or bool(_PARQUET_MAGIC.match(text))
+    is_complete = bool(line_feed) and line.count(b'"') % 2 == 0 and not _JSON_OBJECT.match(line)
+    return is_complete or bool(_PARQUET_MAGIC.match(text))

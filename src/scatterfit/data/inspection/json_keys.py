@@ -1,67 +1,76 @@
-"""Checks that a sample of JSON lines has the job's columns, since a single row may lack any key."""
+"""Checks that a file of JSON records has the job's columns, since one row may lack any key."""
 
-import codecs
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
-
-import msgspec
+import json
+import re
+from collections.abc import Iterator
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.files.compression import decompress_prefix
-from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.samples import select_evenly
+from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.schema import (
     find_partition_values,
     format_names,
     is_optional,
+    list_job_steps,
     list_source_names,
 )
 from scatterfit.errors import InvalidInputError
 
-SAMPLED_FILE_COUNT = 16
-SAMPLE_SIZE = 1 << 20
+_DECODER = json.JSONDecoder(parse_int=str)
+_NEXT_RECORD = re.compile(r"\n|\}(?=(?:\s|\\n)*\{)")
 
 
-def check_stored_keys(readers: Sequence[FileReader], config: DataConfig) -> None:
-    """Like `check_keys`, for the heads of evenly spaced files. Usually one is read."""
+def find_absent_keys(
+    head: bytes, name: str, config: DataConfig, has_label: bool
+) -> tuple[str, ...]:
+    """Return `Schema.absent_keys` of the file that starts with `head`.
 
-    def read_head(reader: FileReader) -> tuple[str, bytes]:
-        name = reader.file.name
-        return name, decompress_prefix(reader.read_range(0, SAMPLE_SIZE), name, SAMPLE_SIZE)[0]
-
-    readers = [reader for reader in readers if reader.file.size]
-    indices = select_evenly(len(readers), SAMPLED_FILE_COUNT)
-    check_keys((read_head(readers[index]) for index in indices), config, has_label=True)
-
-
-def check_keys(heads: Iterable[tuple[str, bytes]], config: DataConfig, has_label: bool) -> None:
-    """Raise `InvalidInputError` if no row of the (name, text) pairs has a required column."""
-    source_names = list_source_names(config, has_label)
-    missing_names = {name for name in source_names if not is_optional(name, config)}
-    paths: set[str] = set()
-    first_name = None
-    for name, text in heads:
-        missing_names -= set(find_partition_values(name, missing_names))
-        for line in text.split(b"\n"):
-            with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-                row = msgspec.json.decode(line.removeprefix(codecs.BOM_UTF8), type=dict)
-                paths.update(_iterate_paths(row, ""))
-                first_name = first_name or name
-            if missing_names <= paths:
-                return
-    if first_name:
-        names = format_names(sorted(missing_names - paths))
+    Raises `InvalidInputError` if no row of `head` has a required column. A parent that is null or
+    empty in every row says nothing about its members.
+    """
+    names = [key for key in list_source_names(config, has_label) if not is_optional(key, config)]
+    if has_label and config.filter is not None:
+        names += list_input_names(list_job_steps(config, has_label))
+    expected_names = set(names).difference(find_partition_values(name, names))
+    has_content: dict[str, bool] = {}
+    for row in _iterate_rows(head.decode(errors="replace")):
+        _add_paths(row, has_content)
+        if expected_names <= has_content.keys():
+            return ()
+    empty_parents = tuple(f"{path}." for path, is_filled in has_content.items() if not is_filled)
+    absent_names = sorted(
+        key for key in expected_names - has_content.keys() if not key.startswith(empty_parents)
+    )
+    missing_names = [key for key in absent_names if not is_optional(key, config)]
+    if missing_names and has_content:
         raise InvalidInputError(
-            f"{first_name}: no sampled row has the key {names}. "
-            f"The keys are {format_names(sorted(paths))}; list a rare key in data.optional_columns"
+            f"{name}: no row in the first {len(head)} bytes has the key "
+            f"{format_names(missing_names)}. The keys are {format_names(list(has_content))}. If "
+            "the key is rare, or only some files have it, list it in data.optional_columns"
         )
+    return tuple(absent_names)
 
 
-def _iterate_paths(value: object, prefix: str) -> Iterator[str]:
-    if isinstance(value, list):
-        for item in value:
-            yield from _iterate_paths(item, prefix)
-    elif isinstance(value, dict):
-        for key, member in value.items():
-            yield prefix + key
-            yield from _iterate_paths(member, f"{prefix}{key}.")
+def _iterate_rows(text: str) -> Iterator[object]:
+    """Yield the valid records. The decoder reports the others."""
+    end = 0
+    while (start := text.find("{", end)) >= 0:
+        try:
+            row, end = _DECODER.raw_decode(text, start)
+        except (ValueError, RecursionError):
+            separator = _NEXT_RECORD.search(text, start)
+            end = separator.end() if separator else len(text)
+        else:
+            yield row
+
+
+def _add_paths(row: object, has_content: dict[str, bool]) -> None:
+    """Record each dotted path of `row`, and whether its value has ever been other than empty."""
+    pending = [("", row)]
+    for prefix, value in pending:
+        if isinstance(value, list):
+            pending += ((prefix, item) for item in value)
+        elif isinstance(value, dict):
+            for key, member in value.items():
+                path = prefix + key
+                has_content[path] = has_content.get(path, False) or bool(member)
+                pending.append((f"{path}.", member))

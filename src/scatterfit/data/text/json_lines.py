@@ -1,125 +1,203 @@
-"""Decodes JSON lines to Arrow.
+"""Decodes JSON records to Arrow.
 
 Every scalar becomes text, as in CSV. So a value does not depend on the JSON types of the other
-rows in its batch, and identifiers keep all their digits.
+rows in its batch, and identifiers keep all their digits. journal/json-decoding.md has the design.
 """
 
-import codecs
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
-from itertools import accumulate
-from types import NoneType
-from typing import Any, TypedDict
+import re
+from collections.abc import Collection, Mapping, Sequence
 
-import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
-from scatterfit.data.schema import MAX_ROW_SIZE
+from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
+from scatterfit.data.text import json_kernels
 from scatterfit.data.text.decoding import DecodedRows, create_table
+from scatterfit.data.text.json_kernels import PADDING, Bytes, Integers
+from scatterfit.data.text.parser import view_bytes
+from scatterfit.errors import InvalidInputError
 
-MAX_DEPTH = 16
-"""Arrays and objects that are nested more deeply are missing values."""
+MAX_SPAN_COUNT = 1 << 20
+"""Bounds the rows of a batch times its keys."""
+
+_LINE_FEED = re.compile(b"\n")
+_COMPLETE_LINES = re.compile(b"(?s:.*\n)?")
+
+
+class _KeyTree:
+    """The keys to look up in an object. `paths` has the rest of each column's dotted name."""
+
+    def __init__(self, paths: Mapping[str, str]) -> None:
+        self.paths = paths
+        groups: dict[str, dict[str, str]] = {}
+        for name, path in paths.items():
+            key, dot, rest = path.partition(".")
+            if dot:
+                groups.setdefault(key, {})[name] = rest
+        self.children = {key: _KeyTree(group) for key, group in groups.items()}
+        self.keys = list(dict.fromkeys([*paths.values(), *groups]))
+        encoded_keys = [key.encode(errors="surrogatepass") for key in self.keys]
+        self._key_text = view_bytes(b"".join([*encoded_keys, PADDING]))
+        offsets = np.cumsum([0, *map(len, encoded_keys)])
+        self.table = json_kernels.create_key_table(self._key_text, offsets)
 
 
 class JsonDecoder:
-    """The `Decoder` of JSON lines. A name is a key, or a path of keys such as `device.os`.
+    """The `Decoder` of JSON records. A name is a key, or a path of keys such as `device.os`.
 
-    `defaults` has the values of the rows that lack a key.
+    A column has lists if its batch has an array. `input_types` has the type of each column that an
+    expression reads, or "" until it is inferred. Such a column has lists whenever its type does,
+    has an object as JSON text, and uses `pa.string()` if all its values are JSON strings. A column
+    of `absent_names` has the null type in a batch without a value.
     """
 
-    def __init__(self, names: Sequence[str], defaults: Mapping[str, str]) -> None:
-        self._names = names
-        self._defaults = defaults
-        keys = [key for name in names for key in (name, name.partition(".")[0])]
-        # The decoder skips the keys that this type lacks, without creating their values.
-        row_type = TypedDict("row_type", dict.fromkeys(keys, Any), total=False)  # type: ignore[misc]
-        self._decoder = msgspec.json.Decoder(row_type, float_hook=str)
+    def __init__(
+        self,
+        file_name: str,
+        names: Sequence[str],
+        input_types: Mapping[str, str],
+        absent_names: Collection[str] = (),
+    ) -> None:
+        self._file_name = file_name
+        self._tree = _KeyTree({name: name for name in names})
+        self._defaults = find_partition_values(file_name, names)
+        self._input_names = set(input_types)
+        self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
+        self._absent_names = absent_names
+        self._unquoted_names: set[str] = set()
+        """The columns of the current batch that have a value other than a JSON string."""
 
     def decode_text(self, text: Buffer, stop: int, is_final: bool) -> DecodedRows:
         """See `Decoder`."""
-        window = bytes(text[: stop + MAX_ROW_SIZE + 1])
-        lines = window.split(b"\n")
-        is_complete = is_final and len(window) == len(text)
-        if not is_complete and len(lines[-1]) <= MAX_ROW_SIZE:
-            lines.pop()
-        rows = []
-        row_offsets = []
-        errors: list[MalformedRowError] = []
-        offset = 0
-        for line in lines:
-            if offset >= stop:
-                break
-            if len(line) > MAX_ROW_SIZE:
-                errors.append(OverlongRowError(offset))
-                break
-            try:
-                rows.append(self._decoder.decode(line.removeprefix(codecs.BOM_UTF8)))
-                row_offsets.append(offset)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                if line.removeprefix(codecs.BOM_UTF8).strip():
-                    cause = f"expected one JSON object per line: {error}"
-                    errors.append(MalformedRowError(offset, cause))
-            offset += len(line) + 1
-        columns = {name: _create_array(self._list_values(rows, name)) for name in self._names}
-        table = create_table(columns, len(rows))
-        return DecodedRows(table, np.array(row_offsets, np.int64), errors, offset)
+        for size in (stop + MAX_ROW_SIZE, MAX_JSON_ROW_SIZE):
+            rows = self._decode_window(text[:size], stop, is_final and len(text) <= size)
+            if rows.size or len(text) <= size:
+                return rows
+        return rows._replace(errors=[OverlongRowError(0, MAX_JSON_ROW_SIZE)])
 
-    def _list_values(self, rows: Sequence[Mapping[str, Any]], name: str) -> list[Any]:
-        default = self._defaults.get(name)
-        values = [row.get(name, default) for row in rows]
-        first_key, *other_keys = name.split(".")
-        if not other_keys:
-            return values
-        members = [row.get(first_key) for row in rows]
-        for key in other_keys:
-            members = [get_member(value, key) for value in members]
-        pairs = zip(values, members, strict=True)
-        return [member if value is None else value for value, member in pairs]
+    def _decode_window(self, window: Buffer, stop: int, is_final: bool) -> DecodedRows:
+        text = view_bytes(b"".join((window, PADDING)))
+        tree = self._tree
+        capacity = min(MAX_SPAN_COUNT // (len(tree.keys) + 1), len(text) // 2)
+        spans = np.empty((len(tree.keys), capacity), np.int64)
+        row_offsets = np.empty(capacity, np.int64)
+        row_count, size, failures = json_kernels.scan_records(
+            text, stop, is_final, tree.table, spans, row_offsets
+        )
+        columns = self._decode_columns(
+            text, dict(zip(tree.keys, spans[:, :row_count], strict=True))
+        )
+        errors = [_create_syntax_error(window, *failure) for failure in failures]
+        return DecodedRows(create_table(columns, row_count), row_offsets[:row_count], errors, size)
+
+    def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
+        self._unquoted_names = set(self._defaults)
+        columns = self._decode_members(text, members, self._tree, self._list_names)
+        for name, value in self._defaults.items():
+            defaults = pc.if_else(members[name] == 0, pa.scalar(value, pa.large_string()), None)
+            columns[name] = _coalesce_arrays(columns[name], defaults)
+        for name in self._list_names:
+            columns[name] = _convert_to_lists(columns[name])
+        for name in self._input_names - self._unquoted_names:
+            columns[name] = columns[name].cast(_get_quoted_type(columns[name].type))
+        for name in self._absent_names:
+            if columns[name].null_count == len(columns[name]):
+                columns[name] = pa.nulls(len(columns[name]))
+        return columns
+
+    def _decode_members(
+        self, text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, list_names: set[str]
+    ) -> dict[str, pa.Array]:
+        """A key that contains dots takes precedence over the path that it spells."""
+        columns: dict[str, pa.Array] = {}
+        for key, child in tree.children.items():
+            columns |= self._decode_parents(text, members[key], child, list_names)
+        for name, path in tree.paths.items():
+            if name not in columns:
+                columns[name] = self._decode_values(text, members[path], name)
+            elif members[path].any():
+                values = self._decode_values(text, members[path], name)
+                columns[name] = _coalesce_arrays(values, columns[name])
+        return columns
+
+    def _decode_parents(
+        self, text: Bytes, parents: Integers, tree: _KeyTree, list_names: set[str]
+    ) -> dict[str, pa.Array]:
+        """The member of an array of objects is a list.
+
+        PHP writes an empty object as `[]`, so that alone is a list only in `list_names`.
+        """
+        offsets, elements, is_array = json_kernels.split_arrays(text, parents)
+        if np.diff(offsets)[is_array].any():
+            columns = self._decode_parents(text, elements, tree, set())
+            return {name: _create_lists(offsets, item, is_array) for name, item in columns.items()}
+        spans = np.empty((len(tree.keys), len(parents)), np.int64)
+        json_kernels.scan_objects(text, parents, tree.table, spans)
+        members = dict(zip(tree.keys, spans, strict=True))
+        columns = self._decode_members(text, members, tree, list_names)
+        for name in list_names.intersection(columns):
+            empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
+            columns[name] = _coalesce_arrays(columns[name], empty_lists)
+        return columns
+
+    def _decode_values(self, text: Bytes, values: Integers, name: str) -> pa.Array:
+        *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(text, values)
+        if has_objects and name not in self._input_names:
+            raise InvalidInputError(
+                f"{self._file_name}: column {name!r} has a JSON object, expected a value or an "
+                f"array of values; name one of its members, as in '{name}.id'"
+            )
+        if has_arrays:
+            offsets, elements, is_array = json_kernels.split_arrays(text, values)
+            return _create_lists(offsets, self._decode_values(text, elements, name), is_array)
+        if has_unquoted:
+            self._unquoted_names.add(name)
+        return pa.Array.from_buffers(pa.large_string(), len(values), [*map(pa.py_buffer, buffers)])
 
 
-def get_member(value: object, key: str) -> object:
-    """Return the member of an object, or the members of an array of objects."""
-    if isinstance(value, dict):
-        return value.get(key)
-    if isinstance(value, list):
-        return [item.get(key) if isinstance(item, dict) else None for item in value]
-    return None
+def find_lines_end(text: Buffer, stop: int, is_final: bool) -> int:
+    """Return the end of the complete lines that start before offset `stop`, which is positive."""
+    if line_feed := _LINE_FEED.search(text, stop - 1):
+        return line_feed.end()
+    end = _COMPLETE_LINES.match(text, 0, stop).end()  # type: ignore[union-attr]
+    if len(text) - end > MAX_JSON_ROW_SIZE:
+        raise OverlongRowError(end, MAX_JSON_ROW_SIZE)
+    return len(text) if is_final else end
 
 
-def _create_array(values: list[Any], depth: int = 0) -> pa.Array:
-    """Return strings, or lists or structs of them. Among lists, a scalar is a list of one."""
-    kinds = set(map(type, values)) - {NoneType}
-    if depth == MAX_DEPTH:
-        return pa.nulls(len(values), pa.large_string())
-    if list in kinds:
-        lists = [
-            value if type(value) is list else [value] * (value is not None) for value in values
-        ]
-        items = _create_array([item for value in lists for item in value], depth + 1)
-        offsets = pa.array([0, *accumulate(map(len, lists))], pa.int32())
-        return pa.ListArray.from_arrays(offsets, items, mask=_find_nulls(values))
-    if dict in kinds:
-        keys = sorted({key for value in values if type(value) is dict for key in value}) or [""]
-        members = [
-            _create_array([get_member(value, key) for value in values], depth + 1) for key in keys
-        ]
-        return pa.StructArray.from_arrays(members, keys, mask=_find_nulls(values))
-    if kinds == {int}:
-        with suppress(OverflowError):
-            return pa.array(values, pa.int64()).cast(pa.large_string())
-    if kinds - {str}:
-        values = [_format_scalar(value) for value in values]
-    return pa.array(values, pa.large_string())
+def _get_quoted_type(kind: pa.DataType) -> pa.DataType:
+    is_list = pa.types.is_large_list(kind)
+    return pa.large_list(_get_quoted_type(kind.value_type)) if is_list else pa.string()
 
 
-def _format_scalar(value: object) -> object:
-    if type(value) is int:
-        return str(value)
-    return "true" if value is True else "false" if value is False else value
+def _create_lists(offsets: Integers, items: pa.Array, is_array: NDArray[np.bool_]) -> pa.Array:
+    """A value that is not an array is a list of one, unless it is null."""
+    is_null = ~is_array
+    is_null[is_null] = items.is_null().to_numpy(zero_copy_only=False)[offsets[:-1][is_null]]
+    return pa.LargeListArray.from_arrays(offsets, items, mask=pa.array(is_null))
 
 
-def _find_nulls(values: Sequence[object]) -> pa.Array:
-    return pa.array([value is None for value in values], pa.bool_())
+def _convert_to_lists(array: pa.Array) -> pa.Array:
+    if pa.types.is_large_list(array.type):
+        return array
+    return _create_lists(np.arange(len(array) + 1), array, np.zeros(len(array), np.bool_))
+
+
+def _coalesce_arrays(first: pa.Array, second: pa.Array) -> pa.Array:
+    """Return `first`, with the values of `second` where it is null."""
+    if first.type != second.type:
+        first, second = _convert_to_lists(first), _convert_to_lists(second)
+    if first.type != second.type:  # No job can read lists of lists, which the caller reports.
+        return max(first, second, key=lambda array: len(str(array.type)))
+    return pc.coalesce(first, second)
+
+
+def _create_syntax_error(text: Buffer, offset: int, error_offset: int) -> MalformedRowError:
+    excerpt = bytes(text[error_offset : error_offset + 20]).partition(b"\n")[0]
+    found = repr(excerpt.decode(errors="replace")) if excerpt else "end of line"
+    cause = f"expected a JSON object: unexpected {found} at byte {error_offset - offset} of the row"
+    return MalformedRowError(offset, cause)

@@ -59,12 +59,7 @@ class TextParser:
         self._value_count = columns.value_count if value_count is None else value_count
         self._schema = schema
         self._columns = columns
-        self.dialect = Dialect(
-            ord(schema.delimiter),
-            schema.quoting != "none",
-            schema.quoting == "backslash",
-            schema.column_count,
-        )
+        self.dialect = _create_dialect(schema)
         constants = [source for source in (schema.label, *schema.fields) if isinstance(source, str)]
         tokens = [constant.encode(errors="surrogateescape") + b"\n" for constant in constants]
         self._constant_text = view_bytes(b"".join(tokens) + TERMINATOR)
@@ -182,7 +177,19 @@ class TextParser:
 def create_tokenizer(schema: Schema, column_indices: tuple[int, ...] = ()) -> TextParser:
     """Return a parser whose `dialect` and `workspace` locate the tokens of these columns."""
     tokens = replace(schema, label=None, fields=column_indices)
-    return TextParser(tokens, Columns(len(column_indices), 0))
+    tokenizer = TextParser(tokens, Columns(len(column_indices), 0))
+    tokenizer.dialect = _create_dialect(schema)
+    return tokenizer
+
+
+def _create_dialect(schema: Schema) -> Dialect:
+    return Dialect(
+        ord(schema.delimiter),
+        has_quotes=schema.quoting != "none",
+        has_escapes=schema.quoting == "backslash",
+        column_count=schema.column_count,
+        skips_empty_rows=isinstance(schema.label, int),
+    )
 
 
 def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:

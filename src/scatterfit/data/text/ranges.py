@@ -90,7 +90,8 @@ def _parse_range(
             )
             if first + size >= end:
                 return batch
-            extension = storage.read_file(file, text_end, min(end + _ROW_OVERLAP_SIZE, file.size))
+            read_end = max(end + _ROW_OVERLAP_SIZE, 2 * text_end - end)
+            extension = storage.read_file(file, text_end, min(read_end, file.size))
             text = b"".join((text, extension))
     except MalformedRowError as error:
         position = f"{file.name}: row at byte offset {first + error.offset}"

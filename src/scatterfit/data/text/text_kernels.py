@@ -52,7 +52,7 @@ _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED = range(6)
 
 _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
 _PREFETCH_SIZE = 4096
-_BYTE_ORDER_MARK = uint64(0xBFBBEF)
+BYTE_ORDER_MARK = uint64(0xBFBBEF)
 
 
 class Dialect(NamedTuple):
@@ -62,6 +62,8 @@ class Dialect(NamedTuple):
     has_quotes: bool
     has_escapes: bool
     column_count: int
+    skips_empty_rows: bool
+    """Whether a row of only delimiters is a blank line, as it is if it lacks the label."""
 
 
 class Separators(NamedTuple):
@@ -75,6 +77,16 @@ class Separators(NamedTuple):
 def get_address(array: NDArray[Any]) -> int:
     """Return the address of the first element. It is valid while a caller holds `array`."""
     return int(np.int64(array.ctypes.data))
+
+
+@inline_kernel
+def copy_words(source: int, size: int, target: int) -> None:
+    """Copy `size` bytes, and up to 8 more."""
+    store_word(target, load_word(source))
+    offset = 8
+    while offset < size:
+        store_word(target + offset, load_word(source + offset))
+        offset += 8
 
 
 @kernel
@@ -156,7 +168,8 @@ def _unquote_row(
             column_count += 1
             _store_separator(separators, min(column_count, separators.last_index), output + size)
             if byte == _LINE_FEED:
-                return VALID, address, column_count
+                is_blank = dialect.skips_empty_rows and size == column_count - 1
+                return VALID, address, (0 if is_blank else column_count)
             state = _FIELD_START
         elif state == _FIELD_START:
             state = _QUOTED if byte == _QUOTE else _FIELD_START if byte == _SPACE else _UNQUOTED
@@ -197,7 +210,7 @@ def split_row(
     if end < 0:
         return STOPPED, start, 0
     next_start = end + 1
-    if truncate_word(load_word(start), 3) == _BYTE_ORDER_MARK:
+    if truncate_word(load_word(start), 3) == BYTE_ORDER_MARK:
         start += 3
     if has_quote and dialect.has_quotes:
         status, end, column_count = _unquote_row(
@@ -210,4 +223,5 @@ def split_row(
         end -= 1
     _store_separator(separators, 0, start - 1)
     _store_separator(separators, min(column_count, separators.last_index), end)
-    return VALID, next_start, (column_count if end > start else 0)
+    blank_size = column_count - 1 if dialect.skips_empty_rows else 0
+    return VALID, next_start, (column_count if end - start > blank_size else 0)

@@ -18,20 +18,10 @@ from scatterfit.data.text.text_kernels import (
     STOPPED,
     VALID,
     Dialect,
+    copy_words,
     get_address,
 )
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import load_word, store_word
-
-
-@inline_kernel
-def _copy_words(source: int, size: int, target: int) -> None:
-    """Copy `size` bytes, and up to 8 more."""
-    store_word(target, load_word(source))
-    offset = 8
-    while offset < size:
-        store_word(target + offset, load_word(source + offset))
-        offset += 8
 
 
 @inline_kernel_without_refcounts
@@ -44,7 +34,7 @@ def _append_block(
         origin = target - offsets[column, first]
         for row in range(row_count):
             start, end = get_token(workspace.separators, token_index, row)
-            _copy_words(start, end - start, target)
+            copy_words(start, end - start, target)
             target += end - start
             ends[uint64(row)] = target - origin
     return target
@@ -63,7 +53,7 @@ def _join_blocks(
         for column in range(len(offsets)):
             start = offsets[column, block_starts[index]]
             size = offsets[column, block_starts[index + 1]] - start
-            _copy_words(source, size, get_address(data) + column_starts[column] + start)
+            copy_words(source, size, get_address(data) + column_starts[column] + start)
             source += size
     return data
 
