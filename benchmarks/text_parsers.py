@@ -1,10 +1,9 @@
-"""Measure what each parser of text costs per row, on one core and on the same generated rows.
+"""Measure what each parser of delimited text costs per row, on one core and on the same rows.
 
 Run `python benchmarks/text_parsers.py`. The jobs are timed alternately, with a worker's allocator.
 """
 
 import argparse
-import json
 import secrets
 import statistics
 import tempfile
@@ -26,16 +25,6 @@ PLAIN = DataConfig(train=())
 EXTENDED = DataConfig(train=(), weight="label", crosses=(("C1", "C2"),))
 
 
-def encode_json_lines(text):
-    names = ["label", *PLAIN.list_field_names()]
-    lines = []
-    for line in text.decode().splitlines():
-        pairs = [pair for pair in zip(names, line.split("\t"), strict=True) if pair[1]]
-        row = {name: value if name.startswith("C") else int(value) for name, value in pairs}
-        lines.append(json.dumps(row) + "\n")
-    return "".join(lines).encode()
-
-
 def prepare_parse(text, config, create):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "rows").write_bytes(text)
@@ -55,7 +44,6 @@ def main():
         "plain columns": prepare_parse(text, PLAIN, create_parser),
         "a weight and a cross": prepare_parse(text, EXTENDED, create_parser),
         "the same through Arrow": prepare_parse(text, EXTENDED, TableParser),
-        "JSON lines": prepare_parse(encode_json_lines(text), PLAIN, create_parser),
     }
     hashes = [parse()[0].hashes[:, :39] for parse in jobs.values()]
     assert all((array == hashes[0]).all() for array in hashes)

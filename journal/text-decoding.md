@@ -39,3 +39,14 @@ field names cannot contain a quote or a backslash, so they are now dictionaries.
 
 Whether a key exists is decided on a sample of the whole input. A check per file would refuse small
 files that happen to lack a sparse key.
+
+Both decisions were later reversed: see [json-decoding.md](json-decoding.md).
+
+## CR line ends and rows of only delimiters
+
+A file with CR line ends has each CR replaced by a line feed before it is parsed. That keeps every
+offset and leaves the kernels alone. It is recognized by a CR, and no line feed, outside the quotes of
+its first 64 KiB, because Excel for Mac writes line feeds inside cells.
+
+A row of only delimiters is a blank line only if the file has the label's column, where it would be
+malformed anyway. In `predict` it is a row of missing values, and dropping it would shift the output.

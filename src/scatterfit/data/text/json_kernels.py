@@ -25,7 +25,7 @@ from scatterfit.data.text.json_syntax import (
 )
 from scatterfit.data.text.text_kernels import BYTE_ORDER_MARK, copy_words, get_address
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import load_byte, load_word, store_byte
+from scatterfit.kernels.intrinsics import load_byte, load_word, prefetch_address, store_byte
 
 Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
@@ -37,6 +37,7 @@ _LINE_FEED, _N, _U = b"\nnu"
 _SEPARATORS = tuple(b" \t\r\n,\x1e")
 _ESCAPED_BYTES = np.frombuffer(bytes.maketrans(b"bfnrt", b"\b\f\n\r\t"), np.uint8)
 _MULTIPLIER = uint64(0x9E3779B97F4A7C15)
+_PREFETCH_ROW_COUNT = 16
 _MAX_TOKEN_SIZE = len("-Infinity")
 
 
@@ -254,6 +255,8 @@ def copy_values(text: Bytes, values: Integers) -> tuple[Bytes, Integers, Bytes, 
     target = get_address(data)
     has_unquoted = has_arrays = has_objects = False
     for row, span in enumerate(values):
+        later_span = values[uint64(min(row + _PREFETCH_ROW_COUNT, len(values) - 1))]
+        prefetch_address(base + (later_span >> 32))
         start = base + (span >> 32)
         byte = load_byte(start) if span else _N
         if byte == QUOTE:
