@@ -1,6 +1,6 @@
 """Measure JSON decoders on one core, on generated click events of about 740 bytes.
 
-Run `python benchmarks/json_decoders.py`. The decoders are timed alternately, on gzip files of the
+Run `python -m benchmarks.json_decoders`. The decoders are timed alternately, on a file of the
 size that Amazon Data Firehose writes, with a worker's allocator.
 """
 
@@ -8,8 +8,6 @@ import argparse
 import io
 import json
 import secrets
-import statistics
-import time
 import uuid
 from functools import partial
 
@@ -18,6 +16,7 @@ import pyarrow as pa
 import pyarrow.json
 from isal import igzip
 
+from benchmarks.text_parsers import print_row_times
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.inspection.detection import detect_schema
@@ -89,15 +88,7 @@ def main():
     flat_rows, nested_rows, *_ = (run() for run in jobs.values())
     assert (flat_rows.hashes == nested_rows.hashes).all()
     print(f"{len(text) / row_count:.0f} bytes per row")
-    times = {name: [] for name in jobs}
-    for _ in range(repeat_count):
-        for name, run in jobs.items():
-            start_time = time.process_time()
-            run()
-            times[name].append(1e6 * (time.process_time() - start_time) / row_count)
-    for name, values in times.items():
-        median = statistics.median(values)
-        print(f"{name}: {median:.2f} µs per row ({min(values):.2f} to {max(values):.2f})")
+    print_row_times(jobs, row_count, repeat_count)
 
 
 if __name__ == "__main__":

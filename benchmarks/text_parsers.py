@@ -33,6 +33,18 @@ def prepare_parse(text, config, create):
     return partial(parser.parse_text, text, len(text), True)
 
 
+def print_row_times(jobs, row_count, repeat_count):
+    times = {name: [] for name in jobs}
+    for _ in range(repeat_count):
+        for name, parse in jobs.items():
+            start_time = time.process_time()
+            parse()
+            times[name].append(1e6 * (time.process_time() - start_time) / row_count)
+    for name, values in times.items():
+        median = statistics.median(values)
+        print(f"{name}: {median:.2f} µs per row ({min(values):.2f} to {max(values):.2f})")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--row-count", type=int, default=30_000)
@@ -47,15 +59,7 @@ def main():
     }
     hashes = [parse()[0].hashes[:, :39] for parse in jobs.values()]
     assert all((array == hashes[0]).all() for array in hashes)
-    times = {name: [] for name in jobs}
-    for _ in range(repeat_count):
-        for name, parse in jobs.items():
-            start_time = time.process_time()
-            parse()
-            times[name].append(1e6 * (time.process_time() - start_time) / row_count)
-    for name, values in times.items():
-        median = statistics.median(values)
-        print(f"{name}: {median:.2f} µs per row ({min(values):.2f} to {max(values):.2f})")
+    print_row_times(jobs, row_count, repeat_count)
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ old and the new code alternated. DuckDB was timed separately.
 | msgspec to objects only | 5.3 to 5.6 | Holds the GIL, and no column exists yet |
 | `pyarrow.json` with declared types, without hashing | 6.6 to 7.7 | Fails if a key is `7` in one row and `"7"` in another, and gives no row offsets |
 | DuckDB's `read_json` to strings, without hashing | 5.1 to 6.1 | Reads files instead of buffers, and gives no row offsets |
-| Numba kernels, with the key check and hashing | 4.2 to 4.7; nested keys 4.3 to 5.2 | 430 lines of our own |
+| Numba kernels, with the key check and hashing | 4.2 to 4.7; nested keys 4.3 to 5.2 | 460 lines of our own |
 
 Inflating adds 0.9 to 1.0 µs. No library leaves room for that, hashing and training, so we chose the
 kernels. Prefetching each value 16 rows ahead then cut the copying from 0.96 to 0.68 µs, because the
