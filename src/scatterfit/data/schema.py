@@ -11,7 +11,9 @@ from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.errors import InvalidInputError
 
 MAX_ROW_SIZE = 65536
-"""The limit on a text row, in bytes."""
+"""The limit on a row of delimited text, in bytes."""
+MAX_JSON_ROW_SIZE = 16 << 20
+"""The limit on a JSON record, and on a line of several records."""
 MAX_COLUMN_COUNT = 10_000
 MAX_LIST_LENGTH = 1024
 """The limit on the values that one list field, or one cross of lists, has in a row."""
@@ -37,6 +39,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     format: Format
     is_sequential: bool = False
     """Whether line feeds do not delimit the rows, so that parsing must begin at the first row."""
+    has_cr_line_ends: bool = False
+    """Whether the lines of delimited text end with CR alone."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
     header_size: int = 0
@@ -48,6 +52,9 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text."""
+    absent_keys: tuple[str, ...] = ()
+    """The optional columns that a job with a filter reads in expressions, and that no row at the
+    start of these JSON lines has."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

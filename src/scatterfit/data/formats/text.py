@@ -120,7 +120,7 @@ class TextCursor:
 
     def _skip_rows(self, offset: int) -> Iterator[RowBatch]:
         """Like `_skip_lines`, where only a parser can tell the start of a row."""
-        parser = self._parser if self._schema.format == "jsonl" else create_tokenizer(self._schema)
+        parser = self._parser if self._schema.is_sequential else create_tokenizer(self._schema)
         return self._parse_until(offset, parser, sys.maxsize)
 
     def _parse_until(self, end: int, parser: Parser, max_skipped_count: int) -> Iterator[RowBatch]:
