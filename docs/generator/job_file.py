@@ -78,6 +78,7 @@ def format_section(title, section):
         if field.name in (
             "features",
             "is_holdout",
+            "table_schemas",
         ):  # Inspection sets them, and a job file must not.
             continue
         options = list_alternatives(field.type)

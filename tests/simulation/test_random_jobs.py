@@ -22,6 +22,7 @@ EXCLUDED_KEYS = {
     "emulator.record_history": "the checker needs the history",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
+    "data.table_schemas": "inspection sets it",
 }
 UNSIMULATED_KEYS = {
     "emulator": "`Scenario` has the platform's settings",

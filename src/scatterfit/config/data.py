@@ -24,7 +24,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The input files and their format."""
 
     train: str | tuple[str, ...]
-    """A path, directory, glob or s3:// URL, or a list of them. Relative to the job file."""
+    """A path, directory, glob, s3:// or iceberg:// URL, or a list. Relative to the job file."""
     holdout: str | tuple[str, ...] = ()
     """The rows that the final model is evaluated on, in the same notation."""
     holdout_fraction: Annotated[float, msgspec.Meta(gt=0, le=0.5)] | None = None
@@ -71,6 +71,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Set by inspection, never by a job file. None in what release 0.1.0 stored."""
     is_holdout: bool = False
     """Set by inspection, never by a job file. Selects the rows of `holdout_fraction`."""
+    table_schemas: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """Set by inspection, never by a job file. The Arrow schema of each input table."""
 
     def __post_init__(self) -> None:
         if self.holdout and self.holdout_fraction is not None:

@@ -30,7 +30,8 @@ from scatterfit.errors import InvalidJobError
 TableType = TypeVar("TableType", bound=ConfigSection)
 
 NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
-OTHER_URL = re.compile(r"(?!s3://)[A-Za-z][A-Za-z0-9]*://")
+CATALOG_URL = re.compile(r"^iceberg://[^/]+/[^/]+")
+OTHER_URL = re.compile(r"(?!s3://|iceberg://[^/]+/[^/])[A-Za-z][A-Za-z0-9]*://")
 MAX_NESTING_DEPTH = 64
 """Far below the recursion limit, so that every later step can encode `model.arguments`."""
 
@@ -210,7 +211,7 @@ def load_job_template(source: JobSource) -> Job:
         job = convert_table(msgspec.to_builtins(source, enc_hook=_convert_to_text), Job, "job")
         directory = Path.cwd()
     check_type_keys(job.model, job.training)
-    for key in ("features", "is_holdout"):
+    for key in ("features", "is_holdout", "table_schemas"):
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
     try:
@@ -222,9 +223,13 @@ def load_job_template(source: JobSource) -> Job:
         if "" in list_patterns(patterns):
             raise InvalidJobError("data.train and data.holdout must not contain an empty path")
         for pattern in filter(OTHER_URL.match, list_patterns(patterns)):
-            raise InvalidJobError(f"{pattern}: input must be a local path or an s3:// URL")
+            raise InvalidJobError(
+                f"{pattern}: input must be a local path or an s3:// URL, or iceberg://CATALOG/TABLE"
+            )
         return tuple(
-            pattern if pattern.startswith("s3://") else str(directory / Path(pattern).expanduser())
+            pattern
+            if pattern.startswith(("s3://", "iceberg://"))
+            else str(directory / Path(pattern).expanduser())
             for pattern in list_patterns(patterns)
         )
 

@@ -19,6 +19,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True):
     key: str = ""
     """For a local file, its path if that is not `name`."""
     etag: str = ""
+    table_key: str = ""
+    """For a file of a Delta Lake or Iceberg table, its key in `DataConfig.table_schemas`."""
 
     @property
     def path(self) -> str:

@@ -132,7 +132,7 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
 
 def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str]:
     """Return the values that directories give to `names`, which match as in `ColumnFinder`."""
-    partitions = _parse_partitions(file_name)
+    partitions = parse_partitions(file_name)
     folded_partitions = {fold_name(key): value for key, value in partitions.items()}
     return {
         name: partitions.get(name, folded_partitions[fold_name(name)])
@@ -141,7 +141,7 @@ def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str
     }
 
 
-def _parse_partitions(file_name: str) -> dict[str, str]:
+def parse_partitions(file_name: str) -> dict[str, str]:
     """Return the values of directories such as `site=a.com` by key. A missing value is ""."""
     pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
     return {unquote(key): "" if value == _HIVE_NULL else unquote(value) for key, value in pairs}

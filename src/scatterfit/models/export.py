@@ -140,7 +140,9 @@ def export_model(
 ) -> None:
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     check_export_directory(directory)
-    data = msgspec.structs.replace(data_config, train=(), holdout=(), holdout_fraction=None)
+    data = msgspec.structs.replace(
+        data_config, train=(), holdout=(), holdout_fraction=None, table_schemas={}
+    )
     version = 1 if data.features is None else FORMAT_VERSION
     description = ModelDescription(
         version, replica.compute_digest(), model, training, summary, data, metadata

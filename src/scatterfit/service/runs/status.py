@@ -106,6 +106,7 @@ def describe_settings(job: Job) -> dict[str, Any]:
     job = msgspec.structs.replace(job, data=msgspec.structs.replace(job.data, features=None))
     settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
     settings["data"].pop("features", None)
+    settings["data"].pop("table_schemas", None)
     if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
         for name in ("model", "training"):
             for key in list_unused_keys(getattr(job, name), job.model.type):

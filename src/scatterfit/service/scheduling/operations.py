@@ -40,7 +40,7 @@ def schedule(
     paths = list_patterns(data.train) + list_patterns(data.holdout)
 
     async def store_schedule(connection: Connection) -> ScheduleStatus:
-        local_paths = [path for path in paths if not path.startswith("s3://")]
+        local_paths = [path for path in paths if not path.startswith(("s3://", "iceberg://"))]
         if local_paths and not connection.platform.shares_client_disk:
             raise InvalidJobError(f"a scheduled job needs s3:// input, got {local_paths[0]}")
         client = connection.client
