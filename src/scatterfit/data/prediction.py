@@ -18,7 +18,6 @@ from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.inspection.detection import detect_schema
 from scatterfit.data.inspection.json_keys import check_keys
-from scatterfit.data.schema import list_source_names
 from scatterfit.data.stream import StreamParser
 from scatterfit.errors import InvalidInputError
 
@@ -49,7 +48,10 @@ def iterate_input_batches(
         return
     paths = _convert_paths(source)
     is_empty = True
-    for file in [file for path in paths for file in _expand_path(path, config)]:
+    table_schemas: dict[str, bytes] = {}
+    files = [file for path in paths for file in _expand_path(path, table_schemas)]
+    config = replace(config, table_schemas=table_schemas)
+    for file in files:
         for batch in _iterate_file_batches(file, config, columns):
             if batch.row_count:
                 is_empty = False
@@ -68,14 +70,14 @@ def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
         ) from None
 
 
-def _expand_path(path: Path, config: DataConfig) -> list[InputFile]:
+def _expand_path(path: Path, table_schemas: dict[str, bytes]) -> list[InputFile]:
     """Return files with absolute paths, in which all partition directories are visible."""
     if path.parts[:1] == ("s3:",):
         raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
     name = str(path.absolute())
     if path.exists() and not (path.is_dir() or path.is_file()):  # A pipe.
         return [InputFile(name, 0)]
-    return list_local_files(name, list_source_names(config, has_label=False))
+    return list_local_files(name, table_schemas)
 
 
 def _iterate_file_batches(

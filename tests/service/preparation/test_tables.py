@@ -2,10 +2,12 @@
 
 import asyncio
 import datetime
+import decimal
 import json
 import random
 import shutil
 import sys
+import uuid
 from pathlib import Path
 
 import numpy as np
@@ -14,14 +16,16 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from pyiceberg.catalog import load_catalog
 from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 from pyiceberg.types import StringType
+from pyiceberg.utils.config import Config
 
 import scatterfit
 from scatterfit.data.files.listing import list_local_files
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, StoreError
 from scatterfit.service.preparation.listing import list_input_files
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -181,9 +185,39 @@ def test_added_column_is_missing_in_older_files(create_table):
     parts = [generate_rows(1), generate_rows(2).append_column("os", pa.array(["a", "b"] * 50))]
     for part in parts:
         table.append(part)
-    data = {"categorical": ["ad_id", "os"], "optional_columns": ["os"]}
+    data = {"categorical": ["ad_id", "os"]}
     expected = compute_digest(pa.concat_tables(parts, promote_options="default"), **data)
     assert scatterfit.train_reference(create_job("table", **data)).model_digest == expected
+
+
+@pytest.mark.parametrize("is_delta", [True, False])
+@pytest.mark.parametrize("is_partition", [True, False])
+def test_column_of_each_type_trains_like_a_plain_file(is_delta, is_partition):
+    values = {
+        "flag": True,
+        "price": decimal.Decimal("1.50"),
+        "zip": "007",
+        "hour": 7,
+        "local": datetime.datetime(2026, 3, 1, 7, 30),
+        "instant": datetime.datetime(2026, 3, 1, 7, 30, 0, 500, datetime.UTC),
+        "token": b"abc",
+    }
+    rows = generate_rows(1)
+    for name, value in values.items():
+        rows = rows.append_column(name, pa.array([value] * 100))
+    keys = [name for name in values if is_partition and name != "token"]
+    if is_delta:
+        write_deltalake("table", rows, partition_by=keys)
+    else:
+        rows = rows.append_column("id", pa.array([bytes(16)] * 100, pa.uuid()))
+        table = Iceberg().table
+        table.update_schema().union_by_name(rows.schema).commit()
+        for key in keys:
+            table.update_spec().add_identity(key).commit()
+        table.append(rows)
+    names = rows.column_names[1:]
+    result = scatterfit.train_reference(create_job("table", names))
+    assert result.model_digest == compute_digest(rows, categorical=names)
 
 
 def test_unpartitioned_files_are_in_commit_order(tmp_path):
@@ -224,10 +258,35 @@ def test_delta_deletion_vector_is_refused_where_it_is_selected(tmp_path):
         list_local_files(str(tmp_path / "table"))
 
 
-def test_delta_column_mapping_is_refused(tmp_path):
-    write_deltalake("table", generate_rows(1), configuration={"delta.columnMapping.mode": "name"})
-    with pytest.raises(InvalidInputError, match="Delta Lake tables with column mapping"):
-        list_local_files(str(tmp_path / "table"))
+def test_empty_delta_checkpoint_is_ignored(tmp_path):
+    Delta().append(generate_rows(1))
+    DeltaTable("table").create_checkpoint()
+    Delta().append(generate_rows(2))
+    Path(f"table/_delta_log/{1:020}.checkpoint.parquet").touch()
+    assert len(list_local_files(str(tmp_path / "table"))) == 2
+
+
+def test_delta_checkpoint_is_read_with_its_sidecars(tmp_path):
+    Delta().append(generate_rows(1))
+    DeltaTable("table").create_checkpoint()
+    log = Path("table/_delta_log")
+    (log / "_sidecars").mkdir()
+    checkpoint = log / f"{0:020}.checkpoint.parquet"
+    adds = pq.read_table(checkpoint, columns=["add", "remove"]).filter(pc.field("add").is_valid())
+    pq.write_table(adds, log / "_sidecars/a.parquet")
+    lines = (log / f"{0:020}.json").read_text().splitlines()
+    features = {"readerFeatures": ["v2Checkpoint"], "writerFeatures": ["v2Checkpoint"]}
+    size = (log / "_sidecars/a.parquet").stat().st_size
+    actions = [
+        {"checkpointMetadata": {"version": 0}},
+        {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}},
+        next(action for action in map(json.loads, lines) if "metaData" in action),
+        {"sidecar": {"path": "a.parquet", "sizeInBytes": size, "modificationTime": 0}},
+    ]
+    checkpoint.unlink()
+    name = f"{0:020}.checkpoint.{uuid.UUID(int=1)}.json"
+    (log / name).write_text("\n".join(map(json.dumps, actions)))
+    assert len(list_local_files(str(tmp_path / "table"))) == 1
 
 
 def test_unknown_delta_reader_feature_is_refused(tmp_path):
@@ -239,13 +298,9 @@ def test_unknown_delta_reader_feature_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("content", "message"),
-    [
-        (DataFileContent.POSITION_DELETES, "position deletes"),
-        (DataFileContent.EQUALITY_DELETES, "equality deletes"),
-    ],
+    "content", [DataFileContent.POSITION_DELETES, DataFileContent.EQUALITY_DELETES]
 )
-def test_iceberg_delete_file_is_refused_in_its_partition(content, message, tmp_path):
+def test_iceberg_delete_file_is_refused_in_its_partition(content, tmp_path):
     table = Iceberg().table
     table.append(pa.concat_tables([generate_rows(2), generate_rows(3)]))
     day = (datetime.date(2026, 3, 2) - datetime.date(1970, 1, 1)).days
@@ -261,19 +316,100 @@ def test_iceberg_delete_file_is_refused_in_its_partition(content, message, tmp_p
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
         append.append_data_file(file)
     assert len(list_local_files(str(tmp_path / "table/data/*/dt=2026-03-03"))) == 1
-    with pytest.raises(InvalidInputError, match=f"Iceberg files with {message}"):
+    with pytest.raises(InvalidInputError, match="Iceberg files with delete files"):
         list_local_files(str(tmp_path / "table"))
 
 
-def test_renamed_or_replaced_iceberg_column_is_refused_if_the_job_reads_it(tmp_path):
+def test_workers_read_iceberg_columns_by_field_id_from_a_catalog(tmp_path, monkeypatch):
+    properties = {"uri": f"sqlite:///{tmp_path}/secret.db", "warehouse": tmp_path.as_uri()}
+    for key, value in properties.items():
+        monkeypatch.setenv(f"PYICEBERG_CATALOG__LAKE__{key.upper()}", value)
+    monkeypatch.setattr("pyiceberg.catalog._ENV_CONFIG", Config())  # It is read at import.
+    catalog = load_catalog("lake")
+    catalog.create_namespace("logs")
+    table = catalog.create_table("logs.clicks", generate_rows(1).schema)
+    table.update_spec().add_identity("dt").commit()
+    table.append(pa.concat_tables(map(generate_rows, (1, 2, 3))))
+    table.update_schema().rename_column("ad_id", "item-id").commit()
+    table.update_schema().add_column("ad_id", StringType()).commit()
+    rows = table.scan("dt >= '2026-03-02'").to_arrow().sort_by("dt")
+    # The only trace of a commit that the catalog rejected is a newer metadata file.
+    path = Path(table.metadata_location.removeprefix("file://"))
+    path.with_name(f"99999-{uuid.UUID(int=1)}.metadata.json").write_text("{}")
+    names = ["item-id", "ad_id", "dt"]
+    job = create_job("iceberg://lake/logs.clicks/dt={date-2..date-1}", names)
+    result = scatterfit.train(job, "model")
+    assert result.model_digest == compute_digest(rows, categorical=names)
+    model = scatterfit.load_model("model")
+    assert np.array_equal(model.predict(f"{path}/dt=2026-03-0[23]"), model.predict(rows))
+    with pytest.raises(InvalidInputError, match=r"iceberg://lake/logs\.other: PyIceberg cannot"):
+        scatterfit.train_reference(create_job("iceberg://lake/logs.other"))
+
+
+def test_partition_selects_older_files_by_their_bounds_or_refuses_them(tmp_path):
+    table = Iceberg().table
+    table.update_spec().remove_field("site").remove_field("dt").commit()
+    table.append(pa.concat_tables([generate_rows(1), generate_rows(2)]))
+    table.append(generate_rows(3))
+    table.update_spec().add_identity("dt").commit()
+    table.append(generate_rows(3, seed=1))
+    assert len(list_local_files(str(tmp_path / "table/dt=2026-03-03"))) == 2
+    with pytest.raises(InvalidInputError, match="not partitioned by 'dt'"):
+        list_local_files(str(tmp_path / "table/dt=2026-03-02"))
+
+
+def test_iceberg_files_are_found_in_any_directory(tmp_path):
+    table = Iceberg(**{"write.data.path": (tmp_path / "table/files/_9fKpA").as_uri()})
+    write_history(table)
+    Path("links").mkdir()
+    Path("links/latest").symlink_to(next(Path("table").rglob("dt=2026-03-01")).absolute())
+    counts = {"table/files": 3, "table/files/*/*/dt=2026-03-01": 1, "links/*": 1}
+    for pattern, count in counts.items():
+        assert len(list_local_files(str(tmp_path / pattern))) == count
+
+
+def test_iceberg_default_value_is_refused_if_the_job_reads_it():
     table = Iceberg().table
     table.append(generate_rows(1))
-    table.update_schema().rename_column("ad_id", "item_id").commit()
-    table.update_schema().add_column("ad_id", StringType()).commit()
-    assert list_local_files(str(tmp_path / "table"), ["label", "site"])
-    for name in ("ad_id", "item_id"):
-        with pytest.raises(InvalidInputError, match=f"renamed or dropped column '{name}'"):
-            scatterfit.train_reference(create_job("table", [name], optional_columns=[name]))
+    table.update_schema().add_column("os", StringType()).commit()
+    path = Path(table.metadata_location.removeprefix("file://"))
+    metadata = json.loads(path.read_text())
+    metadata["schemas"][-1]["fields"][-1]["initial-default"] = "android"
+    path.write_text(json.dumps(metadata))
+    assert scatterfit.train_reference(create_job("table")).row_count == 100
+    with pytest.raises(InvalidInputError, match="column 'os', whose default value"):
+        scatterfit.train_reference(create_job("table", ["os"]))
+
+
+@pytest.mark.parametrize("commit_count", [1, 2, 5, 9])
+def test_directory_of_a_recreated_iceberg_table_is_refused(commit_count, tmp_path):
+    properties = {"delete-after-commit.enabled": "true", "previous-versions-max": "1"}
+    for count in (6, commit_count):
+        table = Iceberg(**{f"write.metadata.{key}": value for key, value in properties.items()})
+        for index in range(count):
+            table.table.transaction().set_properties(index=str(index)).commit_transaction()
+    with pytest.raises(InvalidInputError, match="snapshot of this Iceberg table is ambiguous"):
+        list_local_files(str(tmp_path / "table"))
+
+
+@pytest.mark.parametrize(
+    ("create_table", "marker", "pattern"),
+    [(Delta, "_delta_log/", "table/site=plain"), (Iceberg, "metadata/", "table/data")],
+)
+def test_table_whose_metadata_cannot_be_listed_is_refused(
+    create_table, marker, pattern, monkeypatch
+):
+    create_table().append(generate_rows(2))
+    list_objects = StoreClient.list_objects
+
+    async def list_permitted_objects(client, location):
+        if not location.key.startswith(pattern):
+            raise StoreError("AccessDenied")
+        return await list_objects(client, location)
+
+    monkeypatch.setattr(StoreClient, "list_objects", list_permitted_objects)
+    with pytest.raises(InvalidInputError, match=f"may not list s3://logs/table/{marker}"):
+        list_bucket_copy(pattern)
 
 
 def test_iceberg_metadata_file_resolves_an_ambiguous_version(tmp_path):
@@ -290,8 +426,8 @@ def test_iceberg_metadata_file_resolves_an_ambiguous_version(tmp_path):
     ("create_table", "pattern", "message"),
     [
         (Delta, "_delta_log/*.json", "cannot read the Delta Lake log"),
-        (Iceberg, "metadata/*.json", "invalid Iceberg metadata"),
-        (Iceberg, "metadata/*.avro", "invalid Iceberg metadata"),
+        (Iceberg, "metadata/*.json", "PyIceberg cannot read the metadata"),
+        (Iceberg, "metadata/*.avro", "PyIceberg cannot read the metadata"),
     ],
 )
 def test_truncated_metadata_is_an_input_error(create_table, pattern, message, tmp_path):

@@ -19,6 +19,7 @@ from scatterfit.data.arrow.parquet_footer import (
     read_footer,
     translate_parquet_errors,
 )
+from scatterfit.data.arrow.parquet_projection import create_projection
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.reading import FileReader
@@ -37,9 +38,11 @@ def read_row_group_sizes(reader: FileReader, config: DataConfig) -> tuple[int, .
     """Return the row count of each row group, after checking the job's columns."""
     with translate_parquet_errors(reader.file.name):
         footer = read_footer(reader)
-        names = footer.schema.names
+        projection = create_projection(footer.schema, reader.file, config)
+        names = projection.schema.names
         converter = TableConverter(names, reader.file.name, config, get_columns(config), True)
-        return count_row_group_rows(footer, locate_leaves(reader, footer, converter.selector))
+        paths = projection.map_paths(converter.selector.list_field_paths(projection.schema))
+        return count_row_group_rows(footer, locate_leaves(reader, footer, paths))
 
 
 def iterate_parquet_batches(
@@ -53,14 +56,17 @@ def iterate_parquet_batches(
     """Yield the rows in the range `rows`, in memory that does not grow with a row group."""
     with translate_parquet_errors(reader.file.name):
         footer = read_footer(reader)
+        projection = create_projection(footer.schema, reader.file, config)
         converter = TableConverter(
-            footer.schema.names, reader.file.name, config, columns, has_label
+            projection.schema.names, reader.file.name, config, columns, has_label
         )
-        leaves = locate_leaves(reader, footer, converter.selector)
+        paths = projection.map_paths(converter.selector.list_field_paths(projection.schema))
+        leaves = locate_leaves(reader, footer, paths)
         offsets = [0, *accumulate(count_row_group_rows(footer, leaves))]
         selected = range(offsets[-1])[rows]
         batches = _read_batches(reader, footer, offsets, selected, leaves, converter)
-        yield from converter.convert_batches(batches, selected.start, max_skipped_count)
+        projected = projection.project_batches(batches, converter.column_names)
+        yield from converter.convert_batches(projected, selected.start, max_skipped_count)
 
 
 def load_into_memory(blocks: Iterable[bytes], name: str) -> FileReader:

@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.arrow.selection import ColumnSelector, FieldPath
+from scatterfit.data.arrow.parquet_projection import ColumnPaths
+from scatterfit.data.arrow.selection import FieldPath
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.files.rereading import cache_invalidators
 from scatterfit.errors import InvalidInputError
@@ -65,8 +66,8 @@ def read_footer(reader: FileReader) -> Footer:
     return footer
 
 
-def locate_leaves(reader: FileReader, footer: Footer, selector: ColumnSelector) -> list[Leaf]:
-    """Return the leaves that `selector` needs, in the order of the file.
+def locate_leaves(reader: FileReader, footer: Footer, paths: ColumnPaths) -> list[Leaf]:
+    """Return the leaves under `paths`, in the order of the file.
 
     Raises `InvalidInputError` if one of them is encrypted.
     """
@@ -77,7 +78,7 @@ def locate_leaves(reader: FileReader, footer: Footer, selector: ColumnSelector) 
             [Leaf(next(indices), field.name, *leaf) for leaf in _iterate_leaf_types(field.type)]
         )
     selected = {}
-    for index, path in selector.list_field_paths(footer.schema):
+    for index, path in paths:
         # If an optional field is missing, any leaf stands in for its column.
         for leaf in columns[index][: 1 if path is None else None]:
             if path is None or leaf.path[: len(path)] == path:

@@ -1,5 +1,6 @@
 """Reads the current snapshot of a Delta Lake table. Only imported for such input."""
 
+import json
 import re
 import tempfile
 from collections import Counter
@@ -9,12 +10,14 @@ from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
 from scatterfit.data.files.snapshots import (
     FileSystem,
     LiveFile,
+    Snapshot,
     map_in_threads,
     read_whole_file,
     resolve_location,
@@ -30,7 +33,7 @@ READER_FEATURES = {
     "vacuumProtocolCheck",
     "variantType",
 }
-"""A table may have these enabled. The first two are refused where they are in use."""
+"""A table may have these enabled. A deletion vector is refused where a selected file has one."""
 
 _LOG_FILE = re.compile(
     r"(?P<version>\d{20})"
@@ -40,36 +43,53 @@ _LOG_FILE = re.compile(
 _ABSOLUTE_LOCATION = re.compile(r"/|\w+:/")
 
 
-def list_live_files(root: str, file_system: FileSystem) -> list[LiveFile]:
-    """Return the data files of the table `root`. Raises `InvalidInputError` if it is unreadable."""
+def read_snapshot(root: str, file_system: FileSystem) -> Snapshot:
+    """Return the table `root`. Raises `InvalidInputError` if it is unreadable."""
     # The library reads a copy of the log, so it needs no credentials and sends no request.
     with tempfile.TemporaryDirectory() as directory:
-        _copy_log(f"{root}_delta_log/", Path(directory, "_delta_log"), file_system)
         try:
+            _copy_log(f"{root}_delta_log/", Path(directory, "_delta_log"), file_system)
             table = DeltaTable(directory)
             _check_features(table, root)
             actions = pa.table(table.get_add_actions())
-        except (DeltaError, OSError) as error:
+            schema = pa.schema(table.schema().to_arrow())
+        except (DeltaError, OSError, ValueError) as error:
             reason = str(error).replace(f"{directory}/", root).partition("\n")[0]
             raise InvalidInputError(f"{root}: cannot read the Delta Lake log: {reason}") from None
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
-    return [_convert_action(row, root) for row in actions.drop_columns(statistics).to_pylist()]
+    rows = actions.drop_columns(statistics).to_pylist()
+    return Snapshot([_convert_action(row, root) for row in rows], schema)
 
 
 def _copy_log(log_directory: str, destination: Path, file_system: FileSystem) -> None:
     files = {
         f.name.removeprefix(log_directory): f for f in file_system.list_directory(log_directory)
     }
-    matches = list(filter(None, map(_LOG_FILE.fullmatch, files)))
+    matches = [
+        match
+        for match in map(_LOG_FILE.fullmatch, files)
+        if match and (files[match.string].size or not match["checkpoint"])
+    ]
     first_version = _find_checkpoint_version(matches)
-    keys = [match.string for match in matches if match["version"] >= first_version]
-    keys += (key for key in files if re.fullmatch(r"_sidecars/[^/]+", key))
+    matches = [match for match in matches if match["version"] >= first_version]
     (destination / "_sidecars").mkdir(parents=True)
 
     def copy_file(key: str) -> None:
         (destination / key).write_bytes(read_whole_file(files[key], file_system))
 
-    map_in_threads(copy_file, keys)
+    map_in_threads(copy_file, [match.string for match in matches])
+    checkpoints = [destination / match.string for match in matches if match["checkpoint"]]
+    sidecars = {f"_sidecars/{name}" for path in checkpoints for name in _list_sidecars(path)}
+    map_in_threads(copy_file, sidecars.intersection(files))
+
+
+def _list_sidecars(checkpoint: Path) -> list[str]:
+    if checkpoint.suffix == ".json":
+        actions = list(map(json.loads, checkpoint.read_bytes().splitlines()))
+    else:
+        actions = pq.ParquetFile(checkpoint).read(["sidecar"]).to_pylist()
+    paths = [action["sidecar"]["path"] for action in actions if action.get("sidecar")]
+    return [unquote(path).rpartition("/")[2] for path in paths]
 
 
 def _find_checkpoint_version(matches: Sequence[re.Match[str]]) -> str:
@@ -83,8 +103,8 @@ def _check_features(table: DeltaTable, root: str) -> None:
     features = sorted(set(protocol.reader_features or ()) - READER_FEATURES)
     if protocol.min_reader_version > MAX_READER_VERSION:
         features.append(f"reader version {protocol.min_reader_version}")
-    if table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none":
-        features.append("column mapping")
+    if table.metadata().configuration.get("delta.columnMapping.mode", "none") == "id":
+        features.append("column mapping by id")
     if features:
         raise InvalidInputError(
             f"{root}: Delta Lake tables with {', '.join(features)} are not supported; export the "
@@ -94,9 +114,10 @@ def _check_features(table: DeltaTable, root: str) -> None:
 
 def _convert_action(action: dict[str, Any], root: str) -> LiveFile:
     path = unquote(action["path"])
+    is_absolute = _ABSOLUTE_LOCATION.match(path)
     partition = action.get("partition") or {}
     return LiveFile(
-        resolve_location(path, root) if _ABSOLUTE_LOCATION.match(path) else root + path,
+        resolve_location(path, root, root.startswith("s3://")) if is_absolute else root + path,
         {key: _format_value(value) for key, value in partition.items()},
         (action["modification_time"],),
         "a deletion vector" if action.get("deletion_vector") else None,

@@ -1,173 +1,205 @@
 """Reads the current snapshot of an Iceberg table. Only imported for such input."""
 
 import io
+import json
 import re
 import zlib
-from collections.abc import Sequence
-from typing import NoReturn
+from collections.abc import Iterable, Iterator
+from typing import Any, NoReturn
 
 from pyiceberg import io as iceberg_io
+from pyiceberg.catalog import load_catalog
+from pyiceberg.conversions import from_bytes
 from pyiceberg.exceptions import ValidationError
+from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry
-from pyiceberg.schema import Schema, index_by_name
+from pyiceberg.partitioning import PartitionField
+from pyiceberg.schema import index_by_id
 from pyiceberg.serializers import FromInputFile
+from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.metadata import TableMetadata
-from pyiceberg.transforms import VoidTransform
+from pyiceberg.table.name_mapping import MappedField
+from pyiceberg.transforms import IdentityTransform, VoidTransform
+from pyiceberg.types import DateType, TimestampType, TimestamptzType
 
 from scatterfit.data.files.snapshots import (
+    ICEBERG_KEY,
     FileSystem,
     LiveFile,
+    Snapshot,
     map_in_threads,
     read_whole_file,
     resolve_location,
 )
-from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidInputError
 
 _METADATA_FILE = re.compile(r"(?:v(\d+)|(\d+)-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json")
-_PATH_FIELD_ID = 2147483546
-"""The column `file_path` of a position delete file."""
 
 
-def list_live_files(
-    root: str, metadata_name: str | None, file_system: FileSystem, column_names: Sequence[str]
-) -> list[LiveFile]:
-    """Return the data files of the table `root`, as of `metadata_name` or its newest metadata.
+def fetch_metadata_name(catalog_name: str, identifier: str) -> str:
+    """Return the path or s3:// URL of a table's current metadata file, from its catalog."""
+    name = f"iceberg://{catalog_name}/{identifier}"
+    try:
+        location = load_catalog(catalog_name).load_table(identifier).metadata_location
+    except Exception as error:  # The errors of the catalogs' clients have no common base class.
+        raise InvalidInputError(f"{name}: PyIceberg cannot load the table: {error}") from None
+    return resolve_location(location, name, is_in_store=location.startswith("s3"))
 
-    Raises `InvalidInputError` if it is unreadable. The job reads the columns `column_names`.
-    """
-    metadata_name = metadata_name or _find_metadata(root, file_system)
+
+def read_snapshot(root: str, metadata_name: str | None, file_system: FileSystem) -> Snapshot:
+    """Return the table `root` as of `metadata_name`, or else of its newest metadata file."""
     file_io = _FileIO(root, file_system)
     try:
-        metadata = FromInputFile.table_metadata(file_io.new_input(metadata_name))
-        file_io.original_root = metadata.location.rstrip("/") + "/"
+        metadata_name = metadata_name or _find_metadata(root, file_system)
+        metadata = file_io.read_metadata(metadata_name)
         snapshot = metadata.current_snapshot()
+        original_root = metadata.location.rstrip("/") + "/"
+        has_root = metadata_name.startswith(f"{root}metadata/")
+        if has_root and snapshot and snapshot.manifest_list.startswith(f"{original_root}metadata/"):
+            file_io.original_root = original_root
         manifests = snapshot.manifests(file_io) if snapshot else []
         groups = map_in_threads(lambda manifest: manifest.fetch_manifest_entry(file_io), manifests)
+        entries = [entry for group in groups for entry in group]
+        # The library takes the end of a truncated manifest for its regular end.
+        if snapshot and snapshot.summary:
+            file_count = int(snapshot.summary["total-data-files"] or 0)
+            file_count += int(snapshot.summary["total-delete-files"] or 0)
+            if len(entries) < file_count:
+                raise EOFError(f"the manifests have {len(entries)} of {file_count} files")
     except (ValidationError, ValueError, EOFError, OSError, zlib.error) as error:
         reason = " ".join(str(error).split())[:300]
-        raise InvalidInputError(f"{metadata_name}: invalid Iceberg metadata: {reason}") from None
-    entries = [entry for group in groups for entry in group]
-    converter = _EntryConverter(metadata, entries, column_names)
+        raise InvalidInputError(f"{root}: PyIceberg cannot read the metadata: {reason}") from None
+    converter = _EntryConverter(metadata, entries)
     files = [
         converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
         for entry in entries
         if entry.data_file.content == DataFileContent.DATA
     ]
-    # The library takes the end of a truncated manifest for its regular end.
-    file_count = snapshot.summary["total-data-files"] if snapshot and snapshot.summary else None
-    if file_count is not None and len(entries) < int(file_count):
-        raise InvalidInputError(
-            f"{metadata_name}: invalid Iceberg metadata: the manifests have {len(entries)} files, "
-            f"but the snapshot has {file_count}"
-        )
-    return files
+    fields = index_by_id(metadata.schema()).values()
+    details = {
+        "names": dict(_iterate_mapped_names(metadata.name_mapping() or ())),
+        "default_ids": [str(f.field_id) for f in fields if f.initial_default is not None],
+    }
+    return Snapshot(
+        files, schema_to_pyarrow(metadata.schema(), {ICEBERG_KEY: json.dumps(details).encode()})
+    )
+
+
+def _iterate_mapped_names(fields: Iterable[MappedField]) -> Iterator[tuple[int | None, list[str]]]:
+    for field in fields:
+        yield field.field_id, field.names
+        yield from _iterate_mapped_names(field.fields)
 
 
 def _find_metadata(root: str, file_system: FileSystem) -> str:
-    names_by_version: dict[int, list[str]] = {}
+    """Return the metadata file with the highest version, unless another one may be current."""
+    versions: dict[int, list[str]] = {}
     for file in file_system.list_directory(f"{root}metadata/"):
         if match := _METADATA_FILE.fullmatch(file.name.removeprefix(f"{root}metadata/")):
-            names_by_version.setdefault(int(match[1] or match[2]), []).append(file.name)
-    newest_names = names_by_version.get(max(names_by_version, default=0), [])
-    # A failed commit repeats the newest version, and a table that was created again repeats 0.
-    if len(newest_names) != 1 or len(names_by_version.get(0, [])) > 1:
-        raise InvalidInputError(
-            f"{root}: only the catalog can tell which metadata file of this Iceberg table is "
-            "current; use the path of that file, the table's metadata_location, as the input"
-        )
-    return newest_names[0]
+            versions.setdefault(int(match[1] or match[2]), []).append(file.name)
+    newest_names = versions.get(max(versions, default=0), [])
+    # Another history at this location repeats a version, or starts or ends a sequence of them.
+    candidates = [
+        name
+        for version, names in sorted(versions.items())
+        if len(names) > 1 or not (version - 1 in versions and version + 1 in versions)
+        for name in names
+    ]
+    file_io = _FileIO(root, file_system)
+
+    def read_identity(name: str) -> tuple[object, int]:
+        metadata = file_io.read_metadata(name)
+        # The library invents a UUID for a table of format version 1 that has none.
+        has_uuid = "table_uuid" in metadata.model_fields_set
+        return has_uuid and metadata.table_uuid, metadata.last_updated_ms
+
+    if len(newest_names) == 1:
+        uuids, times = zip(*map_in_threads(read_identity, candidates), strict=True)
+        if len(set(uuids)) == 1 and times[-1] == max(times):
+            return newest_names[0]
+    raise InvalidInputError(
+        f"{root}: the current snapshot of this Iceberg table is ambiguous, because a commit failed "
+        "or the table was created again; use iceberg://CATALOG/NAMESPACE.TABLE or the table's "
+        "metadata_location as the input"
+    )
 
 
 class _EntryConverter:
     """Converts the manifest entries of one snapshot."""
 
-    def __init__(
-        self, metadata: TableMetadata, entries: list[ManifestEntry], column_names: Sequence[str]
-    ) -> None:
+    def __init__(self, metadata: TableMetadata, entries: list[ManifestEntry]) -> None:
         self._specs = metadata.specs()
-        self._snapshots = {snapshot.snapshot_id: snapshot for snapshot in metadata.snapshots}
-        # A partition field may refer to a column that only an older schema has.
-        self._types = {
-            field_id: schema.find_type(field_id)
-            for schema in metadata.schemas
-            for field_id in index_by_name(schema).values()
+        self._times = {
+            snapshot.snapshot_id: snapshot.timestamp_ms for snapshot in metadata.snapshots
         }
         self._schema = metadata.schema()
-        self._schema_changes = {
-            schema.schema_id: _describe_schema_change(schema, self._schema, column_names)
-            for schema in metadata.schemas
+        # A partition field may refer to a column that only an older schema has.
+        self._types = {
+            field_id: field.field_type
+            for schema in (*metadata.schemas, self._schema)
+            for field_id, field in index_by_id(schema).items()
         }
-        self._deletes: dict[object, list[ManifestEntry]] = {}
+        self._fields = {
+            self._get_key(field): field for spec in self._specs.values() for field in spec.fields
+        }
+        self._deletes = DeleteFileIndex()
+        self._global_delete_sequence_number = 0
         for entry in entries:
-            if entry.data_file.content != DataFileContent.DATA:
-                self._deletes.setdefault(self._get_scope(entry.data_file), []).append(entry)
+            file = entry.data_file
+            is_global = self._specs[file.spec_id].is_unpartitioned()
+            if file.content == DataFileContent.EQUALITY_DELETES and is_global:
+                number = max(self._global_delete_sequence_number, entry.sequence_number or 0)
+                self._global_delete_sequence_number = number
+            elif file.content != DataFileContent.DATA:
+                self._deletes.add_delete_file(entry, file.partition)
 
     def convert_entry(self, entry: ManifestEntry, name: str) -> LiveFile:
         file = entry.data_file
-        snapshot = self._snapshots.get(entry.snapshot_id or 0)
-        schema_id = snapshot.schema_id if snapshot else None
-        # If its snapshot has expired, the file may have any schema.
-        schema_ids = self._schema_changes if schema_id is None else [schema_id]
-        features = [self._describe_deletes(entry), *map(self._schema_changes.get, schema_ids)]
-        if file.file_format != FileFormat.PARQUET:
-            features.append(f"the format {file.file_format.name}")
-        commit_order = (entry.sequence_number or 0, snapshot.timestamp_ms if snapshot else 0)
-        feature = next(filter(None, features), None)
-        return LiveFile(name, self._convert_partition(file), commit_order, feature)
+        number = entry.sequence_number or 0
+        deletes = self._deletes.for_data_file(number, file, file.partition)
+        feature = None
+        if deletes or number < self._global_delete_sequence_number:
+            feature = "delete files or a deletion vector"
+        elif file.file_format != FileFormat.PARQUET:
+            feature = f"the format {file.file_format.name}"
+        partition = {
+            key: self._format_value(field, file.partition[index])
+            for index, field in enumerate(self._specs[file.spec_id].fields)
+            if (key := self._get_key(field))
+        }
+        bounds = {
+            key: key_bounds
+            for key, field in self._fields.items()
+            if key and key not in partition and (key_bounds := self._compute_bounds(field, file))
+        }
+        partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
+        commit_order = (number, self._times.get(entry.snapshot_id or 0, 0))
+        return LiveFile(name, partition, commit_order, feature, bounds)
 
-    def _convert_partition(self, file: DataFile) -> dict[str, str | None]:
-        partition = {}
-        for index, field in enumerate(self._specs[file.spec_id].fields):
-            if isinstance(field.transform, VoidTransform):
-                continue
-            value = file.partition[index]
-            text = field.transform.to_human_string(self._types[field.source_id], value)
-            is_identity = str(field.transform) == "identity"
-            column_name = self._schema.find_column_name(field.source_id) if is_identity else None
-            partition[column_name or field.name] = None if value is None else text
-        return partition
+    def _get_key(self, field: PartitionField) -> str | None:
+        """Return the current name of a partition field, or None if it was removed."""
+        if isinstance(field.transform, IdentityTransform):
+            return self._schema.find_column_name(field.source_id)
+        return None if isinstance(field.transform, VoidTransform) else field.name
 
-    def _get_scope(self, file: DataFile) -> object:
-        """Return the partition that a delete file applies to, or None for the whole table."""
-        partition = self._convert_partition(file)
-        return (file.spec_id, *partition.values()) if partition else None
+    def _format_value(self, field: PartitionField, value: Any) -> str | None:
+        if value is None:
+            return None
+        return field.transform.to_human_string(self._types[field.source_id], value)
 
-    def _describe_deletes(self, entry: ManifestEntry) -> str | None:
-        """Return the kind of a delete file that may apply to the data file of `entry`."""
-        path = entry.data_file.file_path.encode()
-        scopes = dict.fromkeys([self._get_scope(entry.data_file), None])
-        for delete in (delete for scope in scopes for delete in self._deletes.get(scope, ())):
-            file = delete.data_file
-            sequence_gap = (delete.sequence_number or 0) - (entry.sequence_number or 0)
-            if file.content == DataFileContent.EQUALITY_DELETES:
-                if sequence_gap > 0:
-                    return "equality deletes"
-                continue
-            lower_bound = (file.lower_bounds or {}).get(_PATH_FIELD_ID, path)
-            upper_bound = (file.upper_bounds or {}).get(_PATH_FIELD_ID, path)
-            if sequence_gap >= 0 and lower_bound <= path <= upper_bound:
-                is_vector = file.file_format == FileFormat.PUFFIN
-                return "a deletion vector" if is_vector else "position deletes"
-        return None
-
-
-def _describe_schema_change(old: Schema, current: Schema, names: Sequence[str]) -> str | None:
-    """Return why a column of `names` cannot be read by name from a file with the schema `old`."""
-    old_ids, current_ids = (
-        {fold_name(name): field_id for name, field_id in index_by_name(schema).items()}
-        for schema in (old, current)
-    )
-    for name in names:
-        old_id = old_ids.get(fold_name(name))
-        current_id = current_ids.get(fold_name(name))
-        if old_id == current_id:
-            continue
-        if old_id is not None or current_id in old_ids.values():
-            return f"the renamed or dropped column {name!r}"
-        if current_id is not None and current.find_field(current_id).initial_default is not None:
-            return f"a default value for the added column {name!r}"
-    return None
+    def _compute_bounds(self, field: PartitionField, file: DataFile) -> tuple[str, str] | None:
+        """Return the range of a time partition in a file that is older than that `field`."""
+        kind = self._types[field.source_id]
+        bounds = [(b or {}).get(field.source_id) for b in (file.lower_bounds, file.upper_bounds)]
+        has_nulls = (file.null_value_counts or {}).get(field.source_id) != 0
+        if not isinstance(kind, DateType | TimestampType | TimestamptzType):
+            return None
+        if has_nulls or None in bounds or not field.transform.preserves_order:
+            return None
+        transform = field.transform.transform(kind)
+        values = (transform(from_bytes(kind, bound or b"")) for bound in bounds)
+        lower, upper = (field.transform.to_human_string(kind, value) for value in values)
+        return lower, upper
 
 
 class _FileIO(iceberg_io.FileIO):
@@ -183,7 +215,10 @@ class _FileIO(iceberg_io.FileIO):
     def resolve_name(self, location: str) -> str:
         if location.startswith(self.original_root):
             return self._root + location.removeprefix(self.original_root)
-        return resolve_location(location, self._root)
+        return resolve_location(location, self._root, self._root.startswith("s3://"))
+
+    def read_metadata(self, name: str) -> TableMetadata:
+        return FromInputFile.table_metadata(self.new_input(name))
 
     def new_input(self, location: str) -> iceberg_io.InputFile:
         file = self._file_system.describe_file(self.resolve_name(location))

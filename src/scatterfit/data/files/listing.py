@@ -11,22 +11,24 @@ from typing import NoReturn
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.files.patterns import is_hidden, match_key, select_keys
-from scatterfit.data.files.selection import FileSelector, Listing
+from scatterfit.data.files.selection import FileSelector, Listing, create_metadata_listing
 from scatterfit.data.files.table_formats import list_marker_directories
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
 
-def list_local_files(pattern: str, column_names: Sequence[str] = ()) -> list[InputFile]:
+def list_local_files(
+    pattern: str, table_schemas: dict[str, bytes] | None = None
+) -> list[InputFile]:
     """Return the data files that an absolute path, directory or glob selects, in reading order.
 
-    Raises `InvalidInputError` if there is none, or for a table whose rows, or whose columns
-    `column_names`, cannot be read from its files alone.
+    Raises `InvalidInputError` if there is none, or for a table whose rows cannot be read from its
+    data files alone. The files of a table need the schema that is added to `table_schemas`.
     """
-    return list_local_patterns([pattern], column_names)[0]
+    return list_local_patterns([pattern], {} if table_schemas is None else table_schemas)[0]
 
 
 def list_local_patterns(
-    patterns: Sequence[str], column_names: Sequence[str]
+    patterns: Sequence[str], table_schemas: dict[str, bytes]
 ) -> list[list[InputFile]]:
     """Like `list_local_files` for each pattern, with one snapshot of each table."""
     listings = list(map(_list_pattern, patterns))
@@ -34,11 +36,13 @@ def list_local_patterns(
     for directory in list_marker_directories(names):
         with suppress(OSError), os.scandir(directory) as entries:  # Nearly all do not exist.
             names += (entry.path for entry in entries)
-    selector = FileSelector(_LocalFileSystem(""), names, column_names)
+    selector = FileSelector(_LocalFileSystem(""), names, table_schemas)
     return list(map(selector.select_files, listings))
 
 
 def _list_pattern(pattern: str) -> Listing:
+    if listing := create_metadata_listing(pattern):
+        return listing
     path = Path(pattern)
     with translate_os_errors(pattern):
         if path.exists() and not path.is_dir():

@@ -14,6 +14,10 @@ def get_listing_prefix(key_pattern: str) -> str:
     return literal[: literal.rfind("/") + 1]
 
 
+def has_wildcard(pattern: str) -> bool:
+    return bool(_WILDCARD.search(pattern))
+
+
 def select_keys(key_pattern: str, keys: Iterable[str]) -> list[str]:
     """Return the keys for which `match_key` is true, in natural order."""
     return sorted({key for key in keys if match_key(key_pattern, key)}, key=get_natural_sort_key)
@@ -26,24 +30,27 @@ def match_key(key_pattern: str, key: str) -> bool:
     components. A hidden component is selected only by a pattern with the same first character.
     """
     patterns = key_pattern.rstrip("/").split("/") if key_pattern else []
-    return not key.endswith("/") and _match(patterns, key.split("/"))
+    rest = None if key.endswith("/") else strip_directory(patterns, key.split("/"))
+    return rest is not None and rest.count("**") == len(rest)
 
 
-def _match(patterns: Sequence[str], components: Sequence[str]) -> bool:
-    if not patterns:
-        return not any(map(is_hidden, components))
-    if patterns[0] == "**" and _match(patterns[1:], components):
-        return True
-    if not components:
-        return False
+def strip_directory(
+    patterns: Sequence[str], components: Sequence[str], is_hidden_skipped: bool = True
+) -> list[str] | None:
+    """Return the shortest rest of `patterns` for the paths under `components`, if there is one."""
+    if not (patterns and components):
+        return None if is_hidden_skipped and any(map(is_hidden, components)) else list(patterns)
     pattern = patterns[0]
     component = components[0]
-    if is_hidden(component) and pattern[:1] != component[0]:
-        return False
+    rest = strip_directory(patterns[1:], components, is_hidden_skipped) if pattern == "**" else None
+    if rest == [] or (is_hidden_skipped and is_hidden(component) and pattern[:1] != component[0]):
+        return rest
     if pattern == "**":
-        return _match(patterns, components[1:])
-    is_match = component == pattern or fnmatchcase(component, pattern)
-    return is_match and _match(patterns[1:], components[1:])
+        other = strip_directory(patterns, components[1:], is_hidden_skipped)
+        return other if rest is None or (other is not None and len(other) < len(rest)) else rest
+    if component == pattern or fnmatchcase(component, pattern):
+        return strip_directory(patterns[1:], components[1:], is_hidden_skipped)
+    return None
 
 
 def is_hidden(component: str) -> bool:

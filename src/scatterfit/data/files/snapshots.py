@@ -1,15 +1,22 @@
 """What the readers of Delta Lake and Iceberg snapshots have in common."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, Protocol, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 from urllib.parse import quote
 
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.errors import InvalidInputError
 
+if TYPE_CHECKING:
+    import pyarrow as pa
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+ICEBERG_KEY = b"iceberg"
+"""In an Iceberg schema's metadata: the JSON of its name mapping, by field id, and of the ids of
+the fields that have a default value."""
 
 _THREAD_COUNT = 32
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
@@ -36,13 +43,19 @@ class LiveFile(NamedTuple):
     """Ascends with the time at which the file was added."""
     unsupported_feature: str | None = None
     """What the file's rows cannot be read without. It matters only if the file is selected."""
+    bounds: Mapping[str, tuple[str, str]] = {}
+    """The lowest and highest value of time partition fields that are newer than the file."""
 
-    def format_partition(self) -> str:
-        """Return the partition as Hive directories, each ending with "/"."""
-        return "".join(
-            f"{quote(key, safe='')}={_HIVE_NULL if value is None else quote(value, safe='')}/"
-            for key, value in self.partition.items()
-        )
+
+class Snapshot(NamedTuple):
+    files: list[LiveFile]
+    schema: "pa.Schema"
+    """The table's current columns, with the metadata that identifies them in a file."""
+
+
+def format_partition_value(value: str | None) -> str:
+    """Return `value` as in a Hive directory."""
+    return _HIVE_NULL if value is None else quote(value, safe="")
 
 
 def read_whole_file(file: InputFile, source: FileSource) -> bytes:
@@ -55,10 +68,10 @@ def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) ->
         return list(executor.map(function, items))
 
 
-def resolve_location(location: str, root: str) -> str:
+def resolve_location(location: str, root: str, is_in_store: bool) -> str:
     """Return the path or s3:// URL for an absolute location in the metadata of the table `root`."""
     scheme, _, rest = location.partition(":")
-    if root.startswith("s3://"):
+    if is_in_store:
         if scheme in ("s3", "s3a", "s3n"):
             return f"s3:{rest}"
     elif location.startswith("/") or scheme == "file":

@@ -8,6 +8,8 @@ import re
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from scatterfit.errors import InvalidInputError
+
 
 class TableFormat(NamedTuple):
     """How the tables of one format are recognized. Paths are relative to a table's root."""
@@ -19,20 +21,26 @@ class TableFormat(NamedTuple):
     """The directory of that path, or None if the data files themselves match."""
     data_pattern: str = ""
     """Matches the start of a data file's path. It saves listing a directory with a common name."""
+    file_pattern: str | None = None
+    """Matches the usual path of a data file, for which an unlistable marker is an error."""
 
 
 class Table(NamedTuple):
     format: TableFormat
     root: str
     """Ends with "/"."""
+    metadata_name: str | None = None
+    """The metadata file of an Iceberg table, if the input names it."""
 
 
-DELTA = TableFormat("Delta Lake", r"_delta_log/.", "_delta_log/")
+DELTA = TableFormat(
+    "Delta Lake", r"_delta_log/.", "_delta_log/", file_pattern=r"(?:[^/]*=[^/]*/)+[^/]*\.parquet"
+)
 ICEBERG = TableFormat(
     "Iceberg",
     r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",
     "metadata/",
-    data_pattern="data/|[^/]*=",
+    file_pattern=r"data/(?:.*/)?\d{5}-\d+-[0-9a-f-]{36}[^/]*\.parquet",
 )
 # Of several formats with the same root, the first one counts: the others are derived from it.
 TABLE_FORMATS = (
@@ -59,6 +67,22 @@ def list_marker_directories(names: Iterable[str]) -> set[str]:
         if table_format.marker_directory
         and re.match(table_format.data_pattern, directory[len(root) :])
     }
+
+
+def check_unlisted_marker(directory: str, names: Iterable[str]) -> None:
+    """Raise `InvalidInputError` if `names` may be in a table with the marker `directory`."""
+    for table_format in TABLE_FORMATS:
+        root = directory.removesuffix(table_format.marker_directory or "")
+        if root == directory or not table_format.file_pattern:
+            continue
+        for name in filter(
+            re.compile(re.escape(root) + table_format.file_pattern).fullmatch, names
+        ):
+            raise InvalidInputError(
+                f"{name} may be a replaced file of a table in the {table_format.name} format, and "
+                f"the credentials may not list {directory}; allow s3:ListBucket for that prefix, "
+                "even if it is empty"
+            )
 
 
 def find_tables(listed_names: Iterable[str]) -> list[Table]:

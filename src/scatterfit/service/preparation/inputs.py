@@ -18,7 +18,7 @@ from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import SMALL_INPUT_SIZE, inspect_files
 from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
-from scatterfit.data.schema import HEADER_READ_SIZE, list_source_names
+from scatterfit.data.schema import HEADER_READ_SIZE
 from scatterfit.errors import (
     InvalidJobError,
 )
@@ -68,7 +68,7 @@ class ClientStorage(LocalStorage):
 
 def has_store_input(job: Job) -> bool:
     patterns = list_patterns(job.data.train) + list_patterns(job.data.holdout)
-    return any(pattern.startswith(URL_PREFIX) for pattern in patterns)
+    return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
 
 
 async def inspect_inputs(
@@ -79,9 +79,10 @@ async def inspect_inputs(
     The holdout gets the feature spec of the training input, which continues that of `base`.
     """
 
+    table_schemas: dict[str, bytes] = {}
+
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
-        column_names = list_source_names(job.data, has_label=True)
-        return _index_files(await list_input_files(list_patterns(patterns), client, column_names))
+        return _index_files(await list_input_files(list_patterns(patterns), client, table_schemas))
 
     async def inspect_selection(
         selection: dict[str, InputFile],
@@ -103,7 +104,8 @@ async def inspect_inputs(
     train_samples: list[RowSample] = []
     holdout_samples: list[RowSample] = []
     order = OrderRequest(job.training.seed, list(holdout.values()))
-    dataset = await inspect_selection(train, job.data, order, train_samples)
+    config = replace(job.data, table_schemas=table_schemas)
+    dataset = await inspect_selection(train, config, order, train_samples)
     inputs = Inputs(
         dataset,
         await inspect_selection(holdout, dataset.config, FILE_ORDER, holdout_samples)

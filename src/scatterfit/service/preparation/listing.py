@@ -2,16 +2,26 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from functools import partial
+from contextlib import contextmanager
+from functools import cache, partial
 
+from scatterfit.config.job import CATALOG_URL
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.listing import list_local_patterns
 from scatterfit.data.files.patterns import get_listing_prefix, select_keys
-from scatterfit.data.files.selection import FileSelector, Listing
-from scatterfit.data.files.table_formats import list_marker_directories
+from scatterfit.data.files.selection import (
+    FileSelector,
+    Listing,
+    create_metadata_listing,
+    translate_import_errors,
+)
+from scatterfit.data.files.table_formats import (
+    ICEBERG,
+    check_unlisted_marker,
+    list_marker_directories,
+)
 from scatterfit.errors import (
     BucketNotFoundError,
     InvalidInputError,
@@ -29,29 +39,46 @@ LISTING_CONCURRENCY = 128
 
 
 async def list_input_files(
-    patterns: Sequence[str], client: StoreClient | None, column_names: Sequence[str] = ()
+    patterns: Sequence[str],
+    client: StoreClient | None,
+    table_schemas: dict[str, bytes] | None = None,
 ) -> list[InputFile]:
     """Return the data files of each pattern in turn, by the rules of `list_local_files`.
 
     `client` may be None if no pattern is a URL.
     """
+    table_schemas = {} if table_schemas is None else table_schemas
+    patterns = await asyncio.to_thread(_resolve_catalog_patterns, patterns)
     files = {p: [describe_frame_file(p)] for p in patterns if p.startswith(FRAME_PREFIX)}
     urls = [pattern for pattern in patterns if pattern.startswith(URL_PREFIX)]
     paths = [pattern for pattern in patterns if not pattern.startswith((FRAME_PREFIX, URL_PREFIX))]
-    files.update(zip(paths, list_local_patterns(paths, column_names), strict=True))
+    files.update(zip(paths, list_local_patterns(paths, table_schemas), strict=True))
     if client and urls:
-        files.update(zip(urls, await _list_urls(urls, client, column_names), strict=True))
+        files.update(zip(urls, await _list_urls(urls, client, table_schemas), strict=True))
     return [file for pattern in patterns for file in files[pattern]]
 
 
+def _resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
+    """Replace `iceberg://CATALOG/TABLE` by the table's metadata file, asking once per table."""
+
+    @cache
+    def fetch_metadata_name(table_url: str) -> str:
+        with translate_import_errors(ICEBERG, table_url):
+            from scatterfit.data.files import iceberg
+
+        return iceberg.fetch_metadata_name(*table_url.split("/")[2:])
+
+    return [CATALOG_URL.sub(lambda match: fetch_metadata_name(match[0]), p) for p in patterns]
+
+
 async def _list_urls(
-    urls: Sequence[str], client: StoreClient, column_names: Sequence[str]
+    urls: Sequence[str], client: StoreClient, table_schemas: dict[str, bytes]
 ) -> list[list[InputFile]]:
     lister = _ObjectLister(client)
     listings = await map_concurrently(lister.list_pattern, urls, LISTING_CONCURRENCY)
     listed_urls = await lister.list_markers(listings)
     with ThreadBridge() as bridge:
-        selector = FileSelector(_StoreFileSystem(client, bridge), listed_urls, column_names)
+        selector = FileSelector(_StoreFileSystem(client, bridge), listed_urls, table_schemas)
         return await asyncio.to_thread(lambda: list(map(selector.select_files, listings)))
 
 
@@ -64,6 +91,8 @@ class _ObjectLister:
         self._listed_prefixes: set[str] = set()
 
     async def list_pattern(self, url: str) -> Listing:
+        if listing := create_metadata_listing(url):
+            return listing
         bucket, pattern = _split_url(url)
         files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
         by_name = {file.name: file for file in files}
@@ -85,17 +114,20 @@ class _ObjectLister:
 
     async def list_markers(self, listings: Sequence[Listing]) -> list[str]:
         """Return URLs that include the markers of all tables that `listings` reach into."""
-        names = (name for listing in listings for name in listing.list_probed_names())
+        names = [name for listing in listings for name in listing.list_probed_names()]
         # A listing has the markers under its prefix. Those of its ancestors need requests.
         prefixes = tuple(self._listed_prefixes)
         urls = [url for url in list_marker_directories(names) if not url.startswith(prefixes)]
-        await map_concurrently(self._list_marker_directory, sorted(urls), LISTING_CONCURRENCY)
+        list_directory = partial(self._list_marker_directory, names)
+        await map_concurrently(list_directory, sorted(urls), LISTING_CONCURRENCY)
         return self._listed_urls
 
-    async def _list_marker_directory(self, url: str) -> None:
-        # The credentials may allow listing only the prefix of the logs.
-        with suppress(InvalidInputError):
+    async def _list_marker_directory(self, names: list[str], url: str) -> None:
+        try:
             files = await _list_directory(self._client, url)
+        except InvalidInputError:  # The credentials may allow listing only the prefix of the logs.
+            check_unlisted_marker(url, names)
+        else:
             self._listed_urls += (file.name for file in files)
 
 
