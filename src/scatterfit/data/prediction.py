@@ -52,8 +52,11 @@ def iterate_input_batches(
         return
     paths = _convert_paths(source)
     is_empty = True
-    for file in [file for path in paths for file in _expand_path(path, config) if file.size]:
-        for batch in _iterate_file_batches(file, RowRequest(config, columns, is_prediction=True)):
+    table_schemas: dict[str, bytes] = {}
+    files = [file for path in paths for file in _expand_path(path, table_schemas)]
+    request = RowRequest(replace(config, table_schemas=table_schemas), columns, is_prediction=True)
+    for file in files:
+        for batch in _iterate_file_batches(file, request) if file.size else ():
             if batch.row_count:
                 is_empty = False
                 yield batch
@@ -71,14 +74,14 @@ def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
         ) from None
 
 
-def _expand_path(path: Path, config: DataConfig) -> list[InputFile]:
+def _expand_path(path: Path, table_schemas: dict[str, bytes]) -> list[InputFile]:
     """Return files with absolute paths, in which all partition directories are visible."""
     if path.parts[:1] == ("s3:",):
         raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
     name = str(path.absolute())
     if path.exists() and not (path.is_dir() or path.is_file()):  # A pipe.
         return [InputFile(name, 1)]  # Its one range has all rows.
-    return list_local_files(name, list_source_names(config, has_label=False))
+    return list_local_files(name, table_schemas)
 
 
 def _iterate_file_batches(file: InputFile, request: RowRequest) -> Iterator[RowBatch]:

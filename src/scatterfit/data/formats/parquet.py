@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
@@ -19,6 +20,7 @@ from scatterfit.data.arrow.parquet_footer import (
     read_footer,
     translate_parquet_errors,
 )
+from scatterfit.data.arrow.parquet_projection import create_projection
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.files.content import READ_SIZE, Content, PlainContent, SequentialContent
 from scatterfit.data.files.reading import FileReader, ReadAhead
@@ -61,10 +63,12 @@ class ParquetCursor:
             self._size = content.file.size
         with translate_parquet_errors(name):
             self._footer = read_footer(self._reader)
-            self._converter = TableConverter(
-                self._footer.schema.names, name, config, request.columns, not request.is_prediction
-            )
-            self._leaves = locate_leaves(self._reader, self._footer, self._converter.selector)
+            self._projection = create_projection(self._footer.schema, self._reader.file, config)
+            schema = self._projection.schema
+            has_label = not request.is_prediction
+            self._converter = TableConverter(schema.names, name, config, request.columns, has_label)
+            paths = self._projection.map_paths(self._converter.selector.list_field_paths(schema))
+            self._leaves = locate_leaves(self._reader, self._footer, paths)
             self._offsets = [0, *accumulate(count_row_group_rows(self._footer, self._leaves))]
         self._allowed_skip_count = config.max_skipped_row_count
         self._scheduled_count = bisect_right(self._offsets, self._locate_row(start)) - 1
@@ -101,7 +105,8 @@ class ParquetCursor:
             return
         self.prefetch_until(end)
         with translate_parquet_errors(self._name):
-            batches = self._iterate_batches(first, last)
+            stored_batches = self._iterate_batches(first, last)
+            batches = self._projection.project_batches(stored_batches, self._converter.column_names)
             for rows in self._converter.convert_batches(batches, first, self._allowed_skip_count):
                 self._allowed_skip_count -= rows.skipped_row_count
                 yield rows
@@ -176,7 +181,7 @@ def _load_into_memory(content: SequentialContent) -> FileReader:
                 f"{MAX_IN_MEMORY_SIZE} bytes; store it as a plain file with Parquet's own "
                 "compression"
             )
-    return FileReader(InputFile(content.name, len(data)), _MemorySource(data))
+    return FileReader(replace(content.file, size=len(data), etag=""), _MemorySource(data))
 
 
 def _get_byte_range(chunk: pq.ColumnChunkMetaData) -> range:

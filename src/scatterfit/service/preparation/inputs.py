@@ -15,7 +15,6 @@ from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.schema import list_source_names
 from scatterfit.errors import (
     InvalidJobError,
 )
@@ -41,7 +40,7 @@ class ClientStorage(LocalStorage):
 
 def has_store_input(job: Job) -> bool:
     patterns = list_patterns(job.data.train) + list_patterns(job.data.holdout)
-    return any(pattern.startswith(URL_PREFIX) for pattern in patterns)
+    return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
 
 
 async def inspect_inputs(
@@ -52,9 +51,10 @@ async def inspect_inputs(
     The holdout gets the feature spec of the training input, which continues that of `base`.
     """
 
+    table_schemas: dict[str, bytes] = {}
+
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
-        column_names = list_source_names(job.data, has_label=True)
-        return _index_files(await list_input_files(list_patterns(patterns), client, column_names))
+        return _index_files(await list_input_files(list_patterns(patterns), client, table_schemas))
 
     train, holdout = await gather(map(select_files, (job.data.train, job.data.holdout)))
     _check_disjoint_files(train, holdout)
