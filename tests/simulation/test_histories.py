@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-from importlib.util import find_spec
 from itertools import count, filterfalse
 from pathlib import Path
 
@@ -16,7 +15,6 @@ from simulation.jobs import TORCH_TYPES
 from simulation.world import simulate
 
 ROOT = Path(__file__).parents[2]
-SEEDS_PER_TEST = 10
 REPLAY_SCRIPT = """
 import hashlib, sys, msgspec
 from simulation.chaos import create_chaos_scenario
@@ -38,12 +36,15 @@ def needs_torch(seed):
     return job is not None and job.tables["model"]["type"] in TORCH_TYPES
 
 
-@pytest.mark.parametrize("first_seed", range(0, 200, SEEDS_PER_TEST))
-def test_random_faults_violate_no_promise(first_seed):
-    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
-        if needs_torch(seed) and not find_spec("torch"):
-            continue
-        assert check_history(simulate(create_chaos_scenario(seed)).history) == [], seed
+def check_seed(seed):
+    if needs_torch(seed):
+        pytest.importorskip("torch")
+    assert check_history(simulate(create_chaos_scenario(seed)).history) == []
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_random_faults_violate_no_promise(seed):
+    check_seed(seed)
 
 
 @pytest.mark.parametrize(
@@ -56,7 +57,7 @@ def test_random_faults_violate_no_promise(first_seed):
     ],
 )
 def test_history_that_once_broke_promise_5(seed):
-    assert check_history(simulate(create_chaos_scenario(seed)).history) == []
+    check_seed(seed)
 
 
 def test_a_seed_replays_in_any_process_order_and_hash_seed():
