@@ -11,6 +11,8 @@ from scatterfit.storage.interface import Location
 
 RUN_INDEX_PREFIX = "index/"
 ACTIVE_RUN_PREFIX = "active/"
+RUN_ROOT = "runs/"
+MODEL_ROOT = "models/"
 
 
 class RecordCopies(NamedTuple):
@@ -23,12 +25,14 @@ class RecordCopies(NamedTuple):
 class KeyLayout:
     """The keys of one run. Records are in the first bucket, and task outputs are striped."""
 
-    def __init__(self, run_id: str, buckets: Sequence[str], shard_count: int = 1) -> None:
+    def __init__(
+        self, run_id: str, buckets: Sequence[str], shard_count: int = 1, root: str = RUN_ROOT
+    ) -> None:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,79}", run_id):
             raise InvalidJobError(f"{run_id!r} is not a run id")
         self.buckets = buckets
         self._shard_count = shard_count
-        self.prefix = f"runs/{run_id}/"
+        self.prefix = f"{root}{run_id}/"
         self.spec = self._get_record("spec.json")
         self.result = self._get_record("result.json")
         self.spec_copies = RecordCopies(self.spec, self._get_record("backups/run"))

@@ -11,7 +11,7 @@ from scatterfit.protocol.backups import (
     prefer_backup,
     read_either_copy,
 )
-from scatterfit.protocol.keys import KeyLayout, RecordCopies
+from scatterfit.protocol.keys import MODEL_ROOT, RUN_ROOT, KeyLayout, RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.records import (
     encode_record,
@@ -28,11 +28,15 @@ from scatterfit.storage.interface import Location
 class Run:
     """Reads and writes the manifests of one run. Create it with `open_run` or `create_run`."""
 
-    def __init__(self, client: StoreClient, spec: RunSpec, spec_digest: str) -> None:
+    def __init__(
+        self, client: StoreClient, spec: RunSpec, spec_digest: str, root: str = RUN_ROOT
+    ) -> None:
         self.client = client
         self.spec = spec
         self.spec_digest = spec_digest
-        self.keys = KeyLayout(spec.run_id, spec.buckets, spec.shard_count)
+        self.keys = KeyLayout(spec.run_id, spec.buckets, spec.shard_count, root)
+        self.is_copy = root == MODEL_ROOT
+        """Whether this is the registry's copy of the final model: see model_copies.py."""
         grid = create_grid(spec.shard_count, spec.max_one_level_shard_count)
         self.topology = Topology(grid, spec.round_count)
         self.latest: Commit | None = None
@@ -134,9 +138,12 @@ async def list_last_index(client: StoreClient, prefix: Location) -> int:
     return max(await list_record_indices(client, prefix, digit_count=4), default=-1)
 
 
-async def read_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run | None:
-    stored = await read_either_copy(client, KeyLayout(run_id, buckets).spec_copies, RunSpec)
-    return None if stored is None else Run(client, stored.record, stored.checksum)
+async def read_run(
+    client: StoreClient, buckets: Sequence[str], run_id: str, root: str = RUN_ROOT
+) -> Run | None:
+    copies = KeyLayout(run_id, buckets, root=root).spec_copies
+    stored = await read_either_copy(client, copies, RunSpec)
+    return None if stored is None else Run(client, stored.record, stored.checksum, root)
 
 
 async def open_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run:

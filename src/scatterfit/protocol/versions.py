@@ -34,6 +34,11 @@ class Version:
         self._run = run
         self._parent = parent
 
+    @property
+    def expected_slice_size(self) -> int:
+        sizes = self.manifest.payload_sizes
+        return sizes.delta + SLICE_BYTES_PER_PARAMETER_BYTE * sizes.parameters
+
     async def read_section(
         self, slice_index: int, section_index: int, waits_if_missing: bool = True
     ) -> Buffer:
@@ -45,8 +50,7 @@ class Version:
 
     async def read_state(self, slice_index: int) -> SliceState:
         """Return buffers that belong to the caller. A small slice takes a single request."""
-        sizes = self.manifest.payload_sizes
-        size = sizes.delta + SLICE_BYTES_PER_PARAMETER_BYTE * sizes.parameters
+        size = self.expected_slice_size
         if size > MAX_READ_SIZE:
             indices = (PARAMETER_SECTION, OPTIMIZER_SECTION)
             return SliceState(*await gather(self.read_section(slice_index, i) for i in indices))
