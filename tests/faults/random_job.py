@@ -134,4 +134,6 @@ def _draw_registry(random):
         min_incumbent_auc=[0, 0.9],
         max_incumbent_calibration_ratio=[1.01, 10],
         max_first_positive_rate=[0.1, 1],
+        min_row_ratio=[0, 1],
+        min_presence_ratio=[0, 1],
     )

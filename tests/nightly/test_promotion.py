@@ -14,8 +14,10 @@ from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.nightly.warm_start import find_base_run
 from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.outcome import record_success
 from scatterfit.service.runs.pruning import prune_run
+from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from tests.service.damage import DAMAGE_ACTIONS, damage_object
@@ -62,7 +64,15 @@ def test_racing_and_crashing_promotions_keep_the_registry_ordered(seed):
             for index in range(6)
         ]
         outcomes = await asyncio.gather(*map(promote_with_crashes, runs * 2))
-        return outcomes, await Registry(runs[0].client, "bucket", "job").list_entries()
+        client = runs[0].client
+        entries = await Registry(client, "bucket", "job").list_entries()
+        objects = await client.list_objects(Location("bucket", "runs/"))
+        await client.delete(Location("bucket", info.key) for info in objects)
+        for entry in entries:
+            model = await open_model(client, ["bucket"], entry.run_id)
+            slices = (await read_version(model, 1)).slices
+            assert list(map(bytes, slices)) == [b"parameters"] * 4
+        return outcomes, entries
 
     outcomes, entries = asyncio.run(promote_all())
     assert outcomes[:6] == outcomes[6:]

@@ -56,8 +56,8 @@ async def read_date_states(connection):
 @pytest.mark.parametrize(
     ("name", "action", "date_state"),
     [
-        ("spec.json", "corrupt", "pending"),
-        ("spec.json", "delete", "pending"),
+        ("spec.json", "corrupt", "unavailable"),
+        ("spec.json", "delete", "unavailable"),
         ("result.json", "corrupt", "damaged"),
     ],
 )

@@ -36,7 +36,8 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """With this table, a model that passes the gate enters the registry of the job's name."""
 
     warm_start: bool = True
-    """Whether to continue from the last promoted model of an earlier date."""
+    """Whether to continue from the last promoted model of an earlier date. A run that repeats that
+    model's training files, as with a date range, starts from scratch regardless."""
     require_comparison: bool = True
     """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
     such a model only has to meet the other bounds. A comparison that is possible always counts."""
@@ -52,6 +53,11 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """The same for the factor between its mean prediction and the positive rate."""
     max_first_positive_rate: Probability = 0.6
     """Without an incumbent to compare with, a higher positive rate counts as flipped labels."""
+    min_row_ratio: Probability = 0.5
+    """The bound on the training rows, relative to the median of the last 7 promoted models."""
+    min_presence_ratio: Probability = 0.1
+    """The bound on the share of training rows in which a field has a value, relative to that
+    share in the incumbent's training rows."""
 
 
 def get_utc_date(time: float) -> datetime.date:

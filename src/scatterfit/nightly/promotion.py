@@ -6,10 +6,11 @@ the number after that incumbent. If another run takes that number, the next verd
 
 import itertools
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
 
 import msgspec
 
-from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import (
     CorruptObjectError,
     InvalidInputError,
@@ -20,14 +21,22 @@ from scatterfit.errors import (
     WorkerImageError,
 )
 from scatterfit.nightly.gate import Comparison, list_gate_failures
+from scatterfit.nightly.input_checks import (
+    TrainingInput,
+    describe_training_input,
+    list_input_failures,
+)
 from scatterfit.nightly.registry import Registry, RegistryEntry
 from scatterfit.protocol.garbage import sweep_finished_run
+from scatterfit.protocol.model_copies import copy_model, open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.records import create_record, read_record
-from scatterfit.protocol.run import Run, open_run
-from scatterfit.protocol.versions import open_version
+from scatterfit.protocol.run import Run
 
 CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
+
+RECENT_MODEL_COUNT = 7
+"""The promoted models that define the usual input."""
 
 COMPARISON_ERRORS = (
     CorruptObjectError,
@@ -108,7 +117,9 @@ async def _evaluate_gate(
     comparison_error = None
     if last_number and not failures:
         try:
-            comparison = await compare_runs(run, await _open_model(run, registry, last_number))
+            entry = await registry.get_intact_entry(last_number)
+            incumbent = await open_model(run.client, run.spec.buckets, entry.run_id)
+            comparison = await read_model(incumbent, partial(compare_runs, run))
         except COMPARISON_ERRORS as error:
             comparison_error = str(error)
     if comparison_error is not None and config.require_comparison:
@@ -119,7 +130,9 @@ async def _evaluate_gate(
     metrics = (await read_evaluation(run)).metrics
     history = run.latest.manifest.history
     failures = failures or list_gate_failures(config, metrics, history, comparison)
-    failures = failures or await _list_storage_failures(run)
+    recent_inputs = await _adopt_recent_models(run, registry, last_number)
+    failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
+    failures = failures or await _list_copy_failures(run)
     return Promotion(
         is_promoted=not failures,
         model_number=None if failures else last_number + 1,
@@ -140,20 +153,28 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
     return []
 
 
-async def _open_model(run: Run, registry: Registry, number: int) -> Run:
-    entry = await registry.get_intact_entry(number)
-    return await open_run(run.client, run.spec.buckets, entry.run_id)
+async def _adopt_recent_models(
+    run: Run, registry: Registry, last_number: int
+) -> list[TrainingInput]:
+    """Copy the recent models that earlier releases left in their runs, and return their inputs."""
+    inputs = []
+    for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT):
+        with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
+            model = await open_model(run.client, run.spec.buckets, entry.run_id)
+            inputs.append(await read_model(model, _read_training_input))
+            await copy_model(model)
+    return inputs
 
 
-async def _list_storage_failures(run: Run) -> list[str]:
-    """Read the whole last version. The workers evaluated their replicas, not the stored slices."""
+async def _read_training_input(run: Run) -> TrainingInput:
+    commit = await run.get_commit(run.topology.result_round_index)
+    return describe_training_input(run.spec.job, commit.manifest.history)
 
-    async def check_slice(index: int) -> None:
-        await version.read_state(index)
 
+async def _list_copy_failures(run: Run) -> list[str]:
+    """The copy precedes the verdict, so that no entry names a model that is damaged or absent."""
     try:
-        version = await open_version(run, run.spec.round_count)
-        await map_concurrently(check_slice, range(len(version.manifest.slice_digests)))
+        await copy_model(run)
     except CorruptObjectError as error:
         return [f"the model cannot be read: {error}"]
     return []

@@ -22,7 +22,7 @@ from scatterfit.storage.interface import Location
 
 
 class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
-    """Names the last version of a run, which `prune` never deletes."""
+    """Names a promoted model. The registry has its own copy, so the run may be deleted."""
 
     number: int
     date: datetime.date
@@ -91,6 +91,11 @@ class Registry:
 
     async def list_entries(self) -> list[RegistryEntry | DamagedEntry]:
         return await map_concurrently(self.read_entry, range(1, await self.find_last_number() + 1))
+
+    async def list_recent_entries(self, last_number: int, count: int) -> list[RegistryEntry]:
+        """Return the intact entries among the last `count` up to `last_number`, in order."""
+        entries = await map_concurrently(self.read_entry, range(1, last_number + 1)[-count:])
+        return [entry for entry in entries if isinstance(entry, RegistryEntry)]
 
     async def find_latest(
         self, last_number: int, predicate: Callable[[RegistryEntry | DamagedEntry], bool]

@@ -11,14 +11,16 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.features import Field
 from scatterfit.config.job import Job
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.outcome import read_success
-from scatterfit.protocol.run import Run, open_run
+from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.storage.client import StoreClient
 
@@ -26,6 +28,9 @@ Settings = TypeVar("Settings", bound=msgspec.Struct)
 
 LAYOUT_KEYS = ("shard_count", "encoding")
 """The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
+MAX_REPEATED_SHARE = 0.25
+"""A range of two days repeats about half of its bytes. A small fixed file beside the logs does not
+justify the loss of all earlier nights."""
 
 _logger = logging.getLogger(__name__)
 
@@ -45,10 +50,27 @@ async def find_base_run(client: StoreClient, buckets: Sequence[str], job: Job) -
         run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
     if run_id is None:
         return None
-    base = await open_run(client, buckets, run_id)
-    if job.warm_start_run is not None and not await read_success(base):
+    base = await open_model(client, buckets, run_id)
+    if job.warm_start_run is not None and not (base.is_copy or await read_success(base)):
         raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
     return base
+
+
+def compute_repeated_share(files: Sequence[InputFile], base: Run) -> float:
+    """Return the share of the bytes of `files` that `base` has trained on."""
+    base_inputs = msgspec.json.decode(base.spec.inputs, type=Inputs)
+    base_files = {file.name: file for file in base_inputs.train.files}
+    # A local file has no ETag. If the job names the same ones again, they have been rewritten.
+    if not any(file.etag for file in files) and {file.name for file in files} == set(base_files):
+        return 0.0
+    repeated_size = sum(
+        file.size
+        for file in files
+        if (other := base_files.get(file.name))
+        and file.size == other.size
+        and file.etag in ("", other.etag)
+    )
+    return repeated_size / max(1, sum(file.size for file in files))
 
 
 def order_fields_like_base(job: Job, base: Job) -> Job:

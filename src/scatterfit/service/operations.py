@@ -135,9 +135,9 @@ def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[P
         return await prune_run(connection.platform.create_launcher(), run, kept_count)
 
     async def prune_store(connection: Connection) -> list[PruneResult]:
+        orphans = await prune_orphans(connection)  # First, because it removes deleted runs.
         run_ids = await list_run_ids(connection)
-        results = await map_runs(connection, run_ids, prune_listed_run, describe_skipped_run)
-        return results + await prune_orphans(connection)
+        return await map_runs(connection, run_ids, prune_listed_run, describe_skipped_run) + orphans
 
     with open_connection(platform) as connection:
         return run_coroutine(prune_store(connection))

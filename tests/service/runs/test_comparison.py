@@ -18,6 +18,7 @@ from scatterfit.errors import InvalidJobError, ModelError
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol import spec
+from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.connection import Connection
 from scatterfit.service.runs.comparison import compare_runs
@@ -125,7 +126,10 @@ def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_nig
     async def damage_and_judge_again(run_id):
         run = await Connection(platform).open_run(run_id)
         await damage_object(run.client, run.keys.get_output(Task(2, Step.SLICE, 0), 0), "corrupt")
-        await run.client.delete([run.keys.promotion, run.keys.get_verdict(0)])
+        copy = await open_model(run.client, run.spec.buckets, run_id)
+        await run.client.delete(
+            [run.keys.promotion, run.keys.get_verdict(0), *copy.keys.spec_copies]
+        )
         return await promote_run(run, report_equal_metrics, 0.0)
 
     async def report_equal_metrics(*runs):

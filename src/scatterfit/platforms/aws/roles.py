@@ -7,8 +7,8 @@ from scatterfit.platforms.aws.settings import Deployment
 
 Json = dict[str, Any]
 
-DELETABLE_PREFIXES = ("runs/", "active/")
-"""Outside these, notably in the registry, the functions cannot delete."""
+DELETABLE_PREFIXES = ("runs/", "active/", "index/")
+"""Outside these, notably in the registry and its models, the role cannot delete."""
 
 
 def get_arn(logical_id: str) -> Json:

@@ -1,12 +1,25 @@
 """Freezes what a job's result depends on besides its settings: input, features and base run."""
 
+import logging
+
 from msgspec.structs import replace
 
-from scatterfit.config.job import Job
-from scatterfit.nightly.warm_start import adopt_base, find_base_run, order_fields_like_base
+from scatterfit.config.job import Job, list_patterns
+from scatterfit.data.schema import list_source_names
+from scatterfit.nightly.warm_start import (
+    MAX_REPEATED_SHARE,
+    adopt_base,
+    compute_repeated_share,
+    find_base_run,
+    order_fields_like_base,
+)
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.inputs import inspect_inputs
+from scatterfit.service.preparation.listing import list_input_files
+
+_logger = logging.getLogger(__name__)
 
 
 async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, Inputs]:
@@ -15,9 +28,26 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     `connection` may be None unless `has_store_input(job)` or `may_warm_start(job)`.
     """
     client = connection.client if connection else None
-    base = await find_base_run(connection.client, connection.buckets, job) if connection else None
+    base = await _choose_base(job, connection) if connection else None
     if base is not None:
         job = order_fields_like_base(job, base.spec.job)
     inputs = await inspect_inputs(job, client, base.spec.job.data if base else None)
     job = replace(job, data=replace(job.data, features=inputs.train.config.features))
     return adopt_base(job, inputs, base) if base else (job, inputs)
+
+
+async def _choose_base(job: Job, connection: Connection) -> Run | None:
+    """Decline the registry's model if it has trained on these rows: further epochs overfit."""
+    base = await find_base_run(connection.client, connection.buckets, job)
+    if base is None or job.warm_start_run is not None:
+        return base
+    column_names = list_source_names(job.data, has_label=True)
+    files = await list_input_files(list_patterns(job.data.train), connection.client, column_names)
+    repeated_share = compute_repeated_share(files, base)
+    if repeated_share <= MAX_REPEATED_SHARE:
+        return base
+    _logger.warning(
+        f"note: this run starts from scratch, because run {base.spec.run_id} has already trained "
+        f"on {repeated_share:.0%} of data.train"
+    )
+    return None

@@ -1,4 +1,4 @@
-"""Deletes what interrupted submissions left in the store. uploads.py describes the lease."""
+"""Deletes what interrupted submissions and deleted runs left. uploads.py describes the lease."""
 
 import asyncio
 import re
@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 
 from scatterfit.core.concurrency import gather, map_concurrently
-from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout
 from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.uploads import (
     COMPLETION_NAME,
@@ -39,9 +39,16 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     """Delete the objects and incomplete uploads of every submission that started no run."""
     client = connection.client
     uploader = connection.platform.create_uploader(client)
+    markers = await client.list_objects(Location(connection.buckets[0], RUN_INDEX_PREFIX))
+    indexed_run_ids = {info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers}
     # Listed first, so that the lease of each of these uploads is among the objects.
     uploads = await list_incomplete_uploads(uploader, connection.buckets)
     objects_by_run = await _list_objects_by_run(client, connection.buckets)
+    # A marker follows its spec, so one without any object belongs to a run that was deleted.
+    await client.delete(
+        Location(connection.buckets[0], RUN_INDEX_PREFIX + run_id)
+        for run_id in indexed_run_ids - set(objects_by_run)
+    )
     uploads_by_run = defaultdict(list)
     for upload in uploads:
         if _SUBMISSION_KEY.fullmatch(key := upload.location.key) and (match := _RUN_KEY.match(key)):
@@ -52,8 +59,9 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
         run_uploads = uploads_by_run[run_id]
         has_started = _has_started(objects)
         keys = KeyLayout(run_id, connection.buckets)
-        if keys.get_control(0) in objects and not await client.head(keys.index_marker):
+        if keys.get_control(0) in objects and run_id not in indexed_run_ids:
             await client.create(keys.index_marker, b"")  # Without it, no listing finds the run.
+            indexed_run_ids.add(run_id)
         is_revoked = not has_started and await _revoke_submission(
             client, keys, objects, run_uploads
         )
@@ -62,7 +70,8 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
             await map_concurrently(uploader.abort_upload, run_uploads)
         if not is_revoked:
             return None
-        await client.delete([keys.index_marker, keys.get_active_marker(0), *objects])
+        index_markers = [keys.index_marker] if run_id in indexed_run_ids else []
+        await client.delete([*index_markers, keys.get_active_marker(0), *objects])
         return PruneResult(
             run_id=run_id,
             pruned_versions=[],

@@ -54,7 +54,7 @@ async def prune_run(
     """Delete all but the last `kept_count` versions, and what no later round can read.
 
     With `abandon`, a stalled or cancelled run fails for good, and loses its input copies too.
-    The latest version always stays: it is the only one that a registry or a warm start reads.
+    The latest version always stays: `export` and a warm start read it.
     """
     if kept_count < 1:
         raise InvalidJobError(f"the number of kept versions must be at least 1, got {kept_count}")

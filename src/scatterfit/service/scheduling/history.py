@@ -8,6 +8,7 @@ import msgspec
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.promotion import Promotion
+from scatterfit.nightly.registry import Registry
 from scatterfit.nightly.schedules import Schedule, SubmissionError, SubmissionKeys
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run
@@ -23,8 +24,9 @@ class DateStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A due date. A run that `train` started for the date counts like a scheduled one."""
 
     date: datetime.date
-    state: State | Literal["pending", "missed"]
-    """The state of the run. Without one, the last due date is `pending`, and others `missed`."""
+    state: State | Literal["pending", "missed", "unavailable"]
+    """The state of the run. Without one, the last due date is `pending`, and others `missed`.
+    A date is `unavailable` if its run was scheduled or promoted, but has no readable spec now."""
     run_id: str | None = None
     reason: str | None = None
     """Why the run ended early, or why the last submission failed."""
@@ -50,6 +52,9 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
     min_submit_time = now - (HISTORY_DATE_COUNT + 2) * SECONDS_PER_DAY
     runs = await _read_job_runs(connection, job.name, min_submit_time)
     runs_by_date = {run.date: run for run in sorted(runs, key=_rank_run)}
+    registry = Registry(connection.client, connection.buckets[0], job.name)
+    entries = await registry.list_recent_entries(await registry.find_last_number(), len(dates))
+    promoted_run_ids = {entry.date: entry.run_id for entry in entries}
 
     async def describe_date(date: datetime.date) -> DateStatus:
         if run := runs_by_date.get(date):
@@ -61,6 +66,8 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
                 promotion=run.promotion,
             )
         keys = SubmissionKeys(connection.buckets[0], job.name, date)
+        if date in promoted_run_ids or await connection.client.head(keys.started_marker):
+            return DateStatus(date=date, state="unavailable", run_id=promoted_run_ids.get(date))
         try:
             error = await read_record(connection.client, keys.error, SubmissionError)
         except CorruptObjectError as damage:

@@ -19,6 +19,7 @@ from scatterfit.nightly.schedules import (
     write_schedule,
 )
 from scatterfit.platforms.selection import PlatformSource, find_platform
+from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.scheduling.history import ScheduleStatus, describe_schedule
 
@@ -116,7 +117,8 @@ def export_promoted(
             suffix = "" if number is None else f" {number}"
             raise InvalidJobError(f"the registry of job {name} has no model{suffix}")
         entry = await registry.get_intact_entry(selected_number)
-        await export_final_version(await connection.open_run(entry.run_id), Path(output_directory))
+        model = await open_model(connection.client, connection.buckets, entry.run_id)
+        await read_model(model, lambda run: export_final_version(run, Path(output_directory)))
         return entry
 
     with open_connection(platform) as connection:

@@ -1,0 +1,177 @@
+"""The registry's own models, and its defaults for repeated and incomplete input."""
+
+import asyncio
+import datetime
+import shutil
+import time
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from pyarrow import csv, parquet
+
+import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.nightly import get_utc_date
+from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.errors import CorruptObjectError
+from scatterfit.service.connection import Connection
+from scatterfit.storage.interface import Location
+from tests.jobs import INSTANT_EMULATOR
+from tests.released.archive import EXPECTED, open_released_store
+
+ROW_COUNT = 6000
+FIRST_DATE = get_utc_date(time.time()) - datetime.timedelta(8)
+
+
+def get_date(day):
+    return FIRST_DATE + datetime.timedelta(day)
+
+
+def create_rows(seed, row_count=ROW_COUNT):
+    random = np.random.default_rng(seed)
+    ad, user = random.integers(0, 4, (2, row_count))
+    labels = random.random(row_count) < 1 / (1 + np.exp(3 - ad))
+    return pa.table({"label": labels.astype(int), "ad": ad, "user": [f"u{u}" for u in user]})
+
+
+def create_job(directory, day, train="{date}.csv", **registry):
+    return {
+        "name": "clicks",
+        "date": get_date(day),
+        "data": {
+            "train": directory / train,
+            "holdout": directory / "holdout.csv",
+            "categorical": ["ad", "user"],
+        },
+        "model": {"parameter_count": 40_000},
+        "training": {"shard_count": 2, "round_count": 3},
+        "workers": {"count": 1},
+        "registry": {"max_log_loss_ratio": 1.05, **registry},
+    }
+
+
+async def list_locations(platform, prefix):
+    connection = Connection(platform)
+    return [
+        Location(bucket, info.key)
+        for bucket in connection.buckets
+        for info in await connection.client.list_objects(Location(bucket, prefix))
+    ]
+
+
+def delete_runs(platform):
+    locations = asyncio.run(list_locations(platform, "runs/"))
+    asyncio.run(Connection(platform).client.delete(locations))
+
+
+def export_digest(directory, platform, number=None):
+    scatterfit.export_promoted("clicks", directory / "model", number=number, platform=platform)
+    digest = scatterfit.load_model(directory / "model").description.model_digest
+    shutil.rmtree(directory / "model")
+    return digest
+
+
+@pytest.fixture
+def platform(tmp_path):
+    csv.write_csv(create_rows(100), tmp_path / "holdout.csv")
+    for day in range(4):
+        csv.write_csv(create_rows(day), tmp_path / f"{get_date(day)}.csv")
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        yield platform
+
+
+def test_deleted_runs_leave_serving_the_gate_and_warm_starts_intact(tmp_path, platform):
+    first = scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    expected = scatterfit.train_reference(create_job(tmp_path, 1), platform=platform)
+    delete_runs(platform)
+    assert export_digest(tmp_path, platform) == first.model_digest
+    second = scatterfit.train(create_job(tmp_path, 1), platform=platform)
+    assert (second.warm_start_run, second.model_digest) == (first.run_id, expected.model_digest)
+    assert (second.promotion.model_number, second.promotion.is_compared) == (2, True)
+    job = create_job(tmp_path, 1) | {"warm_start_run": first.run_id, "registry": None}
+    assert scatterfit.train_reference(job, platform=platform).model_digest == second.model_digest
+
+    assert [result.run_id for result in scatterfit.prune_all(platform=platform)] == [second.run_id]
+    assert [run.run_id for run in scatterfit.list_runs(platform=platform)] == [second.run_id]
+    assert export_digest(tmp_path, platform, 1) == first.model_digest
+    job = create_job(tmp_path, 0) | {"date": None, "schedule": {"time": "02:00"}}
+    dates = scatterfit.schedule(job, first_date=FIRST_DATE, platform=platform).dates
+    assert [day.state for day in dates[-3:]] == ["missed", "succeeded", "unavailable"]
+
+
+def test_run_backs_up_a_damaged_copy_while_it_exists(tmp_path, platform):
+    first = scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    expected = scatterfit.train_reference(create_job(tmp_path, 1), platform=platform)
+    location = asyncio.run(list_locations(platform, f"models/{first.run_id}/versions/"))[0]
+    asyncio.run(Connection(platform).client.put(location, b"damaged"))
+    assert export_digest(tmp_path, platform) == first.model_digest
+    second = scatterfit.train(create_job(tmp_path, 1), platform=platform)
+    assert (second.model_digest, second.promotion.is_compared) == (expected.model_digest, True)
+    delete_runs(platform)
+    with pytest.raises(CorruptObjectError, match="damaged"):
+        export_digest(tmp_path, platform, 1)
+
+
+def test_gate_copies_the_models_of_a_released_registry(tmp_path):
+    date = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
+    with open_released_store(tmp_path / "store") as platform:
+        night = scatterfit.train(
+            scatterfit.load_job(EXPECTED["nightly_job"], date), platform=platform
+        )
+        assert night.promotion.model_number == 3
+        delete_runs(platform)
+        for entry in scatterfit.list_models("clicks", platform=platform):
+            assert export_digest(tmp_path, platform, entry.number) == entry.model_digest
+
+
+@pytest.mark.parametrize("train", ["{date-1..date}.csv", "2*.csv"])
+def test_run_that_repeats_the_files_of_its_base_starts_from_scratch(tmp_path, platform, train):
+    first = scatterfit.train(create_job(tmp_path, 1, "{date-1..date}.csv"), platform=platform)
+    job = create_job(tmp_path, 2, train)
+    cold = scatterfit.train_reference(job | {"registry": None})
+    assert scatterfit.train_reference(job, platform=platform).model_digest == cold.model_digest
+    explicit = scatterfit.train_reference(job | {"warm_start_run": first.run_id}, platform=platform)
+    assert explicit.model_digest != cold.model_digest
+    single_day = scatterfit.train(create_job(tmp_path, 2), platform=platform)
+    assert (single_day.warm_start_run, single_day.promotion.model_number) == (first.run_id, 2)
+
+
+def test_object_that_was_rewritten_with_the_same_size_is_not_repeated(tmp_path, platform):
+    def upload_rows(seed):
+        csv.write_csv(create_rows(seed), tmp_path / "latest.csv")
+        asyncio.run(connection.client.put(location, (tmp_path / "latest.csv").read_bytes()))
+
+    def train_night(day):
+        job = create_job(tmp_path, day)
+        job["data"]["train"] = f"s3://{location.bucket}/{location.key}"
+        return scatterfit.train(job, platform=platform)
+
+    connection = Connection(platform)
+    location = Location(connection.buckets[0], "logs/latest.csv")
+    upload_rows(0)
+    train_night(0)
+    repeated = train_night(1)
+    assert repeated.warm_start_run is None
+    upload_rows(1)
+    assert train_night(2).warm_start_run == repeated.run_id
+
+
+def test_incomplete_nights_are_not_promoted(tmp_path, platform):
+    def train_night(name, rows, **registry):
+        write_rows = parquet.write_table if name.endswith(".parquet") else csv.write_csv
+        write_rows(rows, tmp_path / name)
+        return scatterfit.train(create_job(tmp_path, 1, name, **registry), platform=platform)
+
+    scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    (failure,) = train_night("partial.csv", create_rows(1, ROW_COUNT // 8)).promotion.failures
+    assert "750 training rows where the last promoted models have 6,000" in failure
+    rows = create_rows(1).set_column(2, "user", pa.nulls(ROW_COUNT))
+    for name in ("null.csv", "null.parquet"):
+        (failure,) = train_night(name, rows).promotion.failures
+        assert "'user' is missing in 100.0% of the training rows" in failure
+    assert train_night("null.csv", rows, min_presence_ratio=0).promotion.model_number == 2
+    copied_run_ids = {
+        key.split("/")[1] for _, key in asyncio.run(list_locations(platform, "models/"))
+    }
+    assert copied_run_ids == {e.run_id for e in scatterfit.list_models("clicks", platform=platform)}
