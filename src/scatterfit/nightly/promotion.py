@@ -132,7 +132,9 @@ async def _evaluate_gate(
     failures = failures or list_gate_failures(config, metrics, history, comparison)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
-    failures = failures or await _list_copy_failures(run)
+    if not failures:
+        # No entry may name an absent model. A damaged one raises, and gets no verdict yet.
+        await copy_model(run)
     return Promotion(
         is_promoted=not failures,
         model_number=None if failures else last_number + 1,
@@ -169,15 +171,6 @@ async def _adopt_recent_models(
 async def _read_training_input(run: Run) -> TrainingInput:
     commit = await run.get_commit(run.topology.result_round_index)
     return describe_training_input(run.spec.job, commit.manifest.history)
-
-
-async def _list_copy_failures(run: Run) -> list[str]:
-    """The copy precedes the verdict, so that no entry names a model that is damaged or absent."""
-    try:
-        await copy_model(run)
-    except CorruptObjectError as error:
-        return [f"the model cannot be read: {error}"]
-    return []
 
 
 async def _describe_model(run: Run, number: int) -> RegistryEntry:

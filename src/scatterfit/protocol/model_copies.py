@@ -7,12 +7,12 @@ last version and the result. The spec is written last, so a copy that opens is c
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.errors import CorruptObjectError, ObjectMissingError
 from scatterfit.protocol.backups import read_either_copy
-from scatterfit.protocol.keys import MODEL_ROOT
+from scatterfit.protocol.keys import MODEL_ROOT, RecordCopies
+from scatterfit.protocol.manifest import Manifest
+from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run, open_run, read_run
 from scatterfit.protocol.sections import Payloads, encode_object
 from scatterfit.protocol.spec import RunSpec
@@ -32,18 +32,26 @@ async def copy_model(run: Run) -> None:
     copy = Run(client, run.spec, run.spec_digest, MODEL_ROOT)
     if await client.head(copy.keys.spec):
         return
-    spec = await read_either_copy(client, run.keys.spec_copies, RunSpec)
-    if spec is None:
-        raise CorruptObjectError(f"{run.keys.spec.key} is missing")
     version_number = run.spec.round_count
     # The headers of a version's slices name the manifest of the previous version.
-    for round_index in range(version_number - 1, run.topology.result_round_index + 1):
-        commit = await run.get_commit(round_index)
-        await copy.commit(replace(commit.manifest, original_digest=commit.digest))
+    for index in range(version_number - 1, run.topology.result_round_index + 1):
+        await _copy_record(
+            client, run.get_manifest_copies(index), copy.get_manifest_copies(index), Manifest
+        )
     source = await open_version(run, version_number)
     target = await open_version(copy, version_number)
     await map_concurrently(lambda index: _copy_slice(source, target, index), run.topology.shards)
-    await gather(client.create(location, spec.data) for location in copy.keys.spec_copies)
+    await _copy_record(client, run.keys.spec_copies, copy.keys.spec_copies, RunSpec)
+
+
+async def _copy_record(
+    client: StoreClient, source: RecordCopies, target: RecordCopies, record_type: type[Record]
+) -> None:
+    """Keep the stored bytes, because other objects name the record by its checksum."""
+    stored = await read_either_copy(client, source, record_type)
+    if stored is None:
+        raise CorruptObjectError(f"{source.primary.key} is missing")
+    await gather(client.create(location, stored.data) for location in target)
 
 
 async def _copy_slice(source: Version, target: Version, slice_index: int) -> None:

@@ -14,7 +14,7 @@ from sklearn.metrics import log_loss
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import InvalidJobError, ModelError
+from scatterfit.errors import DamagedVersionError, InvalidJobError, ModelError
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol import spec
@@ -137,8 +137,8 @@ def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_nig
 
     incumbent = train_night(["weak"], require_comparison=False)
     assert incumbent.promotion.model_number == 1
-    (failure,) = asyncio.run(damage_and_judge_again(incumbent.run_id)).failures
-    assert "the model cannot be read" in failure
+    with pytest.raises(DamagedVersionError):
+        asyncio.run(damage_and_judge_again(incumbent.run_id))
     (failure,) = train_night(["weak"]).promotion.failures
     assert "registry.require_comparison = false" in failure
     assert train_night(["weak"], require_comparison=False).promotion.model_number == 2
