@@ -4,6 +4,7 @@ tests/simulation/test_random_jobs.py fails if a key of the job file is neither d
 """
 
 import datetime
+import math
 from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple, get_args
@@ -31,21 +32,24 @@ def draw_job(
     """Return a valid job. `input_prefix` precedes the paths of `create_log_files`."""
     logs = _draw_logs(random, row_count)
     model = _draw_model(random)
+    epoch_count = random.choice([1, random.randint(1, round_count)])
     training = {
         "shard_count": shard_count,
         "round_count": round_count,
-        "epoch_count": random.choice([1, random.randint(1, round_count)]),
+        "epoch_count": epoch_count,
         "encoding": random.choice(["quantized", "float32"]),
         "seed": random.randrange(2**31),
         **_draw_training(random, model["type"]),
     }
     tables = {
         "name": random.choice(["job", "clicks.v2", "A_b-3"]),
-        "data": _draw_data(random, logs, input_prefix),
+        "data": (data := _draw_data(random, logs, input_prefix)),
         "model": model,
         "training": training,
         **draw_optional_keys(random, date=[datetime.date(2024, 2, 29)]),
     }
+    if data.get("holdout_fraction") and data.get("shuffle") is not False:
+        training["epoch_count"] = math.gcd(epoch_count, round_count)
     return RandomJob(tables, logs)
 
 

@@ -11,6 +11,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, cast
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from scatterfit import reference
 from scatterfit.config.job import load_job
 from scatterfit.core.buffers import Buffer
@@ -52,6 +54,7 @@ class RealJob:
         client = StoreClient(copy, world.create_random("inspection"))
         job = load_job(random_job.tables)
         self.inputs: Inputs = asyncio.run(inspect_inputs(job, client))
+        job = replace(job, data=replace(job.data, features=self.inputs.train.config.features))
         self.job = resolve_computation(job, self.inputs.train)
         # The order of the sums follows the grid, which has two levels for few shards only here.
         limit = world.scenario.max_one_level_shard_count

@@ -1,5 +1,7 @@
 """Expressions and `data.holdout_fraction` on workers, with a registry."""
 
+import json
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -40,10 +42,25 @@ def test_gate_compares_on_the_held_out_rows_that_the_filter_keeps(tmp_path, has_
     assert {segment.value for segment in incumbent.segment_metrics} >= {"1", "2", "3"}
     assert incumbent.promotion.is_promoted
     ratio = candidate.metrics.log_loss / incumbent.metrics.log_loss
-    (failure,) = candidate.promotion.failures
+    failure = "; ".join(candidate.promotion.failures)
     assert f"relative to the incumbent is {ratio:.4f}" in failure
     reference = scatterfit.train_reference(job)
     assert (reference.model_digest, reference.metrics) == (
         candidate.model_digest,
         candidate.metrics,
     )
+
+
+def test_filtered_rows_are_counted_once(tmp_path, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    indices = np.arange(4000)
+    csv.write_csv(pa.table({"label": indices % 2, "index": indices}), tmp_path / "logs.csv")
+    data = {"categorical": ["index"], "filter": "index % 5 > 1", "holdout_fraction": 0.25}
+    job = {
+        "data": {"train": tmp_path / "logs.csv", **data},
+        "model": {"parameter_count": 40_000},
+        "training": {"shard_count": 2, "round_count": 4, "epoch_count": 2},
+        "emulator": INSTANT_EMULATOR,
+    }
+    for train in (scatterfit.train, scatterfit.train_reference):
+        assert json.loads(train(job).encode_json())["filtered_row_count"] == 1600

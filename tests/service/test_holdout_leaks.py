@@ -8,7 +8,7 @@ from pyarrow import csv, parquet
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from tests.jobs import INSTANT_EMULATOR
 
 REFUSAL = "data.holdout repeats rows of data.train"
@@ -59,8 +59,9 @@ def test_holdout_fraction_gives_the_metrics_of_independent_rows(user_count, copy
     assert result.metrics.auc == pytest.approx(expected.metrics.auc, abs=0.03)
 
 
-def test_shuffled_copies_of_a_row_are_on_one_side():
-    write_tables(train=shuffle_rows(pa.concat_tables([generate_table(20_000, 10**9)] * 5)))
+@pytest.mark.parametrize("copy_count", [5, 20])
+def test_shuffled_copies_of_a_row_are_on_one_side(copy_count):
+    write_tables(train=shuffle_rows(pa.concat_tables([generate_table(20_000, 10**9)] * copy_count)))
     result = scatterfit.train_reference(create_job("train"))
     assert result.metrics.auc == pytest.approx(0.5, abs=0.03)
 
@@ -125,4 +126,13 @@ def test_holdout_fraction_that_selects_no_row_is_refused():
     job = create_job("train")
     job["data"]["holdout_fraction"] = 1e-300
     with pytest.raises(InvalidInputError, match=r"data\.holdout_fraction selects no row"):
+        scatterfit.train_reference(job)
+
+
+def test_epochs_that_would_hold_out_different_rows_are_refused(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    write_tables(train=generate_table(5000, 1000))
+    job = create_job("train", shuffle=True)
+    job["training"] |= {"epoch_count": 3}
+    with pytest.raises(InvalidJobError, match=r"needs a multiple of training\.epoch_count = 3"):
         scatterfit.train_reference(job)

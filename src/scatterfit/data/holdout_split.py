@@ -16,12 +16,14 @@ from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, mix
 from scatterfit.kernels.decorators import kernel
 
 CONTEXT_ROW_COUNT = 4
-MAX_ROW_COPY_COUNT = 8
+MAX_ROW_COPY_COUNT = 32
 MAX_CONTEXT_COPY_COUNT = 2
 """Further occurrences within a task are a frequent value and not copies: each gets its own hash."""
 CACHE_SET_COUNT = 2**14
 MAX_INDEPENDENT_REPEAT_SHARE = 0.05
-MAX_FREQUENT_SHARE = 0.5
+MAX_FEW_VALUE_COUNT = 2000
+MIN_ROWS_PER_VALUE = 8
+"""Features with so few, frequent values repeat independently even if labels never differ."""
 
 
 def choose_holdout_key(
@@ -38,8 +40,7 @@ def choose_holdout_key(
 
 def _has_independent_repeats(fingerprints: Fingerprints, labels: NDArray[np.float32]) -> bool:
     """Copies of a row have the same label. Independent rows differ about as often as any two."""
-    _, counts = np.unique(fingerprints, return_counts=True)
-    if counts[counts > MAX_ROW_COPY_COUNT].sum() > MAX_FREQUENT_SHARE * len(labels):
+    if len(np.unique(fingerprints)) <= min(MAX_FEW_VALUE_COUNT, len(labels) / MIN_ROWS_PER_VALUE):
         return True
     order = np.argsort(fingerprints, kind="stable")
     has_other_label = np.diff(labels[order]) != 0

@@ -28,8 +28,11 @@ def job(tmp_path, monkeypatch):
     (tmp_path / "logs").mkdir()
     for name in ("csv", "zstd", "parquet"):
         (tmp_path / "logs" / name).write_bytes(ENCODERS[name](rows))
+    rows = generate_rows(1000, seed=1)
+    rows[::100] = [{**row, "clicked": 7} for row in rows[::100]]
+    (tmp_path / "holdout").write_bytes(ENCODERS["csv"](rows))
     return {
-        "data": {**asdict(CONFIG), "train": "logs", "holdout": "logs/csv"},
+        "data": {**asdict(CONFIG), "train": "logs", "holdout": "holdout"},
         "model": {"parameter_count": 8000},
         "training": {"shard_count": 2, "round_count": 3},
         "emulator": INSTANT_EMULATOR,
@@ -40,7 +43,7 @@ def job(tmp_path, monkeypatch):
 def small_holdout(job, tmp_path, monkeypatch):
     """Make `logs` a small input, and add a large plain file and a small compressed one."""
     monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 2**19)
-    (tmp_path / "large").write_bytes(ENCODERS["csv"](generate_rows(30_000)))
+    (tmp_path / "large").write_bytes(ENCODERS["csv"](generate_rows(30_000, seed=2)))
     (tmp_path / "zstd").write_bytes(ENCODERS["zstd"](generate_rows(100)))
     job["data"]["max_skipped_row_count"] = 30
 
