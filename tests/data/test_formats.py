@@ -62,13 +62,8 @@ def test_mixed_formats_give_each_row_once_in_order(
         patch("scatterfit.data.staging.shards.PART_SIZE", 100),
     ):
         reader = create_reader(storage, shard_count, CONFIG)
-        assert list(
-            chain(*read_intervals(reader, positions))
-        ) == compute_expected_rows(ROWS)
-    assert (
-        msgspec.json.decode(msgspec.json.encode(reader.dataset), type=Dataset)
-        == reader.dataset
-    )
+        assert list(chain(*read_intervals(reader, positions))) == compute_expected_rows(ROWS)
+    assert msgspec.json.decode(msgspec.json.encode(reader.dataset), type=Dataset) == reader.dataset
 
 
 @pytest.mark.usefixtures("_any_size")

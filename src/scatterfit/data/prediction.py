@@ -22,7 +22,6 @@ from scatterfit.data.files.content import (
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
 from scatterfit.data.formats.interface import RowRequest, open_cursor
-from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError
 
 

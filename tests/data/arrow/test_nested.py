@@ -148,9 +148,7 @@ def test_missing_struct_field_is_an_error_unless_optional():
     storage = MemoryStorage(encode_parquet(generate_log(5)))
     with pytest.raises(InvalidInputError, match="'device' has the fields 'id', 'os'"):
         create_reader(storage, config=config)
-    reader = create_reader(
-        storage, config=replace(config, optional_columns=("device.model",))
-    )
+    reader = create_reader(storage, config=replace(config, optional_columns=("device.model",)))
     assert list_features(read_input(reader, storage)) == [(hash_token(0, b""),)] * 5
 
 
@@ -249,9 +247,7 @@ def test_input_has_the_rows_of_its_table(monkeypatch, is_small, order):
     converter = TableConverter(table.schema.names, "", dataset.config, dataset.columns, True)
     expected = converter.convert_batch(table.to_batches()[0], 0)
     arrange = sorted if order.is_mixed else list
-    assert arrange(list_records(read_input(reader, storage))) == arrange(
-        list_records([expected])
-    )
+    assert arrange(list_records(read_input(reader, storage))) == arrange(list_records([expected]))
     summary = dataset.summary
     tolerance = 1e-3 if is_small else 0.1
     assert summary.list_count == 3

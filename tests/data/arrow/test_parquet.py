@@ -158,9 +158,7 @@ def test_dictionary_and_stepped_columns_stay_aligned(monkeypatch, kind, row_grou
     labels, few, many = zip(*values, strict=True)
     table = pa.table({"many": pa.array(many, kind), "label": labels, "few": pa.array(few, kind)})
     storage = MemoryStorage(formats.encode_table(table, row_group_size=row_group_size))
-    reader = create_reader(
-        storage, config=DataConfig(train=(), categorical=("few", "many"))
-    )
+    reader = create_reader(storage, config=DataConfig(train=(), categorical=("few", "many")))
     first, second = read_intervals(reader, [0.3])
     assert first + second == [
         [label, hash_category(0, few), hash_category(1, many)] for label, few, many in values

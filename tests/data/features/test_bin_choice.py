@@ -108,7 +108,9 @@ def test_every_notation_and_division_into_files_gives_the_same_hashes():
 def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
     values = np.sort(NARROW_SAMPLES["latitude"])
     parts = [encode_rows(part, csv.write_csv) for part in np.split(values, 40)]
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", sum(map(len, parts)) - 1)
+    monkeypatch.setattr(
+        "scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", sum(map(len, parts)) - 1
+    )
     storage = MemoryStorage(*parts)
     dataset = files.inspect_files(storage.files, CONFIG, storage)
     boundaries = dataset.config.features.fields[0].boundaries

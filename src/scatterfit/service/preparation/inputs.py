@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -43,14 +44,16 @@ def has_store_input(job: Job) -> bool:
     return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
 
 
-async def inspect_inputs(
-    job: Job, client: StoreClient | None, base: DataConfig | None = None
-) -> Inputs:
-    """Freeze the job's input. `client` may be None unless `has_store_input(job)`.
+class Selection(NamedTuple):
+    """The listed files of a job."""
 
-    The holdout gets the feature spec of the training input, which continues that of `base`.
-    """
+    train: list[InputFile]
+    holdout: list[InputFile]
+    table_schemas: dict[str, bytes]
 
+
+async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
+    """List the job's files. `client` may be None unless `has_store_input(job)`."""
     table_schemas: dict[str, bytes] = {}
 
     async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
@@ -58,26 +61,35 @@ async def inspect_inputs(
 
     train, holdout = await gather(map(select_files, (job.data.train, job.data.holdout)))
     _check_disjoint_files(train, holdout)
+    return Selection(list(train.values()), list(holdout.values()), table_schemas)
+
+
+async def inspect_inputs(
+    job: Job,
+    client: StoreClient | None,
+    base: DataConfig | None = None,
+    selection: Selection | None = None,
+) -> Inputs:
+    """Freeze the job's input, which is listed now unless `selection` is given.
+
+    The holdout gets the feature spec of the training input, which continues that of `base`.
+    """
+    selection = selection or await select_inputs(job, client)
     with ThreadBridge() as bridge:
         source = ClientStorage(client, bridge)
-        return await asyncio.to_thread(
-            _inspect_files, job, list(train.values()), list(holdout.values()), source, base
-        )
+        return await asyncio.to_thread(_inspect_selection, job, selection, source, base)
 
 
-def _inspect_files(
-    job: Job,
-    train_files: list[InputFile],
-    holdout_files: list[InputFile],
-    source: FileSource,
-    base: DataConfig | None,
+def _inspect_selection(
+    job: Job, selection: Selection, source: FileSource, base: DataConfig | None
 ) -> Inputs:
     from scatterfit.data.holdout_split import choose_holdout_key  # Loads Numba.
     from scatterfit.data.inspection.files import inspect_files
     from scatterfit.data.inspection.profiling import add_profiles
 
     options = get_row_options(job.model)
-    train, rows = inspect_files(train_files, job.data, source, options, job.training.seed, base)
+    config = replace(job.data, table_schemas=selection.table_schemas)
+    train, rows = inspect_files(selection.train, config, source, options, job.training.seed, base)
     if train.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
@@ -89,8 +101,8 @@ def _inspect_files(
         )
     holdout = None
     holdout_rows = rows if job.data.holdout_fraction else None
-    if holdout_files:
-        holdout, holdout_rows = inspect_files(holdout_files, train.config, source, options)
+    if selection.holdout:
+        holdout, holdout_rows = inspect_files(selection.holdout, train.config, source, options)
         # How the holdout is divided does not affect the model, and ranges download less.
         holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
     if job.data.shuffle is None and train.order.is_mixed:
