@@ -21,6 +21,7 @@ from isal import igzip
 
 import scatterfit
 from benchmarks.order.sources import generate_crosses, generate_factorized, load_real
+from scatterfit.data.inspection import order_choice, sampling
 
 DAY_COUNT = 8
 LAYOUTS = {
@@ -105,7 +106,6 @@ def compare_orders(arguments, directory):
     }
     for layout in arguments.layouts:
         order = scatterfit.plan(create_job(layout)).row_order
-        other_order = scatterfit.plan(create_job(layout, holdout=[])).row_order
         for count in arguments.shards:
             loss = compute_loss(layout, count)
             file_order_loss = compute_loss(layout, count, shuffle=False)
@@ -120,7 +120,6 @@ def compare_orders(arguments, directory):
                     (base_loss - file_order_loss) / (base_loss - unsorted[1]), 3
                 ),
                 "order": order,
-                "order_without_holdout": "same" if other_order == order else other_order,
             }
             print(json.dumps(result), flush=True)
 
@@ -135,9 +134,13 @@ def main():
     parser.add_argument("--click-rate", type=float, default=0.03)
     parser.add_argument("--drift", type=float, default=0)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--ranges", action="store_true", help="mix as if the input were large")
+    arguments = parser.parse_args()
+    if arguments.ranges:
+        order_choice.MAX_RESIDENT_SIZE = sampling.SMALL_INPUT_SIZE = 0
     logging.disable(logging.WARNING)
     with tempfile.TemporaryDirectory() as directory:
-        compare_orders(parser.parse_args(), Path(directory))
+        compare_orders(arguments, Path(directory))
 
 
 if __name__ == "__main__":

@@ -4,14 +4,15 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.inspection.path_dates import parse_path_dates
+from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
 
 import scatterfit
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.row_order import FILE_ORDER, OrderRequest
+from scatterfit.data.row_order import FILE_ORDER
+from scatterfit.errors import InvalidInputError
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage
 
@@ -42,17 +43,20 @@ def encode_rows(rows, encoding="text", config=CONFIG):
     return gzip.compress(text, 1) if encoding == "gzip" else text
 
 
-def inspect_rows(files, encoding="text", config=CONFIG, holdout=None, **arguments):
+def inspect_rows(files, encoding="text", config=CONFIG, order_seed=0, **arguments):
     """Return the dataset of `files`, a mapping from paths to rows, and the bytes that were read."""
     storage = MemoryStorage()
-    contents = files if holdout is None else files | {"holdout": holdout}
-    storage.contents = {
-        name: encode_rows(rows, encoding, config) for name, rows in contents.items()
-    }
+    storage.contents = {name: encode_rows(rows, encoding, config) for name, rows in files.items()}
     listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
-    arguments.setdefault("order", OrderRequest(0, listing[len(files) :]))
-    dataset = inspect_files(listing[: len(files)], config, storage, **arguments)
+    dataset, _ = inspect_files(listing, config, storage, order_seed=order_seed, **arguments)
     return dataset, sorted(storage.read_sizes)
+
+
+def check_file_order(files, encoding):
+    """The decision must cost no read."""
+    dataset, read_sizes = inspect_rows(files, encoding)
+    assert dataset.order == FILE_ORDER
+    assert set(read_sizes) == set(inspect_rows(files, encoding, order_seed=None)[1])
 
 
 def choose_order(*arguments, **keywords):
@@ -83,8 +87,7 @@ def replace_ads(rows, generation_count):
 def encoding(request, monkeypatch):
     name, size_limit = request.param
     monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", size_limit)
-    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 3000)
-    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_ROW_COUNT", 512)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 200)
     return name
 
 
@@ -94,7 +97,7 @@ def test_unsorted_and_drifting_logs_are_inspected_as_in_file_order(
     encoding, template, generation_count
 ):
     files = split_rows(replace_ads(generate_rows(), generation_count), template, file_count=9)
-    assert inspect_rows(files, encoding) == inspect_rows(files, encoding, order=FILE_ORDER)
+    check_file_order(files, encoding)
 
 
 @pytest.mark.parametrize("click_rate", [0.03, 0.2])
@@ -120,7 +123,6 @@ def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(encoding, cli
     assert dataset.order.interleaves_labels
     assert not dataset.order.shuffles_blocks
     assert len(dataset.order.period_starts) == period_count
-    assert len(dataset.staged_file_indices) == len(files)
     assert dataset.summary.positive_rate == pytest.approx(rows[:, LABEL].mean(), rel=0.4)
     if layout == "directories":
         assert [file.name[-6] for file in dataset.files] == list("11223344")
@@ -144,7 +146,7 @@ def test_partly_sorted_labels_are_interleaved(encoding, layout):
 def test_a_varying_click_rate_is_not_sorting(encoding, cycle_count):
     rates = 0.12 + 0.1 * np.sin(2 * np.pi * cycle_count * np.arange(ROW_COUNT) / ROW_COUNT)
     files = split_rows(generate_rows(click_rate=rates), "part-{}", file_count=9)
-    assert inspect_rows(files, encoding) == inspect_rows(files, encoding, order=FILE_ORDER)
+    check_file_order(files, encoding)
 
 
 @pytest.mark.parametrize(("server_count", "file_count"), [(2, 1), (2, 3), (3, 1), (2, 48)])
@@ -158,8 +160,7 @@ def test_a_feature_that_alternates_in_blocks_keeps_file_order(encoding, server_c
 def test_logs_sorted_by_campaign_are_shuffled_within_periods(encoding):
     rows = generate_rows()
     sorted_rows = sort_rows(rows, CAMPAIGN)
-    holdout = generate_rows(5000, seed=1)
-    assert choose_order({"part": sorted_rows}, encoding, holdout=holdout) == (False, True, 1)
+    assert choose_order({"part": sorted_rows}, encoding) == (False, True, 1)
     assert choose_order(split_rows(sorted_rows, "part-{}"), encoding) == (False, True, 1)
     for template in ("day_{}", "part-{}"):
         assert choose_order(split_rows(rows, template, CAMPAIGN), encoding) == (False, True, 4)
@@ -197,9 +198,6 @@ def test_evidence_for_time_order_keeps_file_order():
     rows[:, AD] = 10 * days + rows[:, AD] % 4
     train = {"part": rows[:ROW_COUNT]}
     assert choose_order(train) == (False, True, 1)
-    assert choose_order(train, holdout=rows[:ROW_COUNT:10]) == (False, True, 1)
-    assert choose_order(train, holdout=rows[ROW_COUNT:]) == (False, False, 1)
-    assert choose_order(train, holdout=rows[ROW_COUNT - 1000 : ROW_COUNT]) == (False, False, 1)
     assert choose_order({f"day_{day}": rows[days == day] for day in range(25)}) == (False, False, 1)
     config = replace(CONFIG, categorical=(*CONFIG.categorical, "event_date"))
     assert choose_order({"part": np.column_stack([rows, days])}, config=config) == (False, False, 1)
@@ -219,6 +217,38 @@ def test_sorted_regression_targets_are_shuffled():
         True,
         1,
     )
+
+
+def test_partitions_that_are_no_time_are_interleaved_within_their_dates(encoding):
+    rows = generate_rows()
+    files = {
+        f"site={site}/{day}/part": part[part[:, SITE] == site]
+        for site in range(10)
+        for day, part in split_rows(rows, "dt=2026-03-0{}").items()
+    }
+    dataset, _ = inspect_rows(files, encoding)
+    assert dataset.order.describe() == (
+        "partitions interleaved within each of 4 periods (files are partitioned by 'site')"
+    )
+    assert [file.name[-6] for file in dataset.files] == sorted("1234" * 10)
+    files = {f"campaign={index}/part": rows[rows[:, CAMPAIGN] == index] for index in range(40)}
+    assert choose_order(files, encoding) == (False, True, 1)
+
+
+def test_partitions_by_time_are_no_groups():
+    paths = [f"load=2026-03-0{i}/event_hour={i}/y=202{i}/kind=view/bucket={i}/a" for i in (1, 2)]
+    assert list_partition_values(paths) == {"bucket": ["1", "2"]}
+
+
+def test_orders_that_cannot_be_undone_are_refused(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
+    rows = generate_rows()
+    with pytest.raises(InvalidInputError, match="sorted by the label and by another column"):
+        inspect_rows({"part": sort_rows(sort_rows(rows, CAMPAIGN), LABEL)})
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_SCANNED_SIZE", 0)
+    with pytest.raises(InvalidInputError, match=r"sorted by the label, .* such as label=1/"):
+        inspect_rows({"part": sort_rows(rows, LABEL)})
 
 
 def test_explicit_setting_wins():
@@ -248,8 +278,13 @@ def test_dates_in_paths(paths, expected):
     assert parse_path_dates(paths) == expected
 
 
+@pytest.mark.parametrize("size_limit", [0, 10**8], ids=["ranges", "resident"])
 @pytest.mark.parametrize("shard_count", [1, 4])
-def test_sorted_logs_train_as_well_as_mixed_ones(tmp_path, caplog, shard_count):
+def test_sorted_logs_train_as_well_as_mixed_ones(
+    tmp_path, caplog, monkeypatch, shard_count, size_limit
+):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", size_limit)
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", size_limit)
     (tmp_path / "holdout").write_bytes(encode_rows(generate_rows(20_000, seed=1)))
     data = {"train": str(tmp_path / "train"), "holdout": str(tmp_path / "holdout")}
     job = {

@@ -16,7 +16,7 @@ from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
 from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_labels
 from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
-from scatterfit.data.inspection.row_blocks import RowBlock, cut_blocks
+from scatterfit.data.inspection.row_blocks import cut_blocks
 from scatterfit.data.inspection.sampling import RowSample
 from scatterfit.data.inspection.sortedness import are_labels_sorted, has_label_gap
 from scatterfit.data.row_order import RowOrder
@@ -27,7 +27,6 @@ MAX_GROUP_COUNT = 16
 """More partitions than this in one period are shuffled, because a task would open each."""
 MAX_RESIDENT_SIZE = 256 << 20
 """Up to this stored and parsed size, grouped rows are mixed one by one in each worker's memory."""
-MIN_SINGLE_LABEL_BLOCK_COUNT = 4
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -48,7 +47,8 @@ def choose_order(
     if is_binary and not has_label_key:
         dataset, is_label_sorted = _detect_label_order(dataset, samples, source)
     blocks = cut_blocks(samples, dataset.is_exact)
-    periods = None if config.shuffle else _find_periods(dataset.files, blocks, is_label_sorted)
+    is_sorted_in_files = is_label_sorted and not has_label_key
+    periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
     cells = np.unique([groups, 0 * groups if periods is None else periods], axis=1)
     has_many_groups = np.bincount(cells[1]).max() > MAX_GROUP_COUNT
     if config.shuffle or has_many_groups:
@@ -119,23 +119,18 @@ def _detect_label_order(
 
 
 def _find_periods(
-    files: Sequence[InputFile], blocks: Sequence[RowBlock], is_label_sorted: bool
+    files: Sequence[InputFile], samples: Sequence[RowSample], is_label_sorted: bool
 ) -> NDArray[np.int64] | None:
-    """Return the rank of each file's date, unless the dates separate the labels instead."""
+    """Return the rank of each file's date, unless a date has only clicks, such as late ones."""
     dates = parse_path_dates([file.name for file in files if file.size])
     if dates is None:
         return None
     remaining_dates = iter(dates)
     dates = [next(remaining_dates) if file.size else dates[0] for file in files]
-    if is_label_sorted:
-        negative_dates = {dates[block.file_index] for block in blocks if block.labels.mean() < 0.5}
-        positive_dates = {dates[block.file_index] for block in blocks if block.labels.all()}
-        block_dates = [dates[block.file_index] for block in blocks]
-        counts = map(block_dates.count, set(block_dates) - negative_dates)
-        # A date that has all of the grouped positive rows is a file of late clicks, however small.
-        has_late_clicks = len(positive_dates) == 1 and not positive_dates & negative_dates
-        if has_late_clicks or max(counts, default=0) >= MIN_SINGLE_LABEL_BLOCK_COUNT:
-            return None
+    sampled_dates = {dates[s.file_index] for s in samples if s.rows.row_count}
+    negative_dates = {dates[s.file_index] for s in samples if not s.rows.labels.all()}
+    if is_label_sorted and sampled_dates != negative_dates:
+        return None
     ranks = {date: rank for rank, date in enumerate(sorted(set(dates)))}
     return np.array([ranks[date] for date in dates])
 
