@@ -19,9 +19,9 @@ from isal import igzip
 from benchmarks.text_parsers import print_row_times
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.inspection.detection import detect_schema
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.worker.allocator import retain_freed_memory
 

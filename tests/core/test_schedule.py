@@ -7,7 +7,7 @@ from scatterfit.config.model import TrainingConfig
 from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import (
     get_holdout_interval,
-    list_shard_intervals,
+    get_shard_interval,
     sum_first_epoch,
 )
 
@@ -19,7 +19,7 @@ def assert_partition(intervals):
 
 def list_round_intervals(training, round_index):
     shards = range(training.shard_count)
-    return [part for shard in shards for part in list_shard_intervals(training, round_index, shard)]
+    return [get_shard_interval(training, round_index, shard) for shard in shards]
 
 
 @settings(deadline=None, derandomize=True)

@@ -109,10 +109,10 @@ def fix_logarithmic_bins(config):
     return replace(config, features=create_feature_spec(config))
 
 
-def create_reader(storage, shard_count=3, config=None, **arguments):
+def create_reader(storage, shard_count=3, config=None, order=None, **arguments):
     config = config or fix_logarithmic_bins(CONFIG)
     dataset, _ = inspect_files(storage.files, config, storage, **arguments)
-    return RowReader(dataset, shard_count, storage)
+    return RowReader(replace(dataset, order=order or dataset.order), shard_count, storage)
 
 
 def read_batches(reader, positions=()):

@@ -9,7 +9,6 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
-from scatterfit.data.input_index import list_chunks, read_chunk
 
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import collect_batches
@@ -18,7 +17,7 @@ from scatterfit.data.row_order import RowOrder
 from scatterfit.errors import InvalidInputError
 from tests.data import formats
 from tests.data.formats import CONFIG, ENCODERS, compute_expected_rows, generate_rows
-from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_intervals
+from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_batches, read_intervals
 
 ROWS = generate_rows(60)
 HEADER = b"clicked,price,ad_id,site\n"
@@ -31,10 +30,8 @@ def _any_size(request, monkeypatch):
 
 def read_all(storage, config=CONFIG, **arguments):
     reader = create_reader(storage, config=config, **arguments)
-    intervals = pairwise(Fraction(index, 17) for index in range(18))
-    chunks = [chunk for interval in intervals for chunk in list_chunks(reader, *interval)]
-    batches = [read_chunk(reader, chunk, storage) for chunk in chunks]
-    return collect_batches(batches, reader.dataset.columns)
+    batches = read_batches(reader, [Fraction(index, 17) for index in range(1, 17)])
+    return collect_batches(list(chain(*batches)), reader.dataset.columns)
 
 
 @settings(deadline=None, derandomize=True)
@@ -43,11 +40,10 @@ def read_all(storage, config=CONFIG, **arguments):
     st.lists(st.integers(0, len(ROWS)), max_size=5),
     st.lists(st.fractions(0, 1), max_size=12),
     st.sampled_from([0, 10**8]),
-    st.sampled_from([0, 10**8]),
     st.integers(1, 8),
 )
 def test_mixed_formats_give_each_row_once_in_order(
-    data, boundaries, positions, small_input_size, max_row_group_size, shard_count
+    data, boundaries, positions, small_input_size, shard_count
 ):
     contents = [
         ENCODERS[data.draw(st.sampled_from(list(ENCODERS)))](ROWS[start:end])
@@ -56,10 +52,8 @@ def test_mixed_formats_give_each_row_once_in_order(
     storage = MemoryStorage(*contents, b"")
     with (
         patch("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size),
-        patch("scatterfit.data.inspection.files.MAX_DIRECT_ROW_GROUP_SIZE", max_row_group_size),
-        patch("scatterfit.data.reader.CHUNK_SIZE", 300),
-        patch("scatterfit.data.files.compression.BLOCK_SIZE", 200),
-        patch("scatterfit.data.staging.shards.PART_SIZE", 100),
+        patch("scatterfit.data.files.content.READ_SIZE", 300),
+        patch("scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE", 200),
     ):
         reader = create_reader(storage, shard_count, CONFIG)
         assert list(chain(*read_intervals(reader, positions))) == compute_expected_rows(ROWS)

@@ -4,10 +4,11 @@ from itertools import repeat
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.stream import StreamParser
 
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.files.content import SequentialContent
+from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.schema import create_criteo_schema
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import (
     COLUMNS,
@@ -23,8 +24,8 @@ UNLABELED_LINES = [line[2:] for line in LINES]
 
 
 def parse_blocks(blocks):
-    parser = StreamParser("day_0", create_criteo_schema(39), CONFIG, COLUMNS, 0)
-    return parser.parse_blocks(blocks)
+    content = SequentialContent(InputFile("day_0", 1), blocks)
+    return open_cursor(content, RowRequest(CONFIG, COLUMNS), 0, 1).read_rows(0, 1)
 
 
 def test_files_with_and_without_labels_give_the_same_hashes(tmp_path):

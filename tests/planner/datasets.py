@@ -7,7 +7,7 @@ from scatterfit.config.job import load_job
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.schema import Schema
+from scatterfit.data.formats.interface import Layout
 from scatterfit.planner.choice import choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
@@ -22,29 +22,28 @@ NOMINAL = Environment()
 
 
 def describe_logs(row_count, file_count=100, is_compressed=False):
-    size = max(1, row_count * ROW_SIZE // file_count // (3 if is_compressed else 1))
+    expansion = 3 if is_compressed else 1
+    size = max(1, row_count * ROW_SIZE // file_count // expansion)
     return Dataset(
         files=tuple(InputFile(f"day_{index}", size) for index in range(file_count)),
         config=DataConfig(train=()),
         options=RowOptions(),
-        schemas=(Schema("criteo", is_compressed),),
-        schema_indices=(0,) * file_count,
         summary=InputSummary(39, 13, row_count, 0.034),
-        staged_file_indices=tuple(range(file_count)) if is_compressed else (),
-        row_size=ROW_SIZE,
         is_exact=False,
+        layout=Layout(
+            row_size=ROW_SIZE / expansion,
+            unit_size=size if is_compressed else 0,
+            expansion=expansion,
+        ),
     )
 
 
-def describe_parquet(row_count, row_group_size, is_staged=False):
+def describe_parquet(row_count, row_group_size):
     """Return files of a million rows and 80 MB."""
-    file_count = row_count // 10**6
-    sizes = (row_group_size,) * (10**6 // row_group_size)
-    return replace(
-        describe_logs(row_count, file_count, is_compressed=True),
-        schemas=(Schema("parquet", False, row_group_sizes=sizes),),
-        staged_file_indices=tuple(range(file_count)) if is_staged else (),
-    )
+    logs = describe_logs(row_count, row_count // 10**6, is_compressed=True)
+    row_size = ROW_SIZE // 3
+    layout = Layout(format="parquet", row_size=row_size, unit_size=row_size * row_group_size)
+    return replace(logs, layout=layout)
 
 
 def plan_logs(dataset, environment=NOMINAL, **tables):

@@ -14,7 +14,6 @@ from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.factory import create_model
 from scatterfit.models.family import load_family
-from scatterfit.planner import skew
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.sizes import estimate_payloads
@@ -61,9 +60,9 @@ def test_short_lifetime_adds_invocations_and_cost():
     assert short.cost_usd.functions > long.cost_usd.functions
 
 
-def test_one_compressed_file_is_staged_by_one_worker():
+def test_every_shard_decodes_one_compressed_file_from_its_start():
     one, many = (plan_logs(describe_logs(40_000_000, count, True), **TABLES) for count in (1, 64))
-    assert one.step_seconds["stage"] > 5 * many.step_seconds["stage"]
+    assert one.step_seconds["train"] > 5 * many.step_seconds["train"]
 
 
 def test_row_groups_that_exceed_a_task_are_downloaded_repeatedly():
@@ -75,15 +74,6 @@ def test_row_groups_that_exceed_a_task_are_downloaded_repeatedly():
     )
     download_seconds = 60 * 10e6 / 1e6
     assert small.wall_seconds < download_seconds < large.wall_seconds
-
-
-def test_a_large_row_group_is_staged_with_many_sequential_requests():
-    small, large = (
-        plan_logs(describe_parquet(40_000_000, size, is_staged=True), **TABLES)
-        for size in (200_000, 1_000_000)
-    )
-    assert large.step_seconds["stage"] > 1.3 * small.step_seconds["stage"]
-    assert large.requests.get > small.requests.get + 40 * 39
 
 
 def test_slices_that_exceed_the_memory_budget_are_downloaded_in_every_round():
@@ -127,7 +117,7 @@ def test_payload_sizes_match_the_encodings(tmp_path, monkeypatch, model_type, en
     row_count = 40_000
     shard_count = 2
     path = tmp_path / "train.tsv"
-    monkeypatch.setattr(skew, "SAMPLE_ROW_COUNT", 5000)
+    monkeypatch.setattr("scatterfit.data.inspection.files.SKEW_ROW_COUNT", 5000)
     path.write_bytes(generate_text(Workload(skew=exponent), 0, row_count, row_count))
     job = load_job(
         {
@@ -138,9 +128,9 @@ def test_payload_sizes_match_the_encodings(tmp_path, monkeypatch, model_type, en
     )
     storage = LocalStorage()
     grid = create_grid(shard_count)
-    dataset = inspect_files(list_local_files(str(path)), job.data, storage)
+    dataset, _ = inspect_files(list_local_files(str(path)), job.data, storage, order_seed=0)
     job = resolve_computation(job, dataset)
-    inputs = profile_inputs(Inputs(dataset, None), skew.measure_skew(dataset, storage))
+    inputs = profile_inputs(Inputs(dataset, None))
     profile = load_family(job.model).profile_model(job.model, job.training, dataset.summary)
     payloads = estimate_payloads(profile, inputs, grid, 1)
 

@@ -8,7 +8,7 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.models.factory import create_model
 from scatterfit.service.preparation.defaults import resolve_computation
 from scatterfit.worker import budget
-from scatterfit.worker.prefetch import MAX_PENDING_BYTES
+from scatterfit.worker.prefetch import MIN_BUFFER_BYTES
 from tests.planner.datasets import describe_logs
 
 PARAMETER_COUNT = 50_000_000
@@ -55,7 +55,7 @@ def test_slices_displace_the_larger_prefetch_buffer_of_two_levels(owned_count, p
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
 def test_the_only_slice_of_a_large_model_displaces_the_prefetch_buffer(model_type):
     assert budget.plan_memory_budget(create_job(1, model_type), 1, 3008) == (
-        MAX_PENDING_BYTES,
+        MIN_BUFFER_BYTES,
         1,
         1,
     )

@@ -2,7 +2,7 @@
 
 import io
 from fractions import Fraction
-from itertools import pairwise, product
+from itertools import chain, product
 
 import numpy as np
 import pandas as pd
@@ -10,23 +10,27 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.input_index import list_chunks, read_chunk
-from scatterfit.data.stream import iterate_stored_batches
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow import parquet_decoding, row_hashing
 from scatterfit.data.arrow.tables import TableConverter
-from scatterfit.data.batches import concatenate_batches, get_batch_size
+from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.resolution import create_feature_spec
-from scatterfit.data.files.reading import FileReader
+from scatterfit.data.files.content import WHOLE_FILE_SIZE
 from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.inspection import files as inspection
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.row_order import OrderRequest, RowOrder
+from scatterfit.data.row_order import RowOrder
 from scatterfit.data.schema import MAX_LIST_LENGTH
-from scatterfit.errors import CorruptObjectError, InvalidInputError
-from tests.data.helpers import MemoryStorage, create_reader, hash_token
+from scatterfit.errors import InvalidInputError
+from tests.data.helpers import (
+    MemoryStorage,
+    create_reader,
+    hash_token,
+    read_batches,
+    read_file_range,
+)
 
 LOG_CONFIG = DataConfig(
     train=(),
@@ -102,10 +106,8 @@ def encode_parquet(table, **options):
     return output.getvalue()
 
 
-def read_input(reader, storage, interval_count=7):
-    positions = [Fraction(index, interval_count) for index in range(interval_count + 1)]
-    chunks = [c for bounds in pairwise(positions) for c in list_chunks(reader, *bounds)]
-    return [read_chunk(reader, chunk, storage) for chunk in chunks]
+def read_input(reader):
+    return list(chain(*read_batches(reader, [Fraction(index, 7) for index in range(1, 7)])))
 
 
 @pytest.mark.parametrize("create_type", [pa.list_, pa.large_list, pa.list_view, pa.large_list_view])
@@ -149,7 +151,7 @@ def test_missing_struct_field_is_an_error_unless_optional():
     with pytest.raises(InvalidInputError, match="'device' has the fields 'id', 'os'"):
         create_reader(storage, config=config)
     reader = create_reader(storage, config=replace(config, optional_columns=("device.model",)))
-    assert list_features(read_input(reader, storage)) == [(hash_token(0, b""),)] * 5
+    assert list_features(read_input(reader)) == [(hash_token(0, b""),)] * 5
 
 
 def test_cross_depends_on_each_member_and_not_on_their_order():
@@ -247,7 +249,7 @@ def test_input_has_the_rows_of_its_table(monkeypatch, is_small, order):
     converter = TableConverter(table.schema.names, "", dataset.config, dataset.columns, True)
     expected = converter.convert_batch(table.to_batches()[0], 0)
     arrange = sorted if order.is_mixed else list
-    assert arrange(list_records(read_input(reader, storage))) == arrange(list_records([expected]))
+    assert arrange(list_records(read_input(reader))) == arrange(list_records([expected]))
     summary = dataset.summary
     tolerance = 1e-3 if is_small else 0.1
     assert summary.list_count == 3
@@ -259,26 +261,16 @@ def test_input_has_the_rows_of_its_table(monkeypatch, is_small, order):
         expected.list_value_count / 3000, rel=tolerance
     )
     assert summary.unit_weight > 1
-    size = get_batch_size(expected, dataset.columns)
-    assert dataset.parsed_row_size == pytest.approx(size / 3000, rel=0.1)
+    assert dataset.parsed_row_size == pytest.approx(expected.size / 3000, rel=0.1)
 
 
 def test_other_struct_fields_are_not_downloaded():
-    storage = MemoryStorage(encode_parquet(generate_log(6000)))
-    dataset = inspection.inspect_files(storage.files, LOG_CONFIG, storage)
+    storage = MemoryStorage(encode_parquet(generate_log(12_000)))
+    assert storage.files[0].size > WHOLE_FILE_SIZE
+    dataset, _ = inspection.inspect_files(storage.files, LOG_CONFIG, storage)
     storage.read_sizes.clear()
-    reader = FileReader(storage.files[0], storage)
-    list(iterate_stored_batches(reader, dataset.get_schema(0), dataset.config, dataset.columns, 0))
+    read_file_range(storage, dataset.config)
     assert sum(storage.read_sizes) < storage.files[0].size / 4
-
-
-def test_damaged_list_values_are_detected():
-    storage = MemoryStorage(encode_parquet(generate_log(100)))
-    reader = create_reader(storage, 1, LOG_CONFIG)
-    name, part = max(storage.parts.items(), key=lambda item: len(item[1]))
-    storage.parts[name] = part[:-100] + b"x" + part[-99:]
-    with pytest.raises(CorruptObjectError, match="block 1"):
-        read_input(reader, storage)
 
 
 def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
@@ -287,9 +279,9 @@ def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
     table = pa.table({"label": random.random(len(tags)) < 0.3, "tags": tags})
     storage = MemoryStorage(encode_parquet(table))
     config = DataConfig(train=(), categorical=("tags",))
-    reader = create_reader(storage, 1, config, order=OrderRequest())
+    reader = create_reader(storage, 1, config, order_seed=0)
     assert reader.dataset.order.reason == "rows are grouped by 'tags'"
-    batches = read_input(reader, storage)
+    batches = read_input(reader)
     features = reader.dataset.config.features
     assert len({*np.concatenate([compute_fingerprints(b, features) for b in batches])}) == 20
 

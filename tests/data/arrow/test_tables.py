@@ -4,15 +4,12 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pytest
-from scatterfit.data.arrow.parquet import iterate_parquet_batches
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import get_columns
-from scatterfit.data.files.reading import FileReader
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
 from tests.data.formats import encode_table
-from tests.data.helpers import MemoryStorage, hash_category, hash_number, list_rows
+from tests.data.helpers import MemoryStorage, hash_category, hash_number, list_rows, read_file_range
 
 CATEGORICAL = DataConfig(train=(), categorical=("x",))
 NUMERIC = DataConfig(train=(), numeric=("x",))
@@ -79,22 +76,24 @@ def test_invalid_column_is_rejected(values, config, message):
 
 @pytest.mark.parametrize("max_span_size", [1, 10**9], ids=["streamed", "prefetched"])
 def test_parquet_reads_only_the_needed_columns_and_row_groups(max_span_size, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.arrow.parquet.MAX_SPAN_SIZE", max_span_size)
+    monkeypatch.setattr("scatterfit.data.formats.parquet.MAX_SPAN_SIZE", max_span_size)
+    monkeypatch.setattr("scatterfit.data.formats.parquet.READ_SIZE", 1)
     rng = np.random.default_rng(0)
     table = pa.table(
         {"label": [1] * 4000, "x": range(4000), "blob": [rng.bytes(1000) for _ in range(4000)]}
     )
     storage = MemoryStorage(encode_table(table, row_group_size=1000))
-    reader = FileReader(storage.files[0], storage)
-    columns = get_columns(CATEGORICAL)
-    batches = iterate_parquet_batches(reader, slice(1500, 2100), CATEGORICAL, columns, 0)
+    start, end = (storage.files[0].size * row_index // 4000 for row_index in (1500, 2100))
+    batches = read_file_range(storage, CATEGORICAL, start, end)
     assert list_rows(batches) == [[1, hash_category(0, b"%d" % row)] for row in range(1500, 2100)]
     assert sum(storage.read_sizes) < storage.files[0].size / 10
 
 
 @pytest.mark.parametrize("successful_read_count", range(4))
 def test_failed_read_is_not_reported_as_corrupt_parquet(successful_read_count, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.arrow.parquet.MAX_SPAN_SIZE", 1)
+    monkeypatch.setattr("scatterfit.data.formats.parquet.MAX_SPAN_SIZE", 1)
+    monkeypatch.setattr("scatterfit.data.formats.parquet.READ_SIZE", 1)
+    monkeypatch.setattr("scatterfit.data.files.content.WHOLE_FILE_SIZE", 0)
     storage = MemoryStorage(encode_table(pa.table({"label": [1] * 10**5, "x": range(10**5)})))
     read_file = storage.read_file
 
@@ -104,7 +103,5 @@ def test_failed_read_is_not_reported_as_corrupt_parquet(successful_read_count, m
         return read_file(*arguments)
 
     storage.read_file = read_or_fail
-    reader = FileReader(storage.files[0], storage)
-    columns = get_columns(CATEGORICAL)
     with pytest.raises(StoreUnavailableError):
-        list(iterate_parquet_batches(reader, slice(None), CATEGORICAL, columns, 0))
+        read_file_range(storage, CATEGORICAL)

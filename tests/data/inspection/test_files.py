@@ -19,13 +19,12 @@ POSITIVE_RATE = sum(line.startswith(b"1") for line in LINES) / len(LINES)
 
 
 def inspect_storage(storage):
-    return inspect_files(storage.files, CONFIG, storage)
+    return inspect_files(storage.files, CONFIG, storage)[0]
 
 
 def test_small_input_has_an_exact_summary():
     dataset = inspect_storage(MemoryStorage(TEXT, b"", gzip.compress(TEXT)))
     assert dataset.summary == InputSummary(39, 13, 4000, POSITIVE_RATE)
-    assert dataset.needs_staging
     assert msgspec.json.decode(msgspec.json.encode(dataset), type=Dataset) == dataset
 
 
@@ -33,7 +32,7 @@ def test_small_input_has_an_exact_summary():
 def test_large_input_is_estimated_from_samples(is_compressed):
     storage = MemoryStorage(*[(gzip.compress(TEXT) if is_compressed else TEXT) * 20] * 40)
     dataset = inspect_storage(storage)
-    assert dataset.needs_staging == is_compressed
+    assert not dataset.is_exact
     assert dataset.summary.row_count == pytest.approx(2000 * 800, rel=0.05)
     assert dataset.summary.positive_rate == pytest.approx(POSITIVE_RATE, abs=0.02)
     assert sum(storage.read_sizes) < 5 << 20
@@ -60,7 +59,7 @@ def test_empty_input_is_rejected(contents):
 
 
 def test_malformed_row_names_its_file_and_line(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.files.compression.BLOCK_SIZE", 10_000)
+    monkeypatch.setattr("scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE", 10_000)
     with pytest.raises(InvalidInputError, match="day_1: line 2002: expected 40"):
         inspect_storage(MemoryStorage(TEXT, gzip.compress(TEXT + b"\n1\t2\n" + TEXT)))
 

@@ -3,14 +3,13 @@ from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.stream import StreamParser
-from scatterfit.data.text.ranges import read_text_range
 
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.text.detection import detect_schema
+from scatterfit.data.text.factory import create_parser
 from tests.data import formats
 from tests.data.formats import compute_expected_rows, encode_csv, generate_rows
-from tests.data.helpers import MemoryStorage, list_rows
+from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 
 CONFIG = replace(formats.CONFIG, max_skipped_row_count=10**9)
 COLUMNS = get_columns(CONFIG)
@@ -18,10 +17,9 @@ COLUMNS = get_columns(CONFIG)
 
 def read_ranges(text, offsets):
     storage = MemoryStorage(text)
-    schema = detect_schema(text, "", CONFIG, is_prediction=False)
+    bounds = pairwise([0, *offsets, len(text)])
     return [
-        read_text_range(storage.files[0], schema, start, end, CONFIG, COLUMNS, storage)
-        for start, end in pairwise([0, *offsets, len(text)])
+        batch for start, end in bounds for batch in read_file_range(storage, CONFIG, start, end)
     ]
 
 
@@ -55,8 +53,9 @@ def test_ranges_of_malformed_text_agree_with_a_sequential_parser(seed):
     pieces = [b"1,2,3,a\n", b'0,2,3,"', b'"\n', b'"', b"\n", b",", b"x" * 50, b"\r\n"]
     text = b"clicked,price,ad_id,site\n" + b"".join(rng.choices(pieces, k=40_000))
     schema = detect_schema(text, "", CONFIG, is_prediction=False)
-    blocks = [text[start : start + 999] for start in range(0, len(text), 999)]
-    expected = list(StreamParser("", schema, CONFIG, COLUMNS, 10**9).parse_blocks(blocks))
+    parser = create_parser("", schema, CONFIG, COLUMNS)
+    rows = text[schema.header_size :]
+    expected = [parser.parse_text(rows, len(rows), True, 10**9)[0]]
     batches = read_ranges(text, sorted(rng.sample(range(1, len(text)), 100)))
     assert list_rows(batches) == list_rows(expected)
     counts = [sum(batch.skipped_row_count for batch in part) for part in (batches, expected)]

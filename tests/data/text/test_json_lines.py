@@ -9,10 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.files.content import PlainContent
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.detection import detect_schema, read_schema
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.schema import MAX_JSON_ROW_SIZE
+from scatterfit.data.text.detection import detect_schema, read_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.json_lines import JsonDecoder
 from scatterfit.errors import InvalidInputError
@@ -101,10 +102,11 @@ def test_key_must_be_in_some_row_of_every_file_unless_it_is_optional(encode):
 def test_parent_with_content_must_have_the_key(parents, is_accepted):
     text = b"{truncated\n" + encode_json_lines([ROW | {"ad": parent} for parent in parents])
     storage = MemoryStorage(text)
+    content = PlainContent(FileReader(storage.files[0], storage))
     config = replace(CONFIG, categorical=("ad.id",), format="jsonl")
     expectation = pytest.raises(InvalidInputError, match=r"has the key 'ad\.id'")
     with nullcontext() if is_accepted else expectation:
-        assert read_schema(FileReader(storage.files[0], storage), config).format == "jsonl"
+        assert read_schema(content, config, False).format == "jsonl"
 
 
 def test_empty_array_is_a_missing_parent():

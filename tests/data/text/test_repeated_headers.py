@@ -2,14 +2,11 @@ import gzip
 
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.text.ranges import read_text_range
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import get_columns
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.text.detection import detect_schema
 from scatterfit.errors import InvalidInputError
-from tests.data.helpers import BYTE_ORDER_MARK, MemoryStorage, list_rows
+from tests.data.helpers import BYTE_ORDER_MARK, MemoryStorage, list_rows, read_file_range
 
 CONFIG = DataConfig(train=(), label="clicked", categorical=("ad_id", "site"))
 ROWS = b"0,7,a.com\n1,8,site\n"
@@ -47,19 +44,19 @@ def test_repeated_header_is_skipped_once_for_every_range_split(repeated):
     """The label is a partition directory, so the header is otherwise a valid row."""
     config = replace(CONFIG, label="label", max_skipped_row_count=1)
     content = HEADERS["plain"] + ROWS + HEADERS[repeated] + ROWS
-    schema = detect_schema(content, "label=1/part", config, is_prediction=False)
     storage = MemoryStorage(content)
+    storage.contents = {"label=1/part": content}
+    storage.files = [replace(storage.files[0], name="label=1/part")]
 
     def read_range(start, end, config=config):
-        file = storage.files[0]
-        return read_text_range(file, schema, start, end, config, get_columns(config), storage)
+        return read_file_range(storage, config, start, end)
 
     for split in range(1, len(content)):
-        batches = [read_range(0, split), read_range(split, len(content))]
+        batches = read_range(0, split) + read_range(split, len(content))
         assert len(list_rows(batches)) == 4
         assert sum(batch.skipped_row_count for batch in batches) == 1
     with pytest.raises(InvalidInputError, match="byte offset 38: repeated header"):
-        read_range(0, len(content), replace(config, max_skipped_row_count=0))
+        read_range(30, len(content), replace(config, max_skipped_row_count=0))
 
 
 def test_rows_that_resemble_the_header_are_valid(tmp_path):
