@@ -33,7 +33,6 @@ def measure_peak_megabytes(arguments: argparse.Namespace) -> float:
     budget = plan_memory_budget(
         extend_section(loaded_job, ResolvedJob, training=training), 1, MEMORY_MB
     )
-    # The whole budget, which only staged rows take. Parsed text takes about two thirds.
     prefetched_rows = np.ones(budget.prefetch_bytes, np.uint8)
     replica = model.create_replica()
     state = None

@@ -7,7 +7,7 @@ Generated rows are parsed once and kept in DIRECTORY, at 160 bytes per row.
 
 import argparse
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,17 +19,19 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import Interval
+from scatterfit.core.schedule import Interval, get_shard_interval
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.reference import Reader, run_rounds
+from scatterfit.reference import IntervalReader, run_rounds
 
 WORKLOAD = Workload(seed=11)
 HOLDOUT_ROW_COUNT = 3_000_000
 
 
-def create_reader(directory: Path, row_count: int, is_holdout: bool, thread_count: int) -> Reader:
+def create_reader(
+    directory: Path, row_count: int, is_holdout: bool, thread_count: int
+) -> IntervalReader:
     path = directory / f"{'holdout' if is_holdout else 'train'}-{row_count}.npy"
     if not path.exists():
         shape = (row_count, 1 + WORKLOAD.field_count)
@@ -47,16 +49,16 @@ def create_reader(directory: Path, row_count: int, is_holdout: bool, thread_coun
         temporary_path.rename(path)
     matrix = np.load(path, "r")
 
-    def read_intervals(intervals: Iterable[Interval]) -> Iterator[RowBatch]:
-        for start, end in intervals:
-            rows = matrix[int(start * row_count) : int(end * row_count)]
-            for part in np.array_split(rows, len(rows) // BATCH_ROW_COUNT + 1):
-                yield RowBatch(part[:, 0].astype(np.float32), np.ascontiguousarray(part[:, 1:]))
+    def read_interval(interval: Interval) -> Iterator[RowBatch]:
+        start, end = interval
+        rows = matrix[int(start * row_count) : int(end * row_count)]
+        for part in np.array_split(rows, len(rows) // BATCH_ROW_COUNT + 1):
+            yield RowBatch(part[:, 0].astype(np.float32), np.ascontiguousarray(part[:, 1:]))
 
-    return read_intervals
+    return read_interval
 
 
-def create_readers(arguments: argparse.Namespace) -> tuple[Reader, Reader]:
+def create_readers(arguments: argparse.Namespace) -> tuple[IntervalReader, IntervalReader]:
     return (
         create_reader(arguments.directory, arguments.row_count, False, arguments.process_count),
         create_reader(arguments.directory, HOLDOUT_ROW_COUNT, True, arguments.process_count),
@@ -73,9 +75,13 @@ def measure_variant(arguments: argparse.Namespace, name: str) -> float:
         summary,
     )
     instance = create_model(model, training, summary, grid, VARIANTS.get(name))
-    metrics = run_rounds(
-        instance, training, grid, *create_readers(arguments), 1, DataConfig(train=())
-    ).metrics
+    read_train, read_holdout = create_readers(arguments)
+
+    def read_round(round_index: int, shard_index: int) -> Iterator[RowBatch]:
+        return read_train(get_shard_interval(training, round_index, shard_index))
+
+    data = DataConfig(train=())
+    metrics = run_rounds(instance, training, grid, read_round, read_holdout, 1, data).metrics
     return 1 - metrics.normalized_entropy
 
 

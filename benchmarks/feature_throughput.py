@@ -12,11 +12,10 @@ import time
 from scatterfit.config.data import DataConfig
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.files.reading import create_reader
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.stream import iterate_stored_batches
+from scatterfit.data.reader import RangeReader, list_whole_ranges
 
-STORAGE = LocalStorage("")
+STORAGE = LocalStorage()
 FLAT_NAMES = ("user_id", "country", "page_type", "campaign_id", "product_id", "category_id")
 LIST_NAMES = ("query_tokens", "viewed_product_ids")
 PLAIN = {
@@ -45,10 +44,9 @@ def read_dataset(dataset):
     """Return the number of rows and of hashed values."""
     row_count = 0
     value_count = 0
-    for index, file in enumerate(dataset.files):
-        reader = create_reader(file, STORAGE, 1 << 20)
-        schema = dataset.get_schema(index)
-        for batch in iterate_stored_batches(reader, schema, dataset.config, dataset.columns, 0):
+    reader = RangeReader(dataset.files, dataset.request, STORAGE)
+    for batches in reader.iterate_ranges(list_whole_ranges(dataset.files), {}):
+        for batch in batches:
             row_count += batch.row_count
             value_count += batch.hashes.size + batch.list_value_count
     return row_count, value_count
@@ -62,7 +60,7 @@ def main():
     arguments = parser.parse_args()
     files = list_local_files(arguments.path)
     datasets = {
-        name: inspect_files(files, DataConfig(train=(), **JOBS[name]), STORAGE)
+        name: inspect_files(files, DataConfig(train=(), **JOBS[name]), STORAGE)[0]
         for name in arguments.jobs
     }
     counts = {name: read_dataset(dataset) for name, dataset in datasets.items()}

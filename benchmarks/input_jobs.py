@@ -1,8 +1,8 @@
 """Run jobs on awkward inputs on the emulator, with its default latency and bandwidth.
 
 `python benchmarks/input_jobs.py small-files` trains on 10,000 small files, plain and gzip.
-`python benchmarks/input_jobs.py long-staging` trains on one gzip member that takes several
-lifetimes to stage. Each digest is checked against the reference computation.
+`python benchmarks/input_jobs.py large-gzip` trains on one gzip member that takes several
+lifetimes to read. Each digest is checked against the reference computation.
 """
 
 import argparse
@@ -43,7 +43,7 @@ def measure_small_files(workload, row_count):
         run_job(name, f"{name}/train", row_count, training={"shard_count": 4, "round_count": 4})
 
 
-def measure_long_staging(workload, row_count):
+def measure_large_gzip(workload, row_count):
     with igzip.open("day.gz", "wb", compresslevel=1) as file:
         for start in range(0, row_count, BLOCK_ROW_COUNT):
             count = min(BLOCK_ROW_COUNT, row_count - start)
@@ -56,7 +56,7 @@ def measure_long_staging(workload, row_count):
 def main():
     scenarios = {
         "small-files": (measure_small_files, 1_000_000),
-        "long-staging": (measure_long_staging, 6_000_000),
+        "large-gzip": (measure_large_gzip, 6_000_000),
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)

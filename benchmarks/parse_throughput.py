@@ -1,8 +1,7 @@
 """Compare each format's throughput on one core with that of its library's own reader.
 
 Run `python benchmarks/parse_throughput.py`. Each run uses newly generated rows, in local files in
-the page cache. scatterfit's time includes hashing and, for a staged file, encoding the parts and
-reading them back. The libraries only decode.
+the page cache. scatterfit's time includes hashing. The libraries only decode.
 """
 
 import argparse
@@ -12,7 +11,7 @@ import secrets
 import statistics
 import tempfile
 import time
-from fractions import Fraction
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -25,25 +24,14 @@ import zstandard
 from scatterfit.config.data import DataConfig
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.staging.shards import stage_shard
+from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
 
 CONFIG = DataConfig(train=())
 NAMES = ["label", *CONFIG.list_field_names()]
 TYPES = {name: pa.string() if name.startswith("C") else pa.int64() for name in NAMES}
-
-
-class MemoryParts(LocalStorage):
-    def __init__(self):
-        super().__init__("")
-        self.parts = {}
-        self.write_part, self.find_part = self.parts.setdefault, self.parts.get
-
-    def read_part(self, name, start, end):
-        return memoryview(self.parts[name])[start:end]
 
 
 def read_with_library(source, name):
@@ -60,13 +48,9 @@ def read_with_library(source, name):
     )
 
 
-def iterate_rows(dataset, lifetime_seconds):
-    storage = MemoryParts()
-    input_index = build_input_index(
-        dataset, [stage_shard(dataset, 0, 1, storage, lifetime_seconds)]
-    )
-    for chunk in list_chunks(input_index, Fraction(0), Fraction(1)):
-        yield read_chunk(input_index, chunk, storage)
+def iterate_rows(dataset):
+    reader = RangeReader(dataset.files, dataset.request, LocalStorage())
+    return chain.from_iterable(reader.iterate_ranges(list_whole_ranges(dataset.files), {}))
 
 
 def iterate_contents(text):
@@ -77,15 +61,13 @@ def iterate_contents(text):
 
     table = read_with_library(io.BytesIO(text), "criteo")
     csv = ",".join(NAMES).encode() + b"\n" + text.replace(b"\t", b",")
-    compressed = gzip.compress(csv, 1)
     yield "criteo", text
     yield "csv", csv
     yield "quoted.csv", encode_table(pyarrow.csv.write_csv, table)
-    yield "csv.gz", compressed
-    yield "restartable.csv.gz", compressed
+    yield "csv.gz", gzip.compress(csv, 1)
     yield "csv.zst", zstandard.compress(csv)
     yield "parquet", encode_table(pq.write_table, table, row_group_size=50_000)
-    yield "staged.parquet", encode_table(pq.write_table, table)
+    yield "one-row-group.parquet", encode_table(pq.write_table, table)
     codes = {
         name: pc.dictionary_encode(table[name].combine_chunks()).indices.cast(pa.int64())
         for name in NAMES[14:]
@@ -96,13 +78,12 @@ def iterate_contents(text):
 
 def measure_file(path, expected_hashes, repeat_count):
     """Check the rows, then time both readers alternately. Return the hashes."""
-    dataset = inspect_files(list_local_files(str(path)), CONFIG, MemoryParts())
-    lifetime_seconds = 16 if "restartable" in path.name else 900
-    hashes = np.concatenate([batch.hashes for batch in iterate_rows(dataset, lifetime_seconds)])
+    dataset, _ = inspect_files(list_local_files(str(path)), CONFIG, LocalStorage())
+    hashes = np.concatenate([batch.hashes for batch in iterate_rows(dataset)])
     compared = slice(13 if "integer-ids" in path.name else None)
     assert expected_hashes is None or (hashes[:, compared] == expected_hashes[:, compared]).all()
     readers = {
-        "scatterfit": lambda: sum(1 for _ in iterate_rows(dataset, lifetime_seconds)),
+        "scatterfit": lambda: sum(1 for _ in iterate_rows(dataset)),
         "pyarrow": lambda: read_with_library(path, path.name),
     }
     rates = {name: [] for name in readers}

@@ -17,6 +17,7 @@ from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
+from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.table_parser import TableParser
 from scatterfit.worker.allocator import retain_freed_memory
@@ -28,8 +29,9 @@ EXTENDED = DataConfig(train=(), weight="label", crosses=(("C1", "C2"),))
 def prepare_parse(text, config, create):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "rows").write_bytes(text)
-        dataset = inspect_files(list_local_files(directory), config, LocalStorage(""))
-    parser = create("", dataset.schemas[0], dataset.config, dataset.columns)
+        dataset, _ = inspect_files(list_local_files(directory), config, LocalStorage())
+    schema = detect_schema(text, "", dataset.config, is_prediction=False)
+    parser = create("", schema, dataset.config, dataset.columns)
     return partial(parser.parse_text, text, len(text), True)
 
 

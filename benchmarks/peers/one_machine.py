@@ -10,10 +10,11 @@ import argparse
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.peers import sample
+from benchmarks.quality.workloads import create_round_reader
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
@@ -37,22 +38,20 @@ class SampleReader:
         self.totals = Counter()
         self.evaluation_start_time = None
 
-    def read_train(self, intervals: Iterable[Interval]) -> Iterator[RowBatch]:
+    def read_train(self, interval: Interval) -> Iterator[RowBatch]:
         pending = deque()
-        for interval in intervals:
-            rows = select_rows(range(self._arguments.row_count), interval)
-            for offset in range(0, len(rows), sample.BATCH_ROW_COUNT):
-                batch_rows = rows[offset : offset + sample.BATCH_ROW_COUNT]
-                pending.append(self._executor.submit(self._create_batch, batch_rows))
-                if len(pending) == PREFETCH_COUNT:
-                    yield pending.popleft().result()
+        rows = select_rows(range(self._arguments.row_count), interval)
+        for offset in range(0, len(rows), sample.BATCH_ROW_COUNT):
+            batch_rows = rows[offset : offset + sample.BATCH_ROW_COUNT]
+            pending.append(self._executor.submit(self._create_batch, batch_rows))
+            if len(pending) == PREFETCH_COUNT:
+                yield pending.popleft().result()
         yield from (future.result() for future in pending)
 
-    def read_holdout(self, intervals: Iterable[Interval]) -> Iterator[RowBatch]:
+    def read_holdout(self, interval: Interval) -> Iterator[RowBatch]:
         self.evaluation_start_time = self.evaluation_start_time or time.process_time()
-        for interval in intervals:
-            rows = select_rows(self._arguments.evaluation_rows, interval)
-            yield from sample.iterate_batches(rows, is_holdout=True)
+        rows = select_rows(self._arguments.evaluation_rows, interval)
+        yield from sample.iterate_batches(rows, is_holdout=True)
 
     def _create_batch(self, rows: range) -> RowBatch:
         start_time = time.thread_time()
@@ -108,7 +107,7 @@ def measure_run(arguments: argparse.Namespace) -> dict:
     start_time = time.process_time()
     with ThreadPoolExecutor(arguments.thread_count) as executor:
         reader = SampleReader(arguments, executor)
-        readers = reader.read_train, reader.read_holdout
+        readers = create_round_reader(reader.read_train, training), reader.read_holdout
         data = DataConfig(train=())
         result = run_rounds(model, training, grid, *readers, arguments.thread_count, data)
     cpu_seconds = reader.evaluation_start_time - start_time - reader.totals.pop("generate_seconds")

@@ -14,7 +14,12 @@ from functools import partial
 
 import numpy as np
 
-from benchmarks.quality.workloads import create_reader, describe_holdout, generate_batches
+from benchmarks.quality.workloads import (
+    create_reader,
+    create_round_reader,
+    describe_holdout,
+    generate_batches,
+)
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
@@ -51,16 +56,16 @@ def measure_calibrations(arguments, seed):
         **profile_weights(rows.labels, rows.weights)._asdict(),
     )
 
-    def read_train(intervals):
-        for interval in intervals:
-            yield select_rows(rows, slice(*(math.ceil(end * rows.row_count) for end in interval)))
+    def read_train(interval):
+        yield select_rows(rows, slice(*(math.ceil(end * rows.row_count) for end in interval)))
 
-    readers = read_train, create_reader(workload, HOLDOUT_ROW_COUNT, True)
+    read_holdout = create_reader(workload, HOLDOUT_ROW_COUNT, True)
     _, rate_ratio = describe_holdout(workload, HOLDOUT_ROW_COUNT)
     for count in arguments.shard_counts:
         model, training = resolve_model(ModelConfig(), TrainingConfig(shard_count=count), summary)
         grid = create_grid(count)
         instance = create_model(model, training, summary, grid)
+        readers = create_round_reader(read_train, training), read_holdout
         metrics = run_rounds(instance, training, grid, *readers, 1, DataConfig(train=())).metrics
         calibration = round(float(metrics.calibration * rate_ratio), 3)
         print(json.dumps({"seed": seed, "shards": count, "calibration": calibration}), flush=True)

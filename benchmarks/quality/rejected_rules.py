@@ -14,7 +14,7 @@ import numpy as np
 from benchmarks.quality import workloads
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.schedule import list_shard_intervals
+from scatterfit.core.schedule import get_shard_interval
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.defaults import resolve_model
@@ -59,7 +59,7 @@ def measure_improvement(rule, workload, shard_count, round_count, row_count):
         totals = np.zeros((len(table), 14))
         scale = 1 / shard_count
         for shard_index in range(shard_count):
-            batches = read(list_shard_intervals(training, round_index, shard_index))
+            batches = read(get_shard_interval(training, round_index, shard_index))
             train_shard(table, batches, settings, collinearity, totals)
         if rule == "saturation":
             scale = -np.expm1(-collinearity * totals[:, 10:12]) / (totals[:, 12:] + 1e-30)

@@ -10,6 +10,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import Columns, InputSummary
+from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.synthetic.rows import compute_true_probabilities, generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.criteo import parse_lines
@@ -97,12 +98,16 @@ def generate_batches(workload, rows, row_count, is_holdout=False):
 
 
 def create_reader(workload, row_count, is_holdout):
-    def read_intervals(intervals):
-        for start, end in intervals:
-            rows = range(math.ceil(start * row_count), math.ceil(end * row_count))
-            yield from generate_batches(workload, rows, row_count, is_holdout)
+    def read_interval(interval):
+        rows = range(*(math.ceil(position * row_count) for position in interval))
+        return generate_batches(workload, rows, row_count, is_holdout)
 
-    return read_intervals
+    return read_interval
+
+
+def create_round_reader(read_interval, training):
+    """Return a reader of a round index and a shard index, as `run_rounds` takes it."""
+    return lambda *indices: read_interval(get_shard_interval(training, *indices))
 
 
 @functools.cache
@@ -144,7 +149,7 @@ def train_model(
     grid = create_grid(training.shard_count)
     instance = create_model(model, training, summary, grid)
     readers = (
-        create_reader(workload, row_count, False),
+        create_round_reader(create_reader(workload, row_count, False), training),
         create_reader(workload, holdout_count, True),
     )
     try:
