@@ -67,8 +67,5 @@ def test_selected_rows_keep_their_lists_and_weights(columns, rows):
     assert doubled.list_hashes.tolist() == expected.tolist()
 
 
-def test_records_have_the_declared_size_and_decode_to_the_batch(columns):
-    batch = generate_batch(columns)
-    records = batches.encode_records(batch)
-    assert records.nbytes == ROW_COUNT * columns.record_size
-    assert_equal_batches(batches.decode_records([records[:3], records[3:]], columns), batch)
+def test_rows_have_the_declared_record_size(columns):
+    assert generate_batch(columns).size == ROW_COUNT * columns.record_size

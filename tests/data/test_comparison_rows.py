@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.model import TrainingConfig, resolve_training
 from scatterfit.core.rows import RowOptions
 from scatterfit.data import comparison_rows
 from scatterfit.data.files.listing import list_local_files
@@ -13,6 +14,7 @@ from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
 
 CONFIG = DataConfig(train=(), numeric=("index",), max_skipped_row_count=1)
+TRAINING = resolve_training(TrainingConfig(shard_count=1), round_count=1)
 OPTIONS = RowOptions(has_numeric_values=True)
 
 
@@ -23,29 +25,29 @@ def sample_files(directory, other_values):
         rows = (f"{index % 2},{index},{other_values.get(index, 0)}\n" for index in indices)
         (directory / f"{file_index}.csv").write_text("label,index,other\n" + "".join(rows))
     storage = LocalStorage()
-    dataset = inspect_files(list_local_files(str(directory)), CONFIG, storage, OPTIONS)
+    dataset, _ = inspect_files(list_local_files(str(directory)), CONFIG, storage, OPTIONS)
     feature_sets = [(CONFIG, OPTIONS), (replace(CONFIG, numeric=("index", "other")), OPTIONS)]
-    return comparison_rows.sample_same_rows(dataset, feature_sets, storage)
+    return comparison_rows.sample_same_rows(dataset, TRAINING, feature_sets, storage)
 
 
-@pytest.mark.parametrize(
-    ("max_parsed_row_count", "expected"),
-    [
-        (3000, [*range(0, 1000, 5), *range(2000, 3000, 5)]),
-        (500, [*range(0, 500, 2)]),
-    ],
-)
+@pytest.mark.parametrize("small_input_size", [0, 10**8], ids=["ranges", "resident"])
+@pytest.mark.parametrize("limit", [("MAX_DECODED_ROW_COUNT", 500), ("MAX_SAMPLE_SIZE", 10_000)])
 def test_large_input_gives_the_same_spaced_rows_for_each_set(
-    tmp_path, monkeypatch, max_parsed_row_count, expected
+    tmp_path, monkeypatch, small_input_size, limit
 ):
-    monkeypatch.setattr(comparison_rows, "MAX_PARSED_ROW_COUNT", max_parsed_row_count)
-    monkeypatch.setattr(comparison_rows, "MAX_SAMPLE_SIZE", 9000)
-    for batches in sample_files(tmp_path, {}):
-        assert (
-            np.concatenate([batch.numeric_values[:, 0] for batch in batches]).tolist() == expected
-        )
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size)
+    monkeypatch.setattr(comparison_rows, *limit)
+    first, second = (
+        np.concatenate([batch.numeric_values[:, 0] for batch in batches]).tolist()
+        for batches in sample_files(tmp_path, {})
+    )
+    assert first == second == sorted(set(first))
+    assert 400 < len(first) <= 500
+    assert np.diff([0, *first, 4000]).max() < 2 * 4000 / comparison_rows.PART_COUNT
 
 
 def test_row_that_only_one_set_skips_is_an_error(tmp_path):
-    with pytest.raises(InvalidInputError, match=r"1\.csv: rows are malformed for only one"):
+    with pytest.raises(
+        InvalidInputError, match=r"0\.csv and 3 more: rows are malformed for only one"
+    ):
         sample_files(tmp_path, {1500: "text"})

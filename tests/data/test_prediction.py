@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.files.content import SequentialContent
 from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.prediction import iterate_input_batches
@@ -31,10 +32,12 @@ def parse_blocks(blocks):
 def test_files_with_and_without_labels_give_the_same_hashes(tmp_path):
     (tmp_path / "a").write_bytes(join_lines(LINES))
     (tmp_path / "b").write_bytes(gzip.compress(b"\r\n" + join_lines(UNLABELED_LINES, b"\r\n")))
-    labeled, unlabeled = iterate_input_batches([tmp_path / "a", tmp_path / "b"], CONFIG)
+    rows = concatenate_batches(
+        list(iterate_input_batches([tmp_path / "a", tmp_path / "b"], CONFIG))
+    )
     expected = [row[1:] for row in compute_expected_rows(LINES)]
-    assert labeled.hashes.tolist() == unlabeled.hashes.tolist() == expected
-    assert np.isnan(unlabeled.labels).all()
+    assert rows.hashes.tolist() == expected * 2
+    assert np.isnan(rows.labels[len(LINES) :]).all()
 
 
 @pytest.mark.parametrize(

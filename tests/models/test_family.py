@@ -11,6 +11,7 @@ import pytest
 import scatterfit
 from scatterfit.config.model_types import BUILT_IN_TYPES, ENTRY_POINT_GROUP, load_model_type
 from scatterfit.core.rows import InputSummary
+from scatterfit.data.formats.interface import Layout
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.defaults import choose_shard_count
 
@@ -71,7 +72,7 @@ print(*(name for name in ("numba", "torch") if name in sys.modules))
 
 
 @pytest.mark.parametrize(
-    ("model_type", "row_count", "needs_staging", "deadline_seconds", "expected"),
+    ("model_type", "row_count", "is_compressed", "deadline_seconds", "expected"),
     [
         ("fm", 100_000, False, 1, 1),
         ("fm", 10_000_000, False, 300, 4),
@@ -83,9 +84,10 @@ print(*(name for name in ("numba", "torch") if name in sys.modules))
     ],
 )
 def test_default_shard_count_is_that_of_the_first_release(
-    model_type, row_count, needs_staging, deadline_seconds, expected
+    model_type, row_count, is_compressed, deadline_seconds, expected
 ):
     tables = {"model": {"type": model_type}, "limits": {"deadline_seconds": deadline_seconds}}
     job = scatterfit.load_job({"data": {"train": "logs"}, **tables})
     summary = InputSummary(39, 13, row_count, 0.034)
-    assert choose_shard_count(job, summary, needs_staging) == expected
+    layout = Layout(unit_size=10**8 if is_compressed else 0)
+    assert choose_shard_count(job, summary, layout) == expected

@@ -143,7 +143,7 @@ def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(ac
 def test_caller_that_loses_the_holdout_to_a_rival_returns_the_outcome():
     async def compare_after_rival(run, incumbent):
         await promote_run(run, compare_stored_metrics, 0.0)
-        raise ObjectMissingError("the staged part is missing")
+        raise ObjectMissingError("the set-aside rows are missing")
 
     async def promote_second_night():
         store = MemoryStore()

@@ -91,7 +91,6 @@ async def start_idle_run(store=None, run_id="run", **tables):
         round_count=1,
         max_one_level_shard_count=64,
         inputs=msgspec.Raw(b"{}"),
-        needs_staging=False,
     )
     return await start_run(
         RecordingLauncher(), StoreClient(store or MemoryStore(lambda: 0.0), Random(0)), spec

@@ -29,13 +29,14 @@ def test_small_input_has_an_exact_summary():
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])
-def test_large_input_is_estimated_from_samples(is_compressed):
+def test_large_input_is_estimated_from_samples(monkeypatch, is_compressed):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", 16 << 20)
     storage = MemoryStorage(*[(gzip.compress(TEXT) if is_compressed else TEXT) * 20] * 40)
     dataset = inspect_storage(storage)
     assert not dataset.is_exact
     assert dataset.summary.row_count == pytest.approx(2000 * 800, rel=0.05)
     assert dataset.summary.positive_rate == pytest.approx(POSITIVE_RATE, abs=0.02)
-    assert sum(storage.read_sizes) < 5 << 20
+    assert sum(storage.read_sizes) < (40 if is_compressed else 20) << 20
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -49,7 +50,7 @@ def test_an_incomplete_zstd_block_does_not_lower_the_estimate(monkeypatch, seed)
 def test_size_limit_applies_to_uncompressed_bytes(monkeypatch):
     monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", len(TEXT))
     assert inspect_storage(MemoryStorage(gzip.compress(TEXT))).is_exact
-    assert not inspect_storage(MemoryStorage(gzip.compress(TEXT + b"\n"))).is_exact
+    assert not inspect_storage(MemoryStorage(gzip.compress(TEXT * 2))).is_exact
 
 
 @pytest.mark.parametrize("contents", [[], [b""], [b"\n\r\n", b""], [gzip.compress(b"", mtime=0)]])
@@ -79,7 +80,7 @@ def test_corrupt_gzip_is_rejected():
             inspect_storage(MemoryStorage(content))
 
 
-def test_inspection_and_listing_do_not_import_numpy():
-    modules = "scatterfit.data.inspection.files, scatterfit.data.files.local"
+def test_planning_of_reads_and_listing_do_not_import_numpy():
+    modules = "scatterfit.data.reader, scatterfit.data.files.local"
     code = f"import sys, {modules}; print('numpy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "False"

@@ -6,7 +6,7 @@ import sys
 from random import Random
 
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, InvalidJobError
@@ -61,31 +61,23 @@ def test_workers_count_skipped_rows_like_the_reference(job):
         )
 
 
-@pytest.mark.parametrize(
-    ("train", "holdout", "is_staged"),
-    [
-        ("large", ["csv"], False),
-        ("large", ["csv", "zstd"], True),
-        ("large", ["parquet"], True),
-        ("zstd", ["csv"], True),
-    ],
-)
-def test_small_plain_holdout_is_staged_only_with_the_training_rows(
-    job, small_holdout, train, holdout, is_staged
+@pytest.mark.parametrize(("train", "is_resident"), [("large", False), ("zstd", True)])
+def test_small_holdout_is_resident_only_with_the_training_rows(
+    job, small_holdout, train, is_resident
 ):
-    job["data"] |= {"train": train, "holdout": [f"logs/{name}" for name in holdout]}
+    job["data"] |= {"train": train, "holdout": "logs"}
     inputs = asyncio.run(inspect_inputs(scatterfit.load_job(job), None))
     assert inputs.holdout.is_exact
-    assert inputs.holdout.needs_staging == is_staged
+    assert inputs.holdout.is_resident == is_resident
 
 
-def test_small_holdout_has_the_same_result_without_staging(job, small_holdout):
+def test_small_holdout_has_the_same_result_in_each_format(job, small_holdout):
     job["data"] |= {"train": "large", "holdout": "logs/zstd"}
-    staged = scatterfit.train_reference(job)
+    expected = scatterfit.train_reference(job)
     job["data"]["holdout"] = "logs/csv"
     for result in (scatterfit.train(job), scatterfit.train_reference(job)):
-        assert (result.model_digest, result.metrics) == (staged.model_digest, staged.metrics)
-        assert result.holdout_skipped_row_count == staged.holdout_skipped_row_count == 10
+        assert (result.model_digest, result.metrics) == (expected.model_digest, expected.metrics)
+        assert result.holdout_skipped_row_count == expected.holdout_skipped_row_count == 10
 
 
 def test_tolerance_applies_to_the_total_of_all_shards(job):
@@ -97,17 +89,17 @@ def test_tolerance_applies_to_the_total_of_all_shards(job):
         scatterfit.train_reference(job)
 
 
-@pytest.mark.parametrize("pattern", ["logs", "s3://logs"])
-def test_prefetched_headers_change_no_result(job, tmp_path, monkeypatch, pattern):
+def test_objects_are_described_like_local_files(job, tmp_path):
     (tmp_path / "logs" / "empty").touch()
     (tmp_path / "logs" / "tiny").write_bytes(ENCODERS["csv"](generate_rows(2)))
     client = StoreClient(MemoryStore(), Random(0))
     for path in (tmp_path / "logs").iterdir():
         asyncio.run(client.put(Location("logs", path.name), path.read_bytes()))
-    job["data"] |= {"train": pattern, "holdout": (), "max_skipped_row_count": 30}
-    expected = asyncio.run(inspect_inputs(scatterfit.load_job(job), client))
-    monkeypatch.setattr("scatterfit.service.preparation.inputs.SMALL_INPUT_SIZE", 0)
-    assert asyncio.run(inspect_inputs(scatterfit.load_job(job), client)) == expected
+    job["data"] |= {"holdout": (), "max_skipped_row_count": 30}
+    expected = asyncio.run(inspect_inputs(scatterfit.load_job(job), client)).train
+    job["data"]["train"] = "s3://logs"
+    dataset = asyncio.run(inspect_inputs(scatterfit.load_job(job), client)).train
+    assert replace(dataset, files=expected.files) == expected
 
 
 def test_holdout_file_that_is_trained_on_is_refused(job):
