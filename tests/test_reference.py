@@ -25,7 +25,7 @@ def prepare_job(directory, row_count, shard_count, seed=0):
     labels = (random.random(row_count) < 0.1 + 0.7 * (keys[:, 20] == 0)).astype(int)
     np.savetxt(directory / "logs.tsv", np.column_stack([labels, keys]), "%d", "\t")
     storage = LocalStorage()
-    dataset = inspect_files(list_local_files(str(directory / "logs.tsv")), DATA, storage)
+    dataset, _ = inspect_files(list_local_files(str(directory / "logs.tsv")), DATA, storage)
     training = TrainingConfig(shard_count=shard_count, round_count=4, schedule="equal")
     configs = resolve_model(ModelConfig(), training, dataset.summary)
     return labels, (*configs, dataset.summary, dataset, None, storage)

@@ -40,7 +40,7 @@ def measure_shard(model_type: str, row_count: int) -> dict:
         reader = one_machine.SampleReader(arguments, executor)
         for index in range(count):
             interval = Fraction(index, count), Fraction(index + 1, count)
-            replica.train_shard(reader.read_train([interval]), 0, [])
+            replica.train_shard(reader.read_train(interval), 0, [])
     cpu_seconds = time.process_time() - start_time - reader.totals["generate_seconds"]
     return {"cpu_seconds": cpu_seconds, "parse_seconds": reader.totals["parse_seconds"]}
 

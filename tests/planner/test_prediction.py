@@ -65,8 +65,8 @@ def test_every_shard_decodes_one_compressed_file_from_its_start():
     assert one.step_seconds["train"] > 5 * many.step_seconds["train"]
 
 
-def test_row_groups_that_exceed_a_task_are_downloaded_repeatedly():
-    tables = TABLES | {"training": {"shard_count": 8, "round_count": 60}}
+def test_row_groups_that_exceed_a_span_are_downloaded_repeatedly():
+    tables = TABLES | {"training": {"shard_count": 8, "round_count": 60, "schedule": "equal"}}
     environment = Environment(EmulatorConfig(worker_bytes_per_second=1e6))
     small, large = (
         plan_logs(describe_parquet(4_000_000, size), environment, **tables)

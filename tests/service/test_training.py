@@ -111,7 +111,7 @@ def test_malformed_row_that_only_a_worker_reads_fails_the_run(tmp_path):
     job = write_job(tmp_path, row_count=300_000)
     path = tmp_path / "train.tsv"
     lines = path.read_bytes().splitlines(keepends=True)
-    lines[200_003] = b"1\tshort\n"
+    lines[-1] = b"1\tshort\n"
     path.write_bytes(b"".join(lines))
     result = run_json_command(tmp_path, "train", job, exit_status=2)
     assert result["state"] == "failed"

@@ -1,12 +1,15 @@
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
 
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 
 
 def test_first_row_time_includes_the_processing_of_the_first_batch():
-    source = Mock(list_chunks=lambda *_: [SimpleNamespace(size=1)] * 3, read_chunk=AsyncMock())
+    async def iterate_batches(round_index, shard_index):
+        for _ in range(3):
+            yield SimpleNamespace(size=1)
+
+    source = SimpleNamespace(iterate_batches=iterate_batches)
 
     async def list_first_row_times():
         prefetcher = Prefetcher(source, buffer_bytes=10)

@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
-from scatterfit.data.inspection import files
+from scatterfit.data.inspection import sampling
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
 from tests.data.formats import CONFIG
@@ -32,7 +32,7 @@ def write_json_lines(path, rows):
     path.write_text("".join(json.dumps(row) + "\n" for row in rows))
 
 
-@pytest.mark.parametrize("small_input_size", [0, files.SMALL_INPUT_SIZE])
+@pytest.mark.parametrize("small_input_size", [0, sampling.SMALL_INPUT_SIZE])
 @pytest.mark.parametrize(
     ("weight", "cause"),
     [

@@ -157,7 +157,9 @@ def test_training_rows_of_one_class_are_refused(label):
 
 def test_workers_decide_on_one_class_from_all_rows(monkeypatch):
     monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.counts.SAMPLE_SIZE", 64)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_COUNT", 1)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 8)
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_SCANNED_SIZE", 0)
     rows = generate_rows(2000, click_rate=0)
     click = {"label": 1, "ad_id": 7}
     write_files(

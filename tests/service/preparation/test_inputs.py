@@ -80,7 +80,9 @@ def test_small_holdout_has_the_same_result_in_each_format(job, small_holdout):
         assert result.holdout_skipped_row_count == expected.holdout_skipped_row_count == 10
 
 
-def test_tolerance_applies_to_the_total_of_all_shards(job):
+def test_tolerance_applies_to_the_total_of_all_shards(job, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_COUNT", 1)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 100)
     job["data"]["max_skipped_row_count"] = 29
     result = scatterfit.train(job)
     assert (result.state, result.exit_status) == ("failed", 2)

@@ -204,10 +204,10 @@ def test_plan_counts_confirming_reads(tmp_path, bucket, has_emulated_store):
     environment = describe_environment(platform, job.emulator)
     client = bucket.connection.client
     inputs = asyncio.run(inspect_inputs(job, client))
-    job, profile = asyncio.run(resolve_job(job, inputs, client, environment))
+    job, profile = resolve_job(job, inputs, client, environment)
     expected_count = 1 if has_emulated_store else 2
     assert profile.train.download_count == profile.holdout.download_count == expected_count
-    unconfirmed = predict_run(job, profile_inputs(inputs, profile.skew), environment)
+    unconfirmed = predict_run(job, profile_inputs(inputs), environment)
     extra_count = predict_run(job, profile, environment).usage.requests.get
     extra_count -= unconfirmed.usage.requests.get
     assert (extra_count > 0) == (not has_emulated_store)
