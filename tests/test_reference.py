@@ -5,6 +5,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import sum_statistics
+from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
@@ -35,7 +36,7 @@ def prepare_job(directory, row_count, shard_count, seed=0):
 def test_reference_matches_a_plain_loop_for_any_thread_count(tmp_path, shard_count):
     _, arguments = prepare_job(tmp_path, 600, shard_count)
     grid = create_grid(shard_count)
-    (batch,) = iterate_input_batches([tmp_path / "logs.tsv"], DATA)
+    batch = concatenate_batches(list(iterate_input_batches([tmp_path / "logs.tsv"], DATA)))
     replica, _, history = train_rounds(create_model(*arguments[:3], grid), grid, batch, 4)
     for thread_count in (1, 3):
         result = run_reference(*arguments, thread_count=thread_count)

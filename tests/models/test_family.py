@@ -36,7 +36,7 @@ def test_installed_family_trains_on_workers_exports_and_predicts(package_directo
     logs.write_text("click,site\n" + ("1,a\n" * 3 + "0,a\n" + "1,b\n" + "0,b\n" * 4) * 400)
     data = {
         "train": logs,
-        "holdout": shutil.copy(logs, tmp_path / "holdout.csv"),
+        "holdout_fraction": 0.01,
         "label": "click",
         "categorical": ["site"],
     }

@@ -131,6 +131,7 @@ def test_holdout_fraction_that_selects_no_row_is_refused():
 
 def test_epochs_that_would_hold_out_different_rows_are_refused(monkeypatch):
     monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
     write_tables(train=generate_table(5000, 1000))
     job = create_job("train", shuffle=True)
     job["training"] |= {"epoch_count": 3}

@@ -20,8 +20,6 @@ from scatterfit.worker import allocator, handler
 
 
 class SlowVersion:
-    manifest = SimpleNamespace(slice_digests=[""] * 300)
-
     def __init__(self):
         self.has_reader = asyncio.Event()
 
@@ -34,7 +32,8 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     version = SlowVersion()
     threads = []
     run = SimpleNamespace(
-        client=None, spec=SimpleNamespace(job=Mock(warm_start_run="base"), round_count=1)
+        client=None,
+        spec=SimpleNamespace(job=Mock(warm_start_run="base"), round_count=1, shard_count=300),
     )
 
     async def exit_during_load(runtime, invocation):
