@@ -103,6 +103,8 @@ class RowReader:
         """With a `request` for other features, the rows and their order stay the same."""
         request = request or dataset.request
         self._columns = request.columns
+        self._is_counted = dataset.is_exact and request == dataset.request
+        """Other features may find other rows malformed."""
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
         self._ranges = RangeReader(dataset.files, request, source)
@@ -178,7 +180,7 @@ class RowReader:
             if self._resident_rows is None:
                 contents = list(map_ahead(read_file, list_whole_ranges(dataset.files)))
                 rows = collect_batches(list(chain.from_iterable(contents)), self._columns)
-                if dataset.is_exact and rows.row_count != dataset.summary.row_count:
+                if self._is_counted and rows.row_count != dataset.summary.row_count:
                     raise InvalidInputError(
                         f"{describe_files(dataset.files)}: the input changed after it was "
                         f"inspected ({dataset.summary.row_count} to {rows.row_count} rows)"
