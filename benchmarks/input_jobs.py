@@ -1,8 +1,8 @@
 """Run jobs on awkward inputs on the emulator, with its default latency and bandwidth.
 
 `python benchmarks/input_jobs.py small-files` trains on 10,000 small files, plain and gzip.
-`python benchmarks/input_jobs.py large-gzip` trains on one gzip member that takes several
-lifetimes to read. Each digest is checked against the reference computation.
+`python benchmarks/input_jobs.py large-gzip` trains on one gzip member, which each successor
+decodes from its start. Each digest is checked against the reference computation.
 """
 
 import argparse
@@ -50,7 +50,7 @@ def measure_large_gzip(workload, row_count):
             file.write(generate_text(workload, start, count, row_count))
     print(f"day.gz has {Path('day.gz').stat().st_size / 1e6:.0f} MB")
     training = {"shard_count": 2, "round_count": 60}
-    run_job("one member", "day.gz", row_count, training=training, workers={"lifetime_seconds": 5})
+    run_job("one member", "day.gz", row_count, training=training, workers={"lifetime_seconds": 20})
 
 
 def main():
