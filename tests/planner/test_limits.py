@@ -41,6 +41,12 @@ def test_lifetime_without_room_for_a_cold_start_is_refused(lifetime_seconds, par
     assert not list_refusals(int(re.search(r"set workers.lifetime_seconds = (\d+)", refusal)[1]))
 
 
+def test_file_that_no_lifetime_can_decode_is_refused_with_advice_that_works():
+    one, many = (plan_logs(describe_logs(10**9, count, is_compressed=True)) for count in (1, 100))
+    assert "split the input into smaller compressed files" in one.refusals[0]
+    assert not many.refusals
+
+
 def test_model_larger_than_any_function_is_refused():
     (refusal,) = plan_logs(
         CALDER, model={"parameter_count": 4 * 10**9}, limits={"max_cost_usd": 1e4}

@@ -60,7 +60,7 @@ def list_limit_violations(
             f"workers.lifetime_seconds is {workers.lifetime_seconds}, but a task takes about "
             f"{prediction.task_seconds:.1f} s and a cold start {prediction.start_seconds:.1f} s, "
             f"which needs a lifetime of {prediction.compute_min_lifetime():.1f} s: "
-            f"{_advise_lifetime(job, prediction)}"
+            f"{_advise_lifetime(job, inputs, environment, prediction)}"
         )
     cost = prediction.cost
     if factor * cost.total > job.limits.max_cost_usd:
@@ -100,10 +100,16 @@ def _advise_count(job: PlannedJob, inputs: InputProfile, environment: Environmen
     return f"lower model.parameter_count (now {job.model.parameter_count})"
 
 
-def _advise_lifetime(job: PlannedJob, prediction: Prediction) -> str:
+def _advise_lifetime(
+    job: PlannedJob, inputs: InputProfile, environment: Environment, prediction: Prediction
+) -> str:
     lifetime_seconds = math.ceil(prediction.compute_min_lifetime(TIME_MARGIN))
     if lifetime_seconds <= MAX_LIFETIME_SECONDS:
         return f"set workers.lifetime_seconds = {lifetime_seconds}"
+    train = dataclasses.replace(inputs.train, unit_fraction=0)
+    seekable = predict_run(job, dataclasses.replace(inputs, train=train), environment)
+    if seekable.task_seconds < prediction.task_seconds / 2:
+        return "split the input into smaller compressed files or Parquet row groups"
     shard_count = math.ceil(
         job.training.shard_count * lifetime_seconds / job.workers.lifetime_seconds
     )
