@@ -4,10 +4,12 @@ from itertools import repeat
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.stream import StreamParser
 
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.files.content import SequentialContent
+from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.schema import create_criteo_schema
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import (
     COLUMNS,
@@ -23,17 +25,19 @@ UNLABELED_LINES = [line[2:] for line in LINES]
 
 
 def parse_blocks(blocks):
-    parser = StreamParser("day_0", create_criteo_schema(39), CONFIG, COLUMNS, 0)
-    return parser.parse_blocks(blocks)
+    content = SequentialContent(InputFile("day_0", 1), blocks)
+    return open_cursor(content, RowRequest(CONFIG, COLUMNS), 0, 1).read_rows(0, 1)
 
 
 def test_files_with_and_without_labels_give_the_same_hashes(tmp_path):
     (tmp_path / "a").write_bytes(join_lines(LINES))
     (tmp_path / "b").write_bytes(gzip.compress(b"\r\n" + join_lines(UNLABELED_LINES, b"\r\n")))
-    labeled, unlabeled = iterate_input_batches([tmp_path / "a", tmp_path / "b"], CONFIG)
+    rows = concatenate_batches(
+        list(iterate_input_batches([tmp_path / "a", tmp_path / "b"], CONFIG))
+    )
     expected = [row[1:] for row in compute_expected_rows(LINES)]
-    assert labeled.hashes.tolist() == unlabeled.hashes.tolist() == expected
-    assert np.isnan(unlabeled.labels).all()
+    assert rows.hashes.tolist() == expected * 2
+    assert np.isnan(rows.labels[len(LINES) :]).all()
 
 
 @pytest.mark.parametrize(

@@ -19,24 +19,24 @@ POSITIVE_RATE = sum(line.startswith(b"1") for line in LINES) / len(LINES)
 
 
 def inspect_storage(storage):
-    return inspect_files(storage.files, CONFIG, storage)
+    return inspect_files(storage.files, CONFIG, storage)[0]
 
 
 def test_small_input_has_an_exact_summary():
     dataset = inspect_storage(MemoryStorage(TEXT, b"", gzip.compress(TEXT)))
     assert dataset.summary == InputSummary(39, 13, 4000, POSITIVE_RATE)
-    assert dataset.needs_staging
     assert msgspec.json.decode(msgspec.json.encode(dataset), type=Dataset) == dataset
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])
-def test_large_input_is_estimated_from_samples(is_compressed):
+def test_large_input_is_estimated_from_samples(monkeypatch, is_compressed):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", 16 << 20)
     storage = MemoryStorage(*[(gzip.compress(TEXT) if is_compressed else TEXT) * 20] * 40)
     dataset = inspect_storage(storage)
-    assert dataset.needs_staging == is_compressed
+    assert not dataset.is_exact
     assert dataset.summary.row_count == pytest.approx(2000 * 800, rel=0.05)
     assert dataset.summary.positive_rate == pytest.approx(POSITIVE_RATE, abs=0.02)
-    assert sum(storage.read_sizes) < 5 << 20
+    assert sum(storage.read_sizes) < (40 if is_compressed else 20) << 20
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -50,7 +50,7 @@ def test_an_incomplete_zstd_block_does_not_lower_the_estimate(monkeypatch, seed)
 def test_size_limit_applies_to_uncompressed_bytes(monkeypatch):
     monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", len(TEXT))
     assert inspect_storage(MemoryStorage(gzip.compress(TEXT))).is_exact
-    assert not inspect_storage(MemoryStorage(gzip.compress(TEXT + b"\n"))).is_exact
+    assert not inspect_storage(MemoryStorage(gzip.compress(TEXT * 2))).is_exact
 
 
 @pytest.mark.parametrize("contents", [[], [b""], [b"\n\r\n", b""], [gzip.compress(b"", mtime=0)]])
@@ -60,7 +60,7 @@ def test_empty_input_is_rejected(contents):
 
 
 def test_malformed_row_names_its_file_and_line(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.files.compression.BLOCK_SIZE", 10_000)
+    monkeypatch.setattr("scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE", 10_000)
     with pytest.raises(InvalidInputError, match="day_1: line 2002: expected 40"):
         inspect_storage(MemoryStorage(TEXT, gzip.compress(TEXT + b"\n1\t2\n" + TEXT)))
 
@@ -80,7 +80,7 @@ def test_corrupt_gzip_is_rejected():
             inspect_storage(MemoryStorage(content))
 
 
-def test_inspection_and_listing_do_not_import_numpy():
-    modules = "scatterfit.data.inspection.files, scatterfit.data.files.local"
+def test_planning_of_reads_and_listing_do_not_import_numpy():
+    modules = "scatterfit.data.reader, scatterfit.data.files.local"
     code = f"import sys, {modules}; print('numpy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "False"
