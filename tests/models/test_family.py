@@ -33,7 +33,7 @@ def package_directory(tmp_path, monkeypatch):
 def test_installed_family_trains_on_workers_exports_and_predicts(package_directory, tmp_path):
     logs = tmp_path / "logs.csv"
     logs.write_text("click,site\n" + ("1,a\n" * 3 + "0,a\n" + "1,b\n" + "0,b\n" * 4) * 400)
-    data = {"train": logs, "holdout": logs, "label": "click", "categorical": ["site"]}
+    data = {"train": logs, "holdout_fraction": 0.01, "label": "click", "categorical": ["site"]}
     job = {"data": data, "model": {"type": "rate"}, "training": {"shard_count": 2}}
     output_directory = tmp_path / "model"
     reference = scatterfit.train_reference(job)

@@ -150,11 +150,13 @@ def test_derived_columns_serve_in_every_role(name, tmp_path):
         "crosses": [["has viewed", "tokens"]],
         "segments": ["is_late"],
     }
-    data["train"] = data["holdout"] = path = tmp_path / data["train"]
+    data["train"] = path = tmp_path / data["train"]
+    data["holdout"] = path.with_name("holdout")
     path.parent.mkdir()
     results = []
     for content, expressions in ((rows, derived), (flat_rows, {})):
-        path.write_bytes(ENCODERS[name](content))
+        path.write_bytes(ENCODERS[name](content[:30]))
+        data["holdout"].write_bytes(ENCODERS[name](content[30:]))
         job = {"data": data | {"derived": expressions}, "model": {"parameter_count": 10_000}}
         results.append(scatterfit.train_reference(job))
     assert results[0].model_digest == results[1].model_digest
