@@ -34,6 +34,10 @@ side and its other rows on the other.
 Within a task, a small cache counts each hash. A frequent one, such as the row with all fields missing, is
 divided by a running hash instead of going to one side whole.
 
+A cold start with other features gets another hash, and the incumbent has trained on most of its holdout. The gate
+therefore uses the rows that both hashes hold out. With fewer than 500 of those it uses the candidate's, which errs
+toward keeping the incumbent.
+
 Wrong guesses:
 
 - The cache was direct-mapped. Two of 50 periodic values evicted each other, and neither was ever held out.

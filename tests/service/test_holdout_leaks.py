@@ -131,8 +131,23 @@ def test_holdout_fraction_that_selects_no_row_is_refused():
 
 def test_epochs_that_would_hold_out_different_rows_are_refused(monkeypatch):
     monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
     write_tables(train=generate_table(5000, 1000))
     job = create_job("train", shuffle=True)
     job["training"] |= {"epoch_count": 3}
     with pytest.raises(InvalidJobError, match=r"needs a multiple of training\.epoch_count = 3"):
         scatterfit.train_reference(job)
+
+
+def test_gate_does_not_favour_an_incumbent_that_held_out_other_rows(tmp_path):
+    """The incumbent memorizes its unique users. Only the candidate has a useful feature."""
+    table = generate_table(30_000, 10**9)
+    write_tables(train=table.append_column("parity", pa.array(table["user"].to_numpy() % 2)))
+    registry = {"warm_start": False, "max_normalized_entropy": 1.1, "min_incumbent_auc": 0.0}
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        for columns in (["user"], ["parity"]):
+            job = create_job("train", categorical=columns) | {"registry": registry}
+            job["training"] |= {"epoch_count": 4, "linear_learning_rate": 1.0}
+            promotion = scatterfit.train(job, platform=platform).promotion
+            assert promotion.is_promoted, promotion.failures
+    assert promotion.is_compared

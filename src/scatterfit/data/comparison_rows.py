@@ -28,6 +28,8 @@ MAX_SAMPLE_SIZE = 256 << 20
 MAX_DECODED_ROW_COUNT = 12_000_000
 PART_COUNT = 24
 READER_COUNT = 4
+MIN_COMMON_ROW_COUNT = 500
+"""With fewer rows that all sets hold out, those of the first are used. That favours the others."""
 
 FeatureSet = tuple[DataConfig, RowOptions]
 Part = Callable[[RowReader], Iterator[RowBatch]]
@@ -42,7 +44,7 @@ def sample_same_rows(
     """Return the first rows of evenly spaced parts: for each set, one batch per part.
 
     The first set is that of `dataset`. Under `data.holdout_fraction`, the parts are training
-    tasks, and only the rows that those have held out take part. Raises `InvalidInputError` if a
+    tasks, and the rows that every set holds out take part. Raises `InvalidInputError` if a
     file lacks a column, or if a row is malformed for only some of the sets.
     """
     fraction = dataset.config.holdout_fraction
@@ -58,27 +60,35 @@ def sample_same_rows(
     parts = _list_tasks(training, is_whole) if fraction else _list_intervals(is_whole)
     part_row_count = 2 * max_row_count if is_whole else max_row_count // len(parts)
 
-    def read_part(part: Part) -> list[RowBatch]:
-        hasher = SplitHasher(get_features(dataset.config)) if fraction else None
-        mask = np.zeros(0, np.bool_)
+    def read_part(part: Part) -> tuple[list[RowBatch], NDArray[np.bool_]]:
+        """Return the rows that the first set holds out, and which of them all sets hold out."""
+        masks: list[NDArray[np.bool_]] = []
         results: list[RowBatch] = []
         for reader, request in zip(readers, requests, strict=True):
+            features = get_features(request.config)
+            hasher = SplitHasher(features) if fraction and features.holdout_key else None
+            mask = np.zeros(0, np.bool_)
             selected = []
-            start = 0
             for batch in _limit_rows(part(reader), part_row_count):
-                if not results:
-                    mask = np.append(mask, _select_held_out(batch, hasher, fraction or 1))
-                indices = np.flatnonzero(mask[start : start + batch.row_count])
+                start = len(mask)
+                mask = np.append(mask, _select_held_out(batch, hasher, fraction or 1))
+                indices = np.flatnonzero((masks[0] if masks else mask)[start : len(mask)])
                 selected.append(select_rows(batch, indices))
-                start += batch.row_count
+            masks.append(mask)
             results.append(collect_batches(selected, request.columns))
-            if start != len(mask) or not np.array_equal(results[-1].labels, results[0].labels):
+            is_aligned = len(mask) == len(masks[0])
+            if not (is_aligned and np.array_equal(results[-1].labels, results[0].labels)):
                 names = describe_files(dataset.files)
                 raise InvalidInputError(f"{names}: rows are malformed for only one of the models")
-        return results
+        return results, np.logical_and.reduce(masks)[masks[0]]
 
-    samples = map_ahead(read_part, parts, READER_COUNT)
-    return [list(batches) for batches in zip(*samples, strict=True)]
+    samples = list(map_ahead(read_part, parts, READER_COUNT))
+    has_common_rows = sum(is_common.sum() for _, is_common in samples) >= MIN_COMMON_ROW_COUNT
+    selections = (
+        [select_rows(batch, is_common) for batch in batches] if has_common_rows else batches
+        for batches, is_common in samples
+    )
+    return [list(batches) for batches in zip(*selections, strict=True)]
 
 
 def _list_tasks(training: ResolvedTraining, is_whole: bool) -> list[Part]:
