@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-FEATURE_VERSION = 2
+FEATURE_VERSION = 3
 """Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
 
 ColumnType = Literal[
@@ -14,6 +14,24 @@ ColumnType = Literal[
     "boolean[]", "integer[]", "float[]", "date[]", "timestamp[]", "string[]", "verbatim[]",
 ]  # fmt: skip
 """How an expression sees a column. Unlike a string, verbatim text cannot be given as a number."""
+
+ValueKind = Literal["text", "word", "integer", "instant", "zoned_instant"]
+"""What a categorical column holds. A word has no spaces, and a zoned instant may name its zone."""
+
+
+class ValueRules(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What training has decided about the values of one column."""
+
+    kept_notations: tuple[str, ...] = ()
+    """The notations, such as `fraction` or `NA`, that are hashed as spelled instead of as
+    canonical text, because that would merge values which one file has kept apart."""
+    kind: ValueKind = "text"
+    """A categorical value that cannot have this kind is refused. Text can be anything."""
+    time_unit: int = 0
+    """For a numeric column of instants, the units per second. Other units are refused."""
+
+
+_DEFAULT_RULES = ValueRules()
 
 
 class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -82,6 +100,14 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
     holdout_key: HoldoutKey | None = None
+    value_rules: dict[str, ValueRules] = {}
+    """By column name. Read it through `get_value_rules`."""
+    is_provisional: bool = False
+    """Whether inspection has yet to choose `value_rules`, so that batches need `value_samples`."""
+
+    def get_value_rules(self, name: str) -> ValueRules:
+        """Return the rules of the column `name`."""
+        return self.value_rules.get(name, _DEFAULT_RULES)
 
     @property
     def scalar_fields(self) -> tuple[Field, ...]:

@@ -101,6 +101,23 @@ class Columns(NamedTuple):
         return 4 * (1 + self.field_count + self.value_count + other_count)
 
 
+class ValueSample(NamedTuple):
+    """The values of one column in a batch, without most repetitions."""
+
+    name: str
+    is_numeric: bool
+    file_name: str
+    """Empty for the values of partition directories, which have one writer in all files."""
+    records: "NDArray[np.uint64]"
+    """For each value: its flags (see `data/features/notations.py`), the hash of its canonical
+    text, and that of its spelling."""
+
+    @property
+    def flags(self) -> "NDArray[np.int64]":
+        """The class and the notation of each value."""
+        return self.records[:, 0].view("int64")
+
+
 @dataclass(frozen=True)
 class RowBatch:
     """Consecutive parsed rows."""
@@ -129,6 +146,8 @@ class RowBatch:
     """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
     segment_names: dict[int, str | None] | None = None
     """The text of the frequent `segment_hashes`, if `Columns.has_segment_names`."""
+    value_samples: tuple[ValueSample, ...] = ()
+    """One or more for each hashed column, if `FeatureSpec.is_provisional`."""
 
     @property
     def row_count(self) -> int:

@@ -77,6 +77,7 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
     if batch.list_hashes is not None:
         selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
     selected["segment_names"] = batch.segment_names
+    selected["value_samples"] = batch.value_samples
     return RowBatch(**selected, skipped_row_count=skipped_row_count)
 
 
@@ -123,6 +124,7 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
         arrays["segment_names"] = dict(ChainMap(*names))
     return RowBatch(
         **arrays,
+        value_samples=tuple(sample for batch in batches for sample in batch.value_samples),
         skipped_row_count=sum(batch.skipped_row_count for batch in batches),
         excluded_row_count=sum(batch.excluded_row_count for batch in batches),
     )

@@ -1,7 +1,5 @@
 """The errors about malformed rows, which are the same in every format."""
 
-import re
-
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import Columns
 from scatterfit.data.schema import MAX_ROW_SIZE
@@ -24,23 +22,10 @@ class OverlongRowError(MalformedRowError):
         super().__init__(offset, f"the row is longer than the limit of {limit} bytes")
 
 
-def describe_invalid_number(value: object, location: str) -> str:
-    """Return the cause of an error about a numeric value, in any format."""
-    cause = f"invalid number {value!r:.42} in {location}"
-    if re.fullmatch(r" *[-+]?[0-9.]*[0-9],[0-9][0-9,.]* *", str(value)):
-        return f"{cause}; write numbers without a decimal comma or thousands separator"
-    return cause
-
-
 def describe_invalid_label(value: object, columns: Columns) -> str:
     """Return the cause of an error about a label, in any format."""
     expected = "a finite number" if columns.options.has_real_labels else "0, 1, -1, true or false"
     return f"invalid label {value!r}, expected {expected}"
-
-
-def describe_invalid_text(value: bytes, location: str) -> str:
-    """Return the cause of an error about a categorical value that is not UTF-8."""
-    return f"invalid UTF-8 {value!r:.60} in {location}; convert the file to UTF-8"
 
 
 def create_row_error(position: str, cause: object, config: DataConfig) -> InvalidInputError:

@@ -19,10 +19,11 @@ def compile_other_kernels() -> None:
     from msgspec.structs import replace
 
     from scatterfit.config.data import DataConfig
-    from scatterfit.config.features import HoldoutKey
+    from scatterfit.config.features import FeatureSpec, HoldoutKey
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.arrow.tables import TableConverter
-    from scatterfit.data.features import lists
+    from scatterfit.data.features import column_kernels, lists
+    from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.holdout_split import SplitHasher
     from scatterfit.data.text.boundaries import find_row_start
     from scatterfit.data.text.delimited import DelimitedDecoder
@@ -34,11 +35,18 @@ def compile_other_kernels() -> None:
     rows, _ = parser.parse_text(b"", 0, is_final=True)
     SplitHasher(replace(_COLUMNS.features, holdout_key=HoldoutKey((), False))).hash_rows(rows)
     JsonDecoder("", ["a.b"], {}).decode_text(b'{"a": {"b": 1}}', 1, is_final=True)
+    features = FeatureSpec(fields=_COLUMNS.features.fields, is_provisional=True)
+    sampling_parser = TextParser(
+        create_criteo_schema(2), _COLUMNS._replace(declared_features=features)
+    )
+    sampling_parser.parse_text(b"", 0, is_final=True)
     batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)
     list(converter.convert_batches([batch], 0, 0))
     hash_categories(0, batch["label"])
+    describe_invalid_text(b"[1, 2]", "")
+    column_kernels.check_time_units(np.zeros(1), 1)
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
     lists.cross_hashes(0, [members[0].hashes])
-    lists.interleave_lists([lists.cross_lists(0, members)])
+    lists.interleave_lists([lists.cross_lists(0, members, 1)])

@@ -35,8 +35,8 @@ from scatterfit.models.family import Predictor, get_row_options, load_family
 if TYPE_CHECKING:
     from scatterfit.models.pytorch.network import Network
 
-FORMAT_VERSION = 2
-"""Version 2 has `data.features`. A model without it is written as version 1, whose rules it has."""
+FORMAT_VERSION = 3
+"""A model is written with its feature version, so that a reader without those rules refuses it."""
 TENSOR_FILE_NAME = "model.safetensors"
 DESCRIPTION_FILE_NAME = "model.json"
 METADATA_KEY = "scatterfit"
@@ -143,7 +143,7 @@ def export_model(
     data = msgspec.structs.replace(
         data_config, train=(), holdout=(), holdout_fraction=None, table_schemas={}
     )
-    version = 1 if data.features is None else FORMAT_VERSION
+    version = get_features(data).version
     description = ModelDescription(
         version, replica.compute_digest(), model, training, summary, data, metadata
     )

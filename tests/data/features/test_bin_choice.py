@@ -78,11 +78,12 @@ def test_chain_keeps_bins_unless_they_never_distinguished_values():
     ratings = NARROW_SAMPLES["rating"]
     latitudes = NARROW_SAMPLES["latitude"]
     for base in (choose_features(latitudes), choose_features(np.floor(1 / FRACTIONS**2))):
-        assert choose_features(ratings, base) == base
-    assert choose_features(ratings, choose_features([np.nan])) == choose_features(ratings)
+        assert choose_features(ratings, base).fields == base.fields
+    expected = choose_features(ratings).fields
+    assert choose_features(ratings, choose_features([np.nan])).fields == expected
     released = get_features(CONFIG)
     assert choose_features(ratings, released).fields == released.fields
-    assert choose_features(latitudes, released) == choose_features(latitudes)
+    assert choose_features(latitudes, released).fields == choose_features(latitudes).fields
 
 
 def encode_rows(values, write_table):

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from scatterfit.data.arrow.columns import convert_numbers, hash_categories
+from scatterfit.data.features.notations import NOTATIONS
 from tests.data.helpers import hash_category, hash_token
 from tests.models.test_serving import read_python_block
 
@@ -16,7 +17,20 @@ exec(read_python_block("reference/feature-hashing.md", "Specification"), SPECIFI
 UUID = uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
 INSTANT = datetime.datetime(2024, 2, 29, 23, 30, 10, 250_000)
 SPELLINGS = {
-    "": ["  ", "\\N", "NULL", "null", "NA", "NaN", "None", "<NA>", "NaT", "#N/A N/A", "-nan"],
+    "": [
+        "  ",
+        "\\N",
+        "\\\\N",
+        "NULL",
+        "null",
+        "NA",
+        "NaN",
+        "None",
+        "<NA>",
+        "NaT",
+        "#N/A N/A",
+        "-nan",
+    ],
     "1": ["t", "true", "TRUE", "True", "01", "+1", "1.", "1.000", "0.1e1"],
     "0": ["f", "FALSE", "-0", "00", "-0.0", "0E-10"],
     "-7": ["-07", " -7 ", "-7.00"],
@@ -41,8 +55,8 @@ CANONICAL_TEXTS = [
 ]
 
 
-def hash_array(array):
-    hashes, is_valid = hash_categories(3, array)
+def hash_array(array, mask=0):
+    hashes, is_valid = hash_categories(3, array, mask=mask)
     assert is_valid is None
     return hashes.tolist()
 
@@ -67,12 +81,16 @@ def test_canonical_text_is_hashed_unchanged():
     assert hash_array(pa.array(CANONICAL_TEXTS)) == expected
 
 
-def test_kernels_follow_the_specification_on_mutated_text():
-    rng = random.Random(0)
+@pytest.mark.parametrize("kept_share", [0, 0.3, 0.6, 1])
+def test_kernels_follow_the_specification_on_mutated_text(kept_share):
+    rng = random.Random(kept_share)
+    kept = [name for name in NOTATIONS if rng.random() < kept_share]
     seeds = [*CANONICAL_TEXTS, *(text for texts in SPELLINGS.values() for text in texts)]
-    texts = [mutate_text(rng, rng.choice(seeds)) for _ in range(30_000)]
-    for text, actual in zip(texts, hash_array(pa.array(texts)), strict=True):
-        assert actual == hash_token(3, SPECIFICATION["canonicalize_text"](text).encode()), text
+    texts = [mutate_text(rng, rng.choice(seeds)) for _ in range(15_000)]
+    hashes = hash_array(pa.array(texts), sum(map(NOTATIONS.get, kept)))
+    for text, actual in zip(texts, hashes, strict=True):
+        token = SPECIFICATION["canonicalize_text"](text, kept)
+        assert actual == hash_token(3, token.encode()), text
 
 
 def test_dates_of_all_years_agree_as_text_and_as_typed_values():

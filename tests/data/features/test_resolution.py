@@ -52,7 +52,7 @@ def test_lists_and_their_crosses_come_last_and_stay_lists():
         ("tokens*ad", 2),
     ]
     assert [field.name for field in base.features.list_fields] == ["tokens", "tokens*ad"]
-    assert resolve_config(base, **keys) == base
+    assert resolve_config(base, **keys).features.fields == base.features.fields
 
 
 def test_job_cannot_set_the_feature_spec():

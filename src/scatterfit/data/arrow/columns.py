@@ -1,12 +1,14 @@
 """Converts an Arrow array of any common type to numbers or to categorical hashes."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FEATURE_VERSION
-from scatterfit.data.features import column_kernels
+from scatterfit.data.features import column_kernels, notations
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.profiles import hash_text
 
@@ -38,7 +40,7 @@ def convert_numbers(
         numbers, is_valid = convert_numbers(entries, version)
         return np.append(numbers, np.nan)[indices], _expand_validity(is_valid, indices)
     if kind in STRING_TYPES or pa.types.is_decimal(kind):
-        return column_kernels.parse_strings(*_get_strings(array), version > 1)
+        return column_kernels.parse_strings(*get_strings(array), version > 1)
     if version > 1 and _is_time_type(kind):
         return _convert_seconds(array), None
     is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind)
@@ -49,24 +51,30 @@ def convert_numbers(
 
 
 def hash_categories(
-    hash_key: int, array: pa.Array, version: int = FEATURE_VERSION
+    hash_key: int, array: pa.Array, version: int = FEATURE_VERSION, mask: int = 0
 ) -> tuple[NDArray[np.uint32], Validity]:
-    """Return the hashes that the values have as text, and whether each is valid UTF-8."""
+    """Return the hashes that the values have as text, and whether each is valid under `mask`."""
     array = _get_storage(array)
     kind = array.type
     if pa.types.is_nested(kind):
         raise ColumnTypeError(f"has the nested type {kind}, expected one value per row")
     if pa.types.is_dictionary(kind):
         entries, indices = _split_dictionary(array)
-        hashes, is_valid = hash_categories(hash_key, entries, version)
+        hashes, is_valid = hash_categories(hash_key, entries, version, mask)
         hashes = np.append(hashes, np.uint32(hash_text(hash_key, b""))).take(indices)
         return hashes, _expand_validity(is_valid, indices)
+    if kind in STRING_TYPES:
+        return _hash_text(hash_key, array, version, mask)
+    _check_spelling(array, mask)
+    if mask & notations.LONG_INTEGER and (pa.types.is_integer(kind) or pa.types.is_floating(kind)):
+        return _hash_text(hash_key, array, version, mask & notations.CLASS_MASK)
     if pa.types.is_floating(kind):
-        return _hash_floats(hash_key, array, version), None
-    if version > 1 and pa.types.is_boolean(kind):
+        return _hash_floats(hash_key, array, version, mask & notations.LONG_FRACTION), None
+    if version > 1 and pa.types.is_boolean(kind) and not mask & notations.BOOLEAN_WORD:
         array = array.cast(pa.int8())
     if not pa.types.is_integer(array.type):
-        return _hash_text(hash_key, array, version)
+        is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
+        return _hash_text(hash_key, array, version, 0 if is_typed else mask)
     integers = (array.fill_null(0) if array.null_count else array).to_numpy()
     hashes = _hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
     if array.null_count:
@@ -74,9 +82,54 @@ def hash_categories(
     return hashes, None
 
 
+def get_plain_values(array: pa.Array) -> pa.Array:
+    """Return the values that occur in `array`, without a dictionary, view or extension type."""
+    array = _get_storage(array)
+    if not pa.types.is_dictionary(array.type):
+        return _get_plain_array(array)
+    return get_plain_values(array.dictionary).take(array.indices.unique())
+
+
 def get_value_bytes(array: pa.Array, index: int) -> bytes:
-    """Return one value of a string array, which need not be valid UTF-8."""
-    return bytes(_get_storage(array)[index : index + 1].cast(pa.large_binary())[0].as_py())
+    """Return the text of one value, which need not be valid UTF-8."""
+    offsets, data = get_strings(get_plain_values(array[index : index + 1]))
+    return data[: offsets[1]].tobytes()
+
+
+def replace_named_zones(array: pa.Array) -> pa.Array:
+    """Return `array` with an offset for each zone name, as in `2024-01-02 13:00 Europe/Berlin`."""
+    if pa.types.is_dictionary(array.type):
+        return pa.DictionaryArray.from_arrays(array.indices, replace_named_zones(array.dictionary))
+    if array.type not in STRING_TYPES:
+        return array
+    array = array.cast(pa.large_binary())
+    parts = pc.extract_regex(array, r"^ *(?P<time>\d[ -~]*:\d[\d.]*) (?P<zone>\w+/[\w/+-]+) *$")
+    times, zones = (part.cast(pa.string()) for part in parts.flatten())
+    seconds = np.floor(np.nan_to_num(convert_numbers(times)[0])).astype("datetime64[s]")
+    for zone in zones.drop_null().unique().to_pylist():
+        is_in_zone = pc.equal(zones, zone).fill_null(False)
+        with suppress(pa.ArrowInvalid):  # Text with an unknown zone is a value of its own.
+            local_times = pa.array(seconds).filter(is_in_zone)
+            instants = pc.assume_timezone(
+                local_times, zone, ambiguous="latest", nonexistent="latest"
+            )
+            offsets = pc.strftime(instants, "%z")
+            texts = pc.binary_join_element_wise(times.filter(is_in_zone), offsets, "")
+            array = pc.replace_with_mask(array, is_in_zone, texts.cast(pa.large_binary()))
+    return array.view(pa.large_string())
+
+
+def _check_spelling(array: pa.Array, mask: int) -> None:
+    """Refuse a type in which the values that training has kept apart are equal."""
+    kind = array.type
+    lost_notations = notations.TIME * _is_time_type(kind)
+    if pa.types.is_floating(kind) or pa.types.is_decimal(kind):
+        lost_notations = notations.FRACTION | notations.WHOLE_NUMBER
+    if mask & lost_notations and not pc.all(array.is_null(nan_is_null=True), min_count=0).as_py():
+        raise ColumnTypeError(
+            f"has type {kind}, but the training input distinguishes spellings of one value, such "
+            "as 1.10 and 1.1; read it as strings"
+        )
 
 
 def _get_storage(array: pa.Array) -> pa.Array:
@@ -104,10 +157,12 @@ def _convert_seconds(array: pa.Array) -> NDArray[np.float64]:
     return np.where(is_missing, np.nan, seconds + fractions / units_per_second)
 
 
-def _hash_text(hash_key: int, array: pa.Array, version: int) -> tuple[NDArray[np.uint32], Validity]:
+def _hash_text(
+    hash_key: int, array: pa.Array, version: int, mask: int
+) -> tuple[NDArray[np.uint32], Validity]:
     kind = array.type
     if version == 1:
-        return column_kernels.hash_strings(hash_key, *_get_strings(array)), None
+        return column_kernels.hash_strings(hash_key, *get_strings(array)), None
     if pa.types.is_timestamp(kind):
         array = array.view(pa.timestamp(kind.unit)).cast(pa.string())  # The stored value is UTC.
     elif pa.types.is_duration(kind):
@@ -116,12 +171,12 @@ def _hash_text(hash_key: int, array: pa.Array, version: int) -> tuple[NDArray[np
     is_binary = kind in _BINARY_TYPES or (
         pa.types.is_fixed_size_binary(kind) and not pa.types.is_decimal(kind)
     )
-    hashes = column_kernels.hash_canonical_strings(hash_key, *_get_strings(array), is_binary)
-    is_valid = None if hashes.max(initial=0) < INVALID_TEXT else hashes != INVALID_TEXT
+    hashes = column_kernels.hash_canonical_strings(hash_key, mask, *get_strings(array), is_binary)
+    is_valid = None if hashes.max(initial=0) < INVALID_TEXT else hashes < INVALID_TEXT
     return hashes.astype(np.uint32), is_valid
 
 
-def _hash_floats(hash_key: int, array: pa.Array, version: int) -> NDArray[np.uint32]:
+def _hash_floats(hash_key: int, array: pa.Array, version: int, mask: int) -> NDArray[np.uint32]:
     """Hash whole numbers as integers: pandas stores an integer column with nulls as floats."""
     values = array.to_numpy(zero_copy_only=False)
     # From version 2 the limit itself is refused, because the next integer is rounded to it.
@@ -135,7 +190,7 @@ def _hash_floats(hash_key: int, array: pa.Array, version: int) -> NDArray[np.uin
     hashes = _hash_integers(hash_key, integers, is_signed=True)
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
-        hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version)[0]
+        hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version, mask)[0]
     hashes[is_missing] = hash_text(hash_key, b"")
     return hashes
 
@@ -171,7 +226,7 @@ def _get_plain_array(array: pa.Array) -> pa.Array:
     return array.cast(pa.large_binary()) if is_view else array
 
 
-def _get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
     """Return the offsets and the padded bytes of the values as text. Null is empty."""
     kind = array.type
     if kind not in STRING_TYPES and not pa.types.is_fixed_size_binary(kind):
@@ -185,6 +240,6 @@ def _get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]
     if array.null_count and pc.sum(pc.binary_length(array), min_count=0).as_py() != (
         offsets[-1] - offsets[0]
     ):  # Arrow allows arbitrary bytes in the slot of a null.
-        return _get_strings(array.fill_null(b""))
+        return get_strings(array.fill_null(b""))
     data = np.frombuffer(data_buffer or b"", np.uint8)[offsets[0] : offsets[-1]]
     return offsets - offsets[0], np.concatenate((data, _PADDING))

@@ -2,8 +2,12 @@
 
 import sys
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from datetime import date, time, timedelta
+from itertools import accumulate
+from types import NoneType
 from typing import Any
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +18,8 @@ from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.files.local import translate_os_errors
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError
+
+_LIST_TYPES = (list, tuple, set, np.ndarray)
 
 
 @contextmanager
@@ -71,9 +77,57 @@ def _convert_column(values: Any) -> pa.Array:
         return pa.table(fields).to_struct_array()
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
-    try:
-        return pa.array(values, from_pandas=True)
-    except (OverflowError, pa.ArrowInvalid, pa.ArrowTypeError):
-        # Identifiers can exceed int64, and pandas can leave them as a mix of integers and strings.
-        texts = [str(value) if isinstance(value, int | np.integer) else value for value in values]
-        return pa.array(texts, from_pandas=True)
+    is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
+        getattr(values, "dtype", object) != np.dtype(object)
+    )
+    return pa.array(values, from_pandas=True) if is_typed else _convert_objects(list(values))
+
+
+def _convert_objects(values: list[Any]) -> pa.Array:
+    """Convert each value as if it were alone. Values of several types become their text.
+
+    Arrow would infer one type from the first values, and so round an integer among floats, cut
+    a datetime among dates, and split a string among lists into its characters.
+    """
+    kinds = set(map(type, values)) - {NoneType}
+    if len(kinds) > 1:
+        values = [None if _is_missing(value) else value for value in values]
+        kinds = set(map(type, values)) - {NoneType}
+    if kinds == {np.ndarray}:
+        dtypes = {value.dtype for value in values if value is not None}
+        if len(dtypes) == 1 and np.dtype(object) not in dtypes:
+            return pa.array(values, from_pandas=True)
+    if any(issubclass(kind, _LIST_TYPES) for kind in kinds):
+        lists = [v if isinstance(v, _LIST_TYPES) else [v] * (v is not None) for v in values]
+        elements = _convert_objects([element for value in lists for element in value])
+        offsets = [0, *accumulate(map(len, lists))]
+        return pa.LargeListArray.from_arrays(offsets, elements, mask=_find_nulls(values))
+    if kinds and all(issubclass(kind, Mapping) for kind in kinds):
+        keys = list(dict.fromkeys(key for value in values for key in value or ())) or [""]
+        fields = [_convert_objects([(value or {}).get(key) for value in values]) for key in keys]
+        return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
+    if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):
+        return pa.array(values, pa.float64())
+    if len(kinds) <= 1:
+        with suppress(OverflowError):  # An identifier can exceed int64.
+            return pa.array(values, from_pandas=True)
+    return pa.array(list(map(_format_value, values)), pa.large_string())
+
+
+def _is_missing(value: Any) -> bool:
+    is_nan = isinstance(value, float | np.floating) and value != value
+    return bool(is_nan or type(value).__name__ in ("NAType", "NaTType"))
+
+
+def _find_nulls(values: list[Any]) -> pa.Array:
+    return pa.array([value is None for value in values], pa.bool_())
+
+
+def _format_value(value: Any) -> str | bytes | None:
+    if value is None or isinstance(value, str | bytes):
+        return value
+    if isinstance(value, timedelta):
+        return str(value.total_seconds())
+    if type(value) is int or isinstance(value, date | time | UUID):
+        return str(value)
+    return str(pa.scalar(value).cast(pa.string()))

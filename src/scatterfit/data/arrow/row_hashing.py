@@ -17,13 +17,16 @@ from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
     convert_numbers,
+    get_plain_values,
     get_value_bytes,
     hash_categories,
+    replace_named_zones,
 )
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import ListColumnError
+from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.lists import (
     SHARED_HASH_KEY,
     HashLists,
@@ -33,12 +36,9 @@ from scatterfit.data.features.lists import (
     sort_members,
     wrap_in_lists,
 )
+from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.features.weights import convert_weights
-from scatterfit.data.malformed_rows import (
-    describe_invalid_label,
-    describe_invalid_number,
-    describe_invalid_text,
-)
+from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
 
@@ -131,6 +131,9 @@ class RowHasher:
                 hashes[index] = cross_hashes(field.hash_key, members)
             else:
                 numbers = self._convert_numbers(field.name)
+                if unit := context.features.get_value_rules(field.name).time_unit:
+                    is_valid = column_kernels.check_time_units(numbers, unit)
+                    self._check_values(field.name, is_valid, describe_invalid_number)
                 hashes[index] = hash_numeric_field(field, numbers)
                 self._bin_hashes[field.name] = hashes[index]
                 if context.columns.value_count:
@@ -193,9 +196,12 @@ class RowHasher:
         return self._bin_hashes[name] if name in self._bin_hashes else self._hash_shared(name)
 
     def _hash_list_field(self, field: Field) -> HashLists:
+        """`MAX_LIST_LENGTH` bounds a worker's memory. A row to predict is never too long."""
+        has_label = self._context.has_label
         if field.kind == "cross":
             members = list(map(self._hash_list_member, sort_members(field)))
-            lists = cross_lists(field.hash_key, members)
+            max_length = MAX_LIST_LENGTH if has_label else MAX_BATCH_LIST_VALUE_COUNT
+            lists = cross_lists(field.hash_key, members, max_length)
             lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
         else:
             self._convert_column(field.name, _check_not_serialized, self._arrays[field.name])
@@ -203,7 +209,7 @@ class RowHasher:
             lengths = lists.lengths
         self.checks.append(
             RowCheck(
-                lengths <= MAX_LIST_LENGTH,
+                (lengths <= MAX_LIST_LENGTH) | (not has_label),
                 lambda row: (
                     f"the {'cross' if field.members else 'list'} {field.name!r} has "
                     f"{lengths[row]:.0f} values, more than the limit of {MAX_LIST_LENGTH} per row"
@@ -240,7 +246,12 @@ class RowHasher:
         With `offsets`, `array` has the elements of the column's lists.
         """
         array = self._arrays[name] if array is None else array
-        convert = partial(hash_categories, hash_key, version=self._context.features.version)
+        features = self._context.features
+        refuses_lists = offsets is None and not self._context.has_label
+        mask = get_value_mask(features, name, refuses_lists)
+        if features.get_value_rules(name).kind == "zoned_instant":
+            array = replace_named_zones(array)
+        convert = partial(hash_categories, hash_key, version=features.version, mask=mask)
         hashes, is_valid = self._convert_column(name, convert, array)
         if is_valid is not None:
             self._check_text(name, array, np.flatnonzero(~is_valid), offsets)
@@ -299,8 +310,7 @@ def _describe_invalid_weight(value: object, column: str) -> str:
 
 def _check_not_serialized(array: pa.Array) -> None:
     """Text such as `["a", "b"]` would be hashed as one value that training has never seen."""
-    if pa.types.is_dictionary(array.type):
-        array = array.dictionary
+    array = get_plain_values(array)
     if array.type not in STRING_TYPES:
         return
     is_serialized = pc.match_substring_regex(array.cast(pa.large_binary()), r"^\s*[\[{]")

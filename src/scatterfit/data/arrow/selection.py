@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
@@ -51,8 +52,8 @@ class ColumnSelector:
                 continue
             array = batch.column(self._names[source.column_index])
             if source.field_name is not None:
-                path = self._resolve_path(name, array.type, source.field_name)
-                array = pa.nulls(len(array)) if path is None else _extract_field(array, path)
+                path, is_complete = self._resolve_path(name, array.type, source.field_name)
+                array = self._extract_field(array, path, is_complete)
             arrays[name] = array
         return arrays
 
@@ -61,10 +62,11 @@ class ColumnSelector:
 
         The path is None for an optional field that its column lacks.
         """
-        return [
-            (index, self._resolve_path(name, schema.field(index).type, field_name))
-            for name, (index, field_name) in self._paths.items()
-        ]
+        paths = []
+        for name, (index, field_name) in self._paths.items():
+            path, is_complete = self._resolve_path(name, schema.field(index).type, field_name)
+            paths.append((index, path if is_complete else None))
+        return paths
 
     def describe_column(self, name: str) -> str:
         """Return what an error message calls the column `name`."""
@@ -73,17 +75,18 @@ class ColumnSelector:
 
     def _resolve_path(
         self, name: str, kind: pa.DataType, field_name: str | None
-    ) -> FieldPath | None:
+    ) -> tuple[FieldPath, bool]:
+        """Return the part of the path that `kind` has, and whether that is all of it."""
         path: FieldPath = ()
         while field_name is not None:
             while is_list_type(kind):
                 kind = kind.value_type
             if pa.types.is_null(kind):  # An inferred type, if all rows are null or empty.
-                return None
+                return path, False
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
             found = ColumnFinder(names, self._file_name).find_path(field_name)
             if found is None and is_optional(name, self._config):
-                return None
+                return path, False
             if found is None:
                 parent_name = name.removesuffix(f".{field_name}")
                 content = f"the fields {format_names(names)}" if names else f"type {kind}"
@@ -93,7 +96,21 @@ class ColumnSelector:
             path += (names[found.column_index],)
             kind = kind.field(found.column_index).type
             field_name = found.field_name
-        return path
+        return path, True
+
+    def _extract_field(self, array: pa.Array, path: FieldPath, is_complete: bool) -> pa.Array:
+        """A field is null where a parent is null. The field of a list of structs is a list."""
+        if is_list_type(array.type) and (path or not is_complete):
+            offsets, elements = flatten_lists(array)
+            values = self._extract_field(elements, path, is_complete)
+            # Before feature version 3, the field of a null list was an empty list.
+            has_nulls = array.null_count and get_features(self._config).version >= 3
+            mask = array.is_null() if has_nulls else None
+            return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+        if not path:
+            return array if is_complete else pa.nulls(len(array))
+        field = pc.struct_field(array, [array.type.get_field_index(path[0])])
+        return self._extract_field(field, path[1:], is_complete)
 
 
 def take_rows(arrays: Mapping[str, pa.Array], indices: NDArray[np.int64]) -> dict[str, pa.Array]:
@@ -121,14 +138,3 @@ def _filter_array(array: pa.Array, mask: NDArray[np.bool_], selection: pa.Array)
     elif pa.types.is_binary_view(array.type):
         array = array.cast(pa.large_binary())
     return array.filter(selection)
-
-
-def _extract_field(array: pa.Array, path: FieldPath) -> pa.Array:
-    """A field is null where a parent is null. The field of a list of structs is a list."""
-    if not path:
-        return array
-    if is_list_type(array.type):
-        offsets, elements = flatten_lists(array)
-        return pa.LargeListArray.from_arrays(offsets, _extract_field(elements, path))
-    field = pc.struct_field(array, [array.type.get_field_index(path[0])])
-    return _extract_field(field, path[1:])

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
@@ -20,6 +20,7 @@ from scatterfit.data.arrow.row_hashing import (
 )
 from scatterfit.data.arrow.segment_names import name_segment_values
 from scatterfit.data.arrow.selection import ColumnSelector
+from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
@@ -35,10 +36,17 @@ class TableConverter:
     """Converts the record batches of one table or file, whose columns are `names`."""
 
     def __init__(
-        self, names: Sequence[str], name: str, config: DataConfig, columns: Columns, has_label: bool
+        self,
+        names: Sequence[str],
+        name: str,
+        config: DataConfig,
+        columns: Columns,
+        has_label: bool,
+        file_format: Format = "parquet",
     ) -> None:
         self._name = name
         self._config = config
+        self._format = file_format
         self.selector = ColumnSelector(names, name, config, list_source_names(config, has_label))
         features = columns.declared_features or get_features(config)
         self._context = HashingContext(
@@ -111,6 +119,9 @@ class TableConverter:
             segment_arrays = [arrays[name] for name in self._config.segments]
             names = name_segment_values(segment_arrays, batch.segment_hashes)
             batch = replace(batch, segment_names=names)
+        if self._context.features.is_provisional:
+            samples = sample_values(arrays, self.selector.sources, self._context, self._format)
+            batch = replace(batch, value_samples=tuple(samples))
         is_valid = np.logical_and.reduce([check.is_valid for check in hasher.checks])
         if is_valid.all():
             return select_rows(batch, slice(None))

@@ -1,13 +1,17 @@
-"""Kernels for feature version 2, which hashes the canonical text of a value in every format.
+"""Kernels that hash the canonical text of a value, in every format and from feature version 2.
 
-docs/reference/feature-hashing.md has the rules. Tokens are as in `value_kernels.py`.
+docs/reference/feature-hashing.md has the rules. Tokens are as in `value_kernels.py`, and flags and
+masks as in `notations.py`.
 """
 
 import numpy as np
 from numpy import uint64
 
-from scatterfit.data.features.number_kernels import MAX_NUMBER_SIZE, write_number
+from scatterfit.data.features import notations
+from scatterfit.data.features.notations import MISSING_NOTATIONS
+from scatterfit.data.features.number_kernels import MAX_NUMBER_SIZE, classify_number, write_number
 from scatterfit.data.features.time_kernels import (
+    INSTANT,
     NANOSECONDS_PER_SECOND,
     NOT_A_TIME,
     parse_time,
@@ -32,21 +36,19 @@ from scatterfit.kernels.intrinsics import (
 
 INVALID_TEXT = uint64(2**32)
 """Takes the place of the hash of a token that is not UTF-8."""
+REFUSED_VALUE = uint64(2**32 + 1)
+"""Takes the place of the hash of a token whose class is in the column's mask."""
 
-# Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
-NULL_MARKERS = (
-    rb"\N,NULL,null,None,NA,N/A,n/a,<NA>,NaT,NaN,nan,-NaN,-nan,"
-    rb"#NA,#N/A,#N/A N/A,1.#IND,-1.#IND,1.#QNAN,-1.#QNAN"
-).split(b",")
-_NULL_WORDS = tuple(np.frombuffer(b"".join(m.ljust(8, b"\0") for m in NULL_MARKERS), uint64))
+_NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATIONS), uint64)
 _KEYWORD_INITIALS = uint64(sum(0x80 << (byte & 31) for byte in b"tfn\\"))
 _MAX_KEYWORD_SIZE = len("false")
 
 _SPACE, _MINUS, _ZERO, _NINE, _LETTER_A, _LETTER_F, _LETTER_T = b" -09aft"
+_QUOTE, _APOSTROPHE, _COMMA, _SLASH, _COLON, _OPENING_BRACE = b"\"',/:{"
 _MINUS_ONE = uint64(int.from_bytes(b"-1", "little"))
 _HIGH_BITS = uint64(0x8080808080808080)
 _ZEROS = uint64(0x3030303030303030)
-_OUTPUT_SIZE = 4 * MAX_NUMBER_SIZE
+OUTPUT_SIZE = 4 * MAX_NUMBER_SIZE
 _UUID_SIZE = 36
 _UUID_BYTE_COUNT = 16
 _UUID_HYPHEN_OFFSETS = (8, 13, 18, 23)
@@ -79,7 +81,8 @@ def hash_short_value(hash_key: int, word: uint64, size: int) -> tuple[uint64, bo
 def _is_evidently_canonical(start: int, end: int) -> bool:
     """Recognize most names and identifiers of more than 8 bytes, a word at a time."""
     size = end - start
-    if load_byte(start) == _SPACE or load_byte(end - 1) == _SPACE:
+    initial = load_byte(start)
+    if initial == _SPACE or initial | 0x20 == _OPENING_BRACE or load_byte(end - 1) == _SPACE:
         return False
     bits = non_digits = capitals = uint64(0)
     for address in range(start, end, 8):
@@ -90,7 +93,7 @@ def _is_evidently_canonical(start: int, end: int) -> bool:
     if bits & _HIGH_BITS or (size == _UUID_SIZE and capitals & _HIGH_BITS):
         return False
     if non_digits == 0:
-        return bool(load_byte(start) != _ZERO)
+        return bool(initial != _ZERO)
     # No number or time starts with a letter or has two among its first 8 bytes.
     word = load_word(start)
     letters = (word << uint64(1)) & _HIGH_BITS
@@ -120,16 +123,21 @@ def _is_utf8(start: int, end: int) -> bool:
 
 
 @kernel
-def _parse_keyword(start: int, end: int) -> tuple[float, bool]:
-    """Return (value, is valid) for a boolean or a missing value, which is NaN."""
+def _parse_keyword(start: int, end: int) -> tuple[float, int]:
+    """Return the value and the flags of a boolean or a missing value. Other tokens have no flag."""
     size = end - start
     word = truncate_word(load_word(start), size)
-    if size == 0 or (size <= 8 and load_byte(end - 1) != 0 and word in _NULL_WORDS):
-        return np.nan, True
+    if size == 0:
+        return np.nan, notations.MISSING
     if size == 1:
         byte = load_byte(start)
-        return (1.0 if byte == _LETTER_T else 0.0), byte in (_LETTER_T, _LETTER_F)
-    return parse_boolean(start, end)
+        is_boolean = byte in (_LETTER_T, _LETTER_F)
+        return (1.0 if byte == _LETTER_T else 0.0), notations.BOOLEAN_LETTER * is_boolean
+    for index in range(len(_NULL_WORDS) if size <= 8 and load_byte(end - 1) != 0 else 0):
+        if word == _NULL_WORDS[index]:
+            return np.nan, notations.MISSING | notations.ESCAPED_HIVE_NULL << index
+    value, is_boolean = parse_boolean(start, end)
+    return value, notations.BOOLEAN_WORD * is_boolean
 
 
 @inline_kernel
@@ -147,45 +155,82 @@ def _write_uuid(start: int, end: int, output: int) -> int:
 
 
 @kernel
-def _hash_canonical_text(hash_key: int, start: int, end: int) -> uint64:
+def _classify_text(start: int, end: int) -> int:
+    """Return the class of a token that has no canonical text other than itself."""
+    last_space = last_slash = last_comma = last_colon = 0
+    for address in range(start, end):
+        byte = load_byte(address)
+        last_space = address if byte == _SPACE else last_space
+        last_slash = address if byte == _SLASH else last_slash
+        last_comma = address if byte == _COMMA else last_comma
+        last_colon = address if byte == _COLON else last_colon
+    initial = load_byte(start)
+    is_enclosed = initial | 0x20 == _OPENING_BRACE and load_byte(end - 1) == initial + 2
+    if is_enclosed and not (initial == _OPENING_BRACE and last_colon):  # That is an object.
+        second = load_byte(start + 1)
+        is_numpy_array = last_space != 0 and second <= _NINE
+        if last_comma or second in (_QUOTE, _APOSTROPHE) or is_numpy_array:
+            return notations.LIST
+    if last_slash > last_space > last_colon > 0 and parse_time(start, last_space)[0] == INSTANT:
+        return notations.INSTANT | notations.NAMED_ZONE
+    return notations.PHRASE * (last_space != 0)
+
+
+@kernel
+def write_canonical_text(start: int, end: int, output: int) -> tuple[int, int, int]:
+    """Return the canonical token and the flags of a trimmed token.
+
+    `output` is the address of `OUTPUT_SIZE` bytes, to which a changed token is written.
+    """
+    value, flags = _parse_keyword(start, end)
+    if flags:
+        store_byte(output, _ZERO + int(value == 1))
+        return output, output + int(value == value), flags
+    output_end = _write_uuid(start, end, output)
+    if output_end:
+        return output, output_end, notations.UUID
+    if load_byte(start) <= _NINE:
+        output_end = write_number(start, end, output)
+        if output_end:
+            return output, output_end, classify_number(start, end, output, output_end)
+        kind, seconds, nanoseconds = parse_time(start, end)
+        if kind != NOT_A_TIME:
+            flags = notations.TIME | notations.INSTANT * (kind == INSTANT)
+            return output, write_time(kind, seconds, nanoseconds, output), flags
+    return start, end, _classify_text(start, end)
+
+
+@kernel
+def _hash_canonical_text(hash_key: int, mask: int, start: int, end: int) -> uint64:
     start, end = trim_spaces(start, end)
-    value, is_keyword = _parse_keyword(start, end)
-    if is_keyword:
-        size = int(value == value)
-        word = uint64(size * _ZERO + int(value == 1))
-        return hash_first_word(hash_key, size, word) >> uint64(32)
     if not _is_utf8(start, end):
         return INVALID_TEXT
-    output = allocate_stack(_OUTPUT_SIZE)
-    output_end = _write_uuid(start, end, output)
-    if output_end == 0 and load_byte(start) <= _NINE:
-        output_end = write_number(start, end, output)
-        if output_end == 0:
-            kind, seconds, nanoseconds = parse_time(start, end)
-            output_end = 0 if kind == NOT_A_TIME else write_time(kind, seconds, nanoseconds, output)
-    if output_end:
-        start = output
-        end = output_end
-    return hash_token(hash_key, start, end)
+    output, output_end, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE))
+    if flags & mask & notations.CLASS_MASK:
+        return REFUSED_VALUE
+    if flags & mask:
+        return hash_token(hash_key, start, end)
+    return hash_token(hash_key, output, output_end)
 
 
 @inline_kernel
-def hash_value(hash_key: int, start: int, end: int) -> uint64:
-    """Return the hash of a categorical token, or `INVALID_TEXT`."""
+def hash_value(hash_key: int, mask: int, start: int, end: int) -> uint64:
+    """Return the hash of a categorical token, `INVALID_TEXT` or `REFUSED_VALUE`."""
     size = end - start
     if size <= 8:
         word = load_word(start)
         if (_find_non_digits(word, size) | truncate_word(word, size) & _HIGH_BITS) == 0:
             # Padded integers are frequent, also among hexadecimal identifiers.
-            start += max(min(count_trailing_zeros(word ^ _ZEROS) >> 3, size - 1), 0)
+            if not mask & notations.PADDED_INTEGER:
+                start += max(min(count_trailing_zeros(word ^ _ZEROS) >> 3, size - 1), 0)
             return hash_token(hash_key, start, end)
-    elif _is_evidently_canonical(start, end):
+    elif not mask & notations.LONG_INTEGER and _is_evidently_canonical(start, end):
         return hash_token(hash_key, start, end)
-    return _hash_canonical_text(hash_key, start, end)
+    return _hash_canonical_text(hash_key, mask, start, end)
 
 
 @kernel
-def hash_binary_value(hash_key: int, start: int, end: int) -> uint64:
+def hash_binary_value(hash_key: int, mask: int, start: int, end: int) -> uint64:
     """Return the hash of bytes, which are text, a UUID or an opaque identifier.
 
     The value decides, because readers of Parquet drop the annotations that tell these apart.
@@ -195,12 +240,12 @@ def hash_binary_value(hash_key: int, start: int, end: int) -> uint64:
     for address in range(start, end if may_be_uuid else start):
         is_uuid |= load_byte(address) < _SPACE
     if not is_uuid:
-        text_hash = hash_value(hash_key, start, end)
+        text_hash = hash_value(hash_key, mask, start, end)
         if text_hash != INVALID_TEXT:
             return text_hash
     if not may_be_uuid:
         return hash_token(hash_key, start, end)
-    output = allocate_stack(_OUTPUT_SIZE)
+    output = allocate_stack(OUTPUT_SIZE)
     index = 0
     for offset in range(_UUID_SIZE):
         if offset in _UUID_HYPHEN_OFFSETS:
@@ -218,8 +263,8 @@ def _parse_other_number(start: int, end: int) -> tuple[float, bool]:
     kind, seconds, nanoseconds = parse_time(start, end)
     if kind != NOT_A_TIME:
         return seconds + nanoseconds / NANOSECONDS_PER_SECOND, True
-    value, is_valid = _parse_keyword(start, end)
-    return (value if is_valid else np.nan), is_valid
+    value, flags = _parse_keyword(start, end)
+    return (value if flags else np.nan), flags != 0
 
 
 @inline_kernel

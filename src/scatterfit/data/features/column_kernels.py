@@ -8,24 +8,29 @@ from numpy import uint64
 from numpy.typing import NDArray
 
 from scatterfit.data.features.canonical_kernels import (
+    OUTPUT_SIZE,
     hash_binary_value,
     hash_short_value,
     hash_value,
     parse_value,
+    write_canonical_text,
 )
 from scatterfit.data.features.value_kernels import (
     convert_label,
+    has_time_unit,
     hash_category,
     hash_first_word,
     hash_number,
     hash_token,
+    trim_spaces,
 )
-from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import count_trailing_zeros, load_word
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_word
 
 _MINUS, _ZERO = b"-0"
 _MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
+CACHE_SIZE = 1024
 
 
 @kernel
@@ -69,9 +74,9 @@ def hash_strings(
 
 @kernel
 def hash_canonical_strings(
-    hash_key: int, offsets: NDArray[np.int64], data: NDArray[np.uint8], is_binary: bool
+    hash_key: int, mask: int, offsets: NDArray[np.int64], data: NDArray[np.uint8], is_binary: bool
 ) -> NDArray[uint64]:
-    """Return the hashes of a categorical field. Unless `is_binary`, some can be `INVALID_TEXT`."""
+    """Return `hash_value` of each string, or with `is_binary`, `hash_binary_value`."""
     base = int(np.int64(data.ctypes.data))
     hashes = np.empty(len(offsets) - 1, uint64)
     for row in range(len(hashes)):
@@ -82,10 +87,55 @@ def hash_canonical_strings(
             if is_correct:
                 continue
         if is_binary:
-            hashes[row] = hash_binary_value(hash_key, start, end)
+            hashes[row] = hash_binary_value(hash_key, mask, start, end)
         else:
-            hashes[row] = hash_value(hash_key, start, end)
+            hashes[row] = hash_value(hash_key, mask, start, end)
     return hashes
+
+
+@kernel
+def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
+    """The hashes have 64 bits, because 32 would collide among the values of a sample."""
+    start, end = trim_spaces(start, end)
+    first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE))
+    canonical = hash_token(0, first, last) << uint64(32) | hash_token(1, first, last)
+    return flags, canonical, hash_token(0, start, end) << uint64(32) | hash_token(1, start, end)
+
+
+@inline_kernel_without_refcounts
+def record_token(
+    start: int, end: int, cache: NDArray[uint64], records: NDArray[uint64], count: int
+) -> int:
+    """Append a row of `ValueSample.records` and return the new count, unless the token is in
+    `cache`. That holds the hashes of recent tokens, and its size is a power of two."""
+    key = hash_token(0, start, end)
+    slot = key & uint64(len(cache) - 1)
+    if cache[slot] == key + uint64(1):
+        return count
+    cache[slot] = key + uint64(1)
+    records[count, 0], records[count, 1], records[count, 2] = _describe_token(start, end)
+    return count + 1
+
+
+@kernel
+def classify_strings(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> NDArray[uint64]:
+    """Return `ValueSample.records`."""
+    base = int(np.int64(data.ctypes.data))
+    cache = np.zeros(CACHE_SIZE, uint64)
+    records = np.empty((len(offsets) - 1, 3), uint64)
+    count = 0
+    for row in range(len(records)):
+        count = record_token(base + offsets[row], base + offsets[row + 1], cache, records, count)
+    return records[:count].copy()
+
+
+@kernel
+def check_time_units(values: NDArray[np.float64], unit: int) -> NDArray[np.bool_]:
+    """Return `has_time_unit` of each value."""
+    is_valid = np.empty(len(values), np.bool_)
+    for row in range(len(values)):
+        is_valid[row] = has_time_unit(values[row], unit)
+    return is_valid
 
 
 @inline_kernel

@@ -32,19 +32,18 @@ def extend_cross(states: Hashes, member: Hashes) -> None:
 def extend_list_cross(
     offsets: Offsets, states: Hashes, member_offsets: Offsets, member: Hashes, max_length: int
 ) -> tuple[Offsets, Hashes]:
-    """Return the Cartesian product of each row's lists, or no value if it exceeds `max_length`."""
+    """Return the Cartesian product of each row's lists, up to `max_length` values of it."""
     result_offsets = np.zeros_like(offsets)
     for row in range(len(offsets) - 1):
         member_length = member_offsets[row + 1] - member_offsets[row]
         length = (offsets[row + 1] - offsets[row]) * member_length
-        result_offsets[row + 1] = result_offsets[row] + (length if length <= max_length else 0)
+        result_offsets[row + 1] = result_offsets[row] + min(length, max_length)
     result = np.empty(result_offsets[-1], np.uint32)
     for row in range(len(offsets) - 1):
         target = uint64(result_offsets[row])
-        if result_offsets[row + 1] == result_offsets[row]:
-            continue
         for left in range(offsets[row], offsets[row + 1]):
-            for right in range(member_offsets[row], member_offsets[row + 1]):
+            stop = member_offsets[row] + result_offsets[row + 1] - np.int64(target)
+            for right in range(member_offsets[row], min(member_offsets[row + 1], stop)):
                 result[target] = _combine_hashes(states[uint64(left)], member[uint64(right)])
                 target += uint64(1)
     return result_offsets, result

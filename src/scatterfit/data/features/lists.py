@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import Field
 from scatterfit.data.features import list_kernels
-from scatterfit.data.schema import MAX_LIST_LENGTH, fold_name
+from scatterfit.data.schema import fold_name
 
 SHARED_HASH_KEY = 0
 """The key of segments and of a cross's members, which need not be features themselves."""
@@ -52,11 +52,11 @@ def cross_hashes(hash_key: int, members: Sequence[NDArray[np.uint32]]) -> NDArra
     return states
 
 
-def cross_lists(hash_key: int, members: Sequence[HashLists]) -> HashLists:
-    """Like `cross_hashes`, for all combinations. A row with too many has an empty list."""
+def cross_lists(hash_key: int, members: Sequence[HashLists], max_length: int) -> HashLists:
+    """Like `cross_hashes`, for the first `max_length` combinations of each row."""
     result = wrap_in_lists(np.full(len(members[0].offsets) - 1, hash_key, np.uint32))
     for member in members:
-        result = HashLists(*list_kernels.extend_list_cross(*result, *member, MAX_LIST_LENGTH))
+        result = HashLists(*list_kernels.extend_list_cross(*result, *member, max_length))
     return result
 
 

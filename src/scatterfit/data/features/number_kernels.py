@@ -3,6 +3,7 @@
 They move decimal digits and never convert to binary, so an identifier of any length stays exact.
 """
 
+from scatterfit.data.features import notations
 from scatterfit.data.features.value_kernels import parse_exponent, parse_sign
 from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.kernels.intrinsics import load_byte, store_byte
@@ -10,10 +11,13 @@ from scatterfit.kernels.intrinsics import load_byte, store_byte
 MAX_NUMBER_SIZE = 400
 """A longer token is text, as is one with a larger exponent."""
 
-_PLUS, _MINUS, _POINT, _ZERO, _NINE = b"+-.09"
+_PLUS, _MINUS, _POINT, _ZERO, _NINE, _LETTER_E = b"+-.09e"
 _MAX_EXACT_DIGIT_COUNT = 12
 _MAX_ROUNDED_INTEGER_SIZE = 5
 _ROUNDED_DIGIT_COUNT = 7
+_MIN_LONG_INTEGER_SIZE = 10
+"""The digits of an epoch time in seconds."""
+_MAX_FLOAT_INTEGER_SIZE = len(str(2**53))
 
 
 @inline_kernel
@@ -94,3 +98,26 @@ def write_number(start: int, end: int, output: int) -> int:
         store_byte(output, load_byte(digits + index) if 0 <= index < count else _ZERO)
         output += 1
     return output
+
+
+@kernel
+def classify_number(start: int, end: int, output: int, output_end: int) -> int:
+    """Return the flags of a number, given the token that `write_number` has written for it."""
+    has_point = has_exponent = False
+    for address in range(start, end):
+        has_point |= load_byte(address) == _POINT
+        has_exponent |= load_byte(address) | 0x20 == _LETTER_E
+    is_long = end - start > _MAX_EXACT_DIGIT_COUNT + 1
+    for address in range(output, output_end):
+        if load_byte(address) == _POINT:
+            return notations.LONG_FRACTION if is_long else notations.FRACTION
+    output += int(load_byte(output) == _MINUS)
+    size = output_end - output
+    flags = notations.INTEGER | notations.LONG_INTEGER * (size >= _MIN_LONG_INTEGER_SIZE)
+    if not (has_point or has_exponent):
+        return flags | notations.PADDED_INTEGER
+    # A float is written as `1.2e+18` or `9007199254740994.0`, and is inexact from 2**53 or 9.0e15.
+    is_float = has_exponent or load_byte(end - 2) == _POINT
+    is_inexact = size + int(load_byte(output) == _NINE) > _MAX_FLOAT_INTEGER_SIZE
+    flags |= notations.ROUNDED_INTEGER * (is_float and is_inexact)
+    return flags | (notations.LONG_FRACTION if is_long else notations.WHOLE_NUMBER)

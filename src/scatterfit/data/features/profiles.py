@@ -29,10 +29,14 @@ class _FieldValues(NamedTuple):
     """The rows without a value, or with an empty list."""
 
 
+def create_string_column(text: bytes) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+    """Return the offsets and the padded bytes of a column with one string."""
+    return np.array([0, len(text)]), np.frombuffer(text + bytes(8), np.uint8).copy()
+
+
 def hash_text(hash_key: int, text: bytes) -> int:
     """Return the hash of a categorical value. Empty text is the missing value."""
-    data = np.frombuffer(text + bytes(64), np.uint8).copy()  # The kernel reads whole words.
-    return int(hash_strings(hash_key, np.array([0, len(text)]), data)[0])
+    return int(hash_strings(hash_key, *create_string_column(text))[0])
 
 
 def hash_flag(field: Field, flag: int | None) -> int:

@@ -16,8 +16,9 @@ def create_feature_spec(
 ) -> FeatureSpec:
     """Return the fields of `config`. The categorical columns `list_names` have lists.
 
-    A field that `base` defines alike keeps its hash key, its bins and `is_list`, which one night's
-    sample may not show. Any other field gets a key that the chain has never used.
+    A field that `base` defines alike keeps its hash key, its bins, its value rules and `is_list`,
+    which one night's sample may not show. Any other field gets a key that the chain has
+    never used.
     """
     numeric_count, _ = config.get_field_counts()
     declared = create_column_fields(config.list_field_names(), numeric_count)
@@ -31,9 +32,14 @@ def create_feature_spec(
         inherited = {get_definition(field, base): field for field in get_features(base).fields}
         key_count = get_features(base).hash_key_count
     fields = []
+    value_rules = {}
     for field in declared:
         # `pop` gives distinct keys to two names that differ only in letter case.
         origin = inherited.pop(get_definition(field, config), None)
+        if base is not None and origin is not None:
+            base_names = {fold_name(name): name for name in origin.members or [origin.name]}
+            for name in field.members or [field.name]:
+                value_rules[name] = get_features(base).get_value_rules(base_names[fold_name(name)])
         if origin is None:
             origin = replace(
                 field, hash_key=key_count, has_provisional_bins=field.kind == "numeric"
@@ -45,7 +51,7 @@ def create_feature_spec(
         is_list = origin.is_list or has_lists
         fields.append(replace(origin, name=field.name, members=field.members, is_list=is_list))
     fields.sort(key=lambda field: field.is_list)
-    return FeatureSpec(fields=tuple(fields), hash_key_count=key_count)
+    return FeatureSpec(fields=tuple(fields), hash_key_count=key_count, value_rules=value_rules)
 
 
 def get_definition(field: Field, config: DataConfig) -> Hashable:

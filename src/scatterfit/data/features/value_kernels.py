@@ -20,6 +20,12 @@ _ALL_BYTES = uint64(0x0101010101010101)
 _SIZE_MULTIPLIER = uint64(0xD1B54A32D192ED03)
 _POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(309)])
 _MAX_MANTISSA = 10**17
+MIN_RECENT_SECONDS, MAX_RECENT_SECONDS = 1e9, 2.2e9
+"""The epoch times from 2001 to 2039."""
+_MAX_SECONDS = 2.6e11
+"""After the year 9999."""
+_MIN_SENTINEL = 9e18
+"""The largest int64 often stands for "never"."""
 
 
 @inline_kernel
@@ -169,6 +175,14 @@ def convert_label(value: float, is_real: bool) -> float:
     if is_real:
         return value if np.isfinite(np.float32(value)) else np.nan
     return 1.0 if value == 1 else 0.0 if value == 0 or value == -1 else np.nan
+
+
+@inline_kernel
+def has_time_unit(value: float, unit: int) -> bool:
+    """Return whether `value` can be an epoch time with `unit` units per second. 0 allows any."""
+    is_finer = _MAX_SECONDS * unit < abs(value) < _MIN_SENTINEL
+    is_coarser = MIN_RECENT_SECONDS <= value < MAX_RECENT_SECONDS * unit / 1000
+    return unit == 0 or not (is_finer or is_coarser)
 
 
 @inline_kernel

@@ -14,6 +14,7 @@ from scatterfit.data.features.columns import (
     get_features,
 )
 from scatterfit.data.features.resolution import create_feature_spec
+from scatterfit.data.features.rule_choice import choose_value_rules
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.sampling import RowSample, Sampler
 from scatterfit.data.schema import list_job_steps
@@ -30,9 +31,12 @@ def inspect_features(
     provisional = get_features(config)
     arrays = [s.rows.numeric_values for s in samples if s.rows.numeric_values is not None]
     empty = np.empty((0, config.get_field_counts()[0]), np.float32)
-    features = choose_bins(provisional, np.concatenate([empty, *arrays]))
+    numeric_values = np.concatenate([empty, *arrays])
+    batches = [sample.rows for sample in samples]
+    features, is_affected = choose_value_rules(provisional, batches, numeric_values)
+    features = choose_bins(features, numeric_values)
     config = replace(config, features=features)
-    if _list_boundaries(features) != _list_boundaries(provisional):
+    if is_affected or _list_boundaries(features) != _list_boundaries(provisional):
         samples = _read_samples(sampler, config, options)
     return config, samples
 
@@ -55,7 +59,8 @@ def _sample_with_lists(
     column_types: dict[str, str] = {}
     failures: list[ExpressionError] = []
     while True:
-        features = replace(create_feature_spec(config, base, list_names), column_types=column_types)
+        features = create_feature_spec(config, base, list_names)
+        features = replace(features, column_types=column_types, is_provisional=True)
         try:
             provisional = replace(config, features=features)
             return provisional, _read_samples(sampler, provisional, options)

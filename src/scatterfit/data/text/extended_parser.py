@@ -86,6 +86,7 @@ class ExtendedParser:
             rows.skipped_row_count,
             weights=weights,
             segment_hashes=segment_hashes if self._segment_indices else None,
+            value_samples=rows.value_samples,
         )
         return batch, size
 
@@ -108,4 +109,4 @@ def _create_field_parser(
         declared_features=replace(columns.features, fields=fields),
     )
     value_count = numeric_count - columns.numeric_count + columns.value_count
-    return TextParser(replace(schema, fields=tokens), field_columns, value_count)
+    return TextParser(replace(schema, fields=tokens), field_columns, value_count, name)

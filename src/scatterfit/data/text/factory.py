@@ -24,5 +24,5 @@ def _create_line_parser(name: str, schema: Schema, config: DataConfig, columns: 
     if needs_arrow(schema.format, config, columns):
         return create_table_parser()
     if config.has_only_plain_columns:
-        return TextParser(schema, columns)
+        return TextParser(schema, columns, file_name=name)
     return ExtendedParser(name, schema, config, columns, create_table_parser)

@@ -17,6 +17,7 @@ from scatterfit.data.features.canonical_kernels import (
 )
 from scatterfit.data.features.value_kernels import (
     convert_label,
+    has_time_unit,
     hash_bin,
     hash_category,
     hash_number,
@@ -62,8 +63,10 @@ class Workspace(NamedTuple):
     token_indices: NDArray[np.int64]
     """The token of each field."""
     is_canonical: bool
-    """Whether values follow the rules of feature version 2."""
+    """Whether values follow the rules of feature version 2 or later."""
     hash_keys: NDArray[np.int64]
+    value_rules: NDArray[np.int64]
+    """The `time_unit` of each numeric field, and then the value mask of each categorical one."""
     boundaries: NDArray[np.float64]
     """The bin boundaries of all fields, one field after the other."""
     boundary_offsets: NDArray[np.int64]
@@ -213,6 +216,7 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     """Replace one field's words by hashes. Return the row count before the first invalid value."""
     words = workspace.words[field_index]
     hash_key = workspace.hash_keys[field_index]
+    rules = workspace.value_rules[field_index]
     if is_numeric or not workspace.is_canonical:
         pending_rows = _hash_short_tokens(workspace, field_index, is_numeric, False, row_count)
     else:
@@ -223,12 +227,12 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
         start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
         if is_numeric:
             value, is_valid = parse_value(start, end, workspace.is_canonical)
-            if not is_valid:
+            if not (is_valid and has_time_unit(value, rules)):
                 return row
             words[row] = hash_number(hash_key, value)
         elif workspace.is_canonical:
-            words[row] = hash_value(hash_key, start, end)
-            if words[row] == INVALID_TEXT:
+            words[row] = hash_value(hash_key, rules, start, end)
+            if words[row] >= INVALID_TEXT:
                 return row
         else:
             words[row] = hash_category(hash_key, start, end)
@@ -246,7 +250,7 @@ def _hash_numeric_field(workspace: Workspace, field_index: int, row_count: int) 
     for row in range(row_count):
         start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
         value, is_valid = parse_value(start, end, workspace.is_canonical)
-        if not is_valid:
+        if not (is_valid and has_time_unit(value, workspace.value_rules[field_index])):
             return row
         words[row] = hash_bin(workspace.hash_keys[field_index], boundaries, value)
     return row_count

@@ -1,6 +1,7 @@
 """The parser of all delimited text: Criteo, CSV and TSV."""
 
 import ctypes
+import dataclasses
 from itertools import accumulate
 from typing import Any, Protocol
 
@@ -9,14 +10,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.core.rows import Columns, RowBatch, ValueSample
 from scatterfit.data.batches import build_batch, select_rows
+from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
+from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.malformed_rows import (
     MalformedRowError,
     OverlongRowError,
     describe_invalid_label,
-    describe_invalid_number,
-    describe_invalid_text,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
 from scatterfit.data.text import field_kernels, text_kernels
@@ -54,8 +55,11 @@ class Parser(Protocol):
 class TextParser:
     """A `Parser` that hashes plain columns in one pass. Used by one thread at a time."""
 
-    def __init__(self, schema: Schema, columns: Columns, value_count: int | None = None) -> None:
+    def __init__(
+        self, schema: Schema, columns: Columns, value_count: int | None = None, file_name: str = ""
+    ) -> None:
         """With `value_count`, a row keeps the values of only that many numeric fields."""
+        self._file_name = file_name
         self._value_count = columns.value_count if value_count is None else value_count
         self._schema = schema
         self._columns = columns
@@ -75,14 +79,22 @@ class TextParser:
         signature = schema.header_signature
         is_header_initial = np.zeros(256, np.bool_)
         is_header_initial[list(signature.initials) if signature else []] = True
-        fields = columns.features.scalar_fields
+        features = columns.features
+        fields = features.scalar_fields
+        value_rules = [
+            features.get_value_rules(field.name).time_unit
+            if field.kind == "numeric"
+            else get_value_mask(features, field.name, refuses_lists=schema.label is None)
+            for field in fields
+        ]
         self.workspace = Workspace(
             separators,
             first_token_index=len(tokens) + 1,
             label_token_index=-1 if schema.label is None else get_token_index(schema.label),
             token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
-            is_canonical=columns.features.version > 1,
+            is_canonical=features.version > 1,
             hash_keys=np.array([field.hash_key for field in fields], np.int64),
+            value_rules=np.array(value_rules, np.int64),
             boundaries=np.array([value for field in fields for value in field.boundaries]),
             boundary_offsets=np.cumsum([0, *(len(field.boundaries) for field in fields)]),
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
@@ -140,7 +152,30 @@ class TextParser:
             else:
                 break
         batch = build_batch(columns, labels, hashes, values)
+        if columns.features.is_provisional:
+            batch = dataclasses.replace(batch, value_samples=self._sample_values(view[:offset]))
         return select_rows(batch, slice(row_count), skipped_count), offset
+
+    def _sample_values(self, text: NDArray[np.uint8]) -> tuple[ValueSample, ...]:
+        """`text` has complete rows."""
+        from scatterfit.data.text.sample_kernels import classify_rows
+
+        fields = self._columns.features.fields
+        numeric_count = self._columns.numeric_count
+        records = np.empty((len(fields), count_line_feeds(text.data) + 1, 3), np.uint64)
+        padded = view_bytes(b"".join((text.data, TERMINATOR)))
+        counts = classify_rows(
+            padded, len(text), self.dialect, self.workspace, numeric_count, records
+        )
+        return tuple(
+            ValueSample(
+                field.name,
+                field.kind == "numeric",
+                "" if isinstance(source, str) else self._file_name,
+                records[index, : counts[index]].copy(),
+            )
+            for index, (field, source) in enumerate(zip(fields, self._schema.fields, strict=True))
+        )
 
     def describe_error(self, status: int, detail: int) -> str:
         """Return the cause of an error, from what a kernel has returned about the row."""
@@ -162,9 +197,8 @@ class TextParser:
             return cause
         token_index, row = divmod(detail, BLOCK_ROW_COUNT)
         start, end = self.workspace.separators[token_index : token_index + 2, row].tolist()
-        size = min(end - start - 1, MAX_QUOTED_SIZE)
-        token_bytes = ctypes.string_at(start + 1, size)
-        token = token_bytes.decode(errors="replace")
+        token_bytes = ctypes.string_at(start + 1, end - start - 1)
+        token = token_bytes[:MAX_QUOTED_SIZE].decode(errors="replace")
         if status == text_kernels.INVALID_LABEL:
             return describe_invalid_label(token, self._columns)
         column = token_index - self.workspace.first_token_index + 1

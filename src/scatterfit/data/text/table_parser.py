@@ -29,7 +29,7 @@ class TableParser:
         names = list_source_names(config, has_label) if is_json else schema.column_names
         self._columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
-        self._converter = TableConverter(names, name, config, columns, has_label)
+        self._converter = TableConverter(names, name, config, columns, has_label, schema.format)
         self._decoder: Decoder = (
             _create_json_decoder(name, schema, config, columns)
             if is_json

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
-from scatterfit.data.features.canonical_kernels import NULL_MARKERS
+from scatterfit.data.features.notations import NULL_MARKERS
 
 LIST_SUFFIX = "[]"
 

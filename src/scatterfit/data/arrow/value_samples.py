@@ -1,0 +1,51 @@
+"""The classes and spellings of the values in a batch, which only inspection asks for."""
+
+from collections.abc import Iterator, Mapping
+
+import pyarrow as pa
+
+from scatterfit.config.data import Format
+from scatterfit.core.rows import ValueSample
+from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, get_strings
+from scatterfit.data.arrow.lists import is_list_type
+from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
+from scatterfit.data.features.column_kernels import classify_strings
+from scatterfit.data.features.notations import WHOLE_NUMBER
+from scatterfit.data.schema import ColumnPath
+
+MAX_CLASSIFIED_COUNT = 64
+"""Of a column in which no value can have two spellings."""
+
+
+def sample_values(
+    arrays: Arrays,
+    sources: Mapping[str, ColumnPath | str],
+    context: HashingContext,
+    file_format: Format,
+) -> Iterator[ValueSample]:
+    """Yield a sample of each hashed column. `sources` are those of the `ColumnSelector`."""
+    config = context.config
+    features = context.features
+    numeric_names = [field.name for field in features.fields if field.kind == "numeric"]
+    names = [field.name for field in features.fields if field.kind == "categorical"]
+    names += (name for cross in config.crosses for name in cross if name not in numeric_names)
+    columns = [(name, True) for name in numeric_names]
+    columns += (
+        (name, False) for name in dict.fromkeys([*names, *config.segments]) if name in arrays
+    )
+    for name, is_numeric in columns:
+        array = arrays[name]
+        is_list = is_list_type(array.type)
+        values = get_plain_values(array.flatten() if is_list else array)
+        if is_numeric or not (values.type in STRING_TYPES or pa.types.is_floating(values.type)):
+            values = values.drop_null()[:MAX_CLASSIFIED_COUNT]
+        if is_list:  # A missing element is left out, so it merges with the absence of an element.
+            values = pa.concat_arrays([values, pa.nulls(1, values.type)])
+        if pa.types.is_timestamp(values.type):
+            values = values.view(pa.timestamp(values.type.unit))
+        records = classify_strings(*get_strings(values))
+        if file_format == "jsonl":  # JSON has one type of number, in which 7.0 is 7.
+            is_whole = records[:, 0] & WHOLE_NUMBER != 0
+            records[is_whole, 2] = records[is_whole, 1]
+        file_name = "" if isinstance(sources.get(name), str) else context.file_name
+        yield ValueSample(name, is_numeric, file_name, records)

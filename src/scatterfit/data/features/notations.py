@@ -1,0 +1,54 @@
+"""The flags that classify a categorical value, and the mask by which a column reacts to them.
+
+A value keeps its spelling if its notation is in the mask, and is refused if its class is.
+"""
+
+from scatterfit.config.features import FeatureSpec, ValueKind
+
+# Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
+# The markers that are least likely to be real values come first.
+NULL_MARKERS = (
+    rb"\N,NULL,null,<NA>,NaT,NaN,nan,-NaN,-nan,#NA,#N/A,#N/A N/A,"
+    rb"1.#IND,-1.#IND,1.#QNAN,-1.#QNAN,None,N/A,n/a,NA"
+).split(b",")
+MISSING_NOTATIONS = (rb"\\N", *NULL_MARKERS)
+
+CLASS_COUNT = 8
+MISSING, INTEGER, LONG_INTEGER, ROUNDED_INTEGER, INSTANT, NAMED_ZONE, LIST, PHRASE = (
+    1 << index for index in range(CLASS_COUNT)
+)
+CLASS_MASK = (1 << CLASS_COUNT) - 1
+
+_NAMES = (
+    *("padded_integer", "whole_number", "fraction", "long_fraction"),
+    *("boolean_letter", "boolean_word", "time", "uuid"),
+    *(marker.decode() for marker in MISSING_NOTATIONS),
+)
+NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
+"""The flag of each name in `ValueRules.kept_notations`."""
+(
+    PADDED_INTEGER, WHOLE_NUMBER, FRACTION, LONG_FRACTION,
+    BOOLEAN_LETTER, BOOLEAN_WORD, TIME, UUID,
+    ESCAPED_HIVE_NULL, HIVE_NULL, *_,
+) = NOTATIONS.values()  # fmt: skip
+
+REFUSED_CLASSES: dict[ValueKind, int] = {
+    "text": 0,
+    "word": 0,
+    "integer": ROUNDED_INTEGER,
+    "instant": LONG_INTEGER | NAMED_ZONE,
+    "zoned_instant": LONG_INTEGER,
+}
+
+
+def get_value_mask(features: FeatureSpec, name: str, refuses_lists: bool) -> int:
+    """Return the notations that the categorical column `name` keeps and the classes it refuses.
+
+    `refuses_lists` is for rows to predict. In training, and as the element of a list, a value that
+    resembles a list is a rare value like any other.
+    """
+    if features.version < 3:
+        return ESCAPED_HIVE_NULL
+    rules = features.get_value_rules(name)
+    mask = sum(map(NOTATIONS.__getitem__, rules.kept_notations)) | REFUSED_CLASSES[rules.kind]
+    return mask | LIST if refuses_lists and rules.kind != "text" else mask

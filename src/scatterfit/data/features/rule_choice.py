@@ -1,0 +1,143 @@
+"""Chooses the `ValueRules` of each column from sampled rows. See journal/distinct-values.md."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
+from scatterfit.core.rows import RowBatch, ValueSample
+from scatterfit.data.features import notations
+from scatterfit.data.features.column_kernels import check_time_units
+from scatterfit.data.features.value_kernels import MAX_RECENT_SECONDS, MIN_RECENT_SECONDS
+from scatterfit.errors import InvalidInputError
+
+_TIME_UNITS = (1, 10**3, 10**6, 10**9)
+
+
+def choose_value_rules(
+    features: FeatureSpec, batches: Iterable[RowBatch], numeric_values: NDArray[np.float32]
+) -> tuple[FeatureSpec, bool]:
+    """Return the provisional `features` with final rules, and whether they affect a sampled row.
+
+    `batches` were decoded with `features`, and `numeric_values` are theirs. Raises
+    `InvalidInputError` for a column of serialized lists.
+    """
+    samples = _group_samples(batches)
+    rules = dict(features.value_rules)
+    numeric_names = [field.name for field in features.fields if field.kind == "numeric"]
+    scalar_names = {name for f in features.scalar_fields for name in f.members or [f.name]}
+    is_affected = False
+    for (name, is_numeric), writers in samples.items():
+        inherited = features.value_rules.get(name)
+        column_rules = rules.get(name, ValueRules())
+        if is_numeric:
+            if name not in numeric_names:  # The weight.
+                continue
+            values = numeric_values[:, numeric_names.index(name)].astype(np.float64)
+            unit = column_rules.time_unit or _choose_time_unit(writers, values)
+            is_refused = bool(unit) and not check_time_units(values, unit).all()
+            if is_refused and inherited is not None:
+                continue
+            rules[name] = replace(column_rules, time_unit=unit)
+            is_affected |= is_refused
+            continue
+        flags = _combine_flags(np.concatenate([writer.flags for writer in writers]))
+        if name in scalar_names and (inherited is None or inherited.kind != "text"):
+            _check_not_serialized(writers)
+        kind = _choose_kind(writers, flags, inherited)
+        kept_mask = _combine_flags(np.array(list(map(_find_merged_notations, writers))))
+        kept = {notation for notation, flag in notations.NOTATIONS.items() if flag & kept_mask}
+        kept_notations = tuple(sorted({*kept, *column_rules.kept_notations}))
+        rules[name] = replace(column_rules, kind=kind, kept_notations=kept_notations)
+        is_affected |= kept_notations != column_rules.kept_notations or kind == "zoned_instant"
+        is_affected |= bool(flags & notations.REFUSED_CLASSES[kind])
+    value_rules = {name: rules[name] for name in sorted(rules) if rules[name] != ValueRules()}
+    return replace(features, value_rules=value_rules, is_provisional=False), is_affected
+
+
+def _group_samples(batches: Iterable[RowBatch]) -> dict[tuple[str, bool], list[ValueSample]]:
+    """Return one sample per writer, by the column's name and whether it is numeric."""
+    parts = defaultdict(list)
+    for batch in batches:
+        for sample in batch.value_samples:
+            parts[sample.name, sample.is_numeric, sample.file_name].append(sample)
+    writers = defaultdict(list)
+    for (name, is_numeric, _), samples in parts.items():
+        records = np.concatenate([sample.records for sample in samples])
+        writers[name, is_numeric].append(samples[0]._replace(records=records))
+    return writers
+
+
+def _combine_flags(flags: NDArray[np.int64]) -> int:
+    return int(np.bitwise_or.reduce(flags))
+
+
+def _has_mostly(sample: ValueSample, flag: int) -> bool:
+    """Return whether most values that are not missing have `flag`."""
+    present_count = np.count_nonzero(sample.flags & notations.MISSING == 0)
+    return bool(2 * np.count_nonzero(sample.flags & flag) > present_count)
+
+
+def _find_merged_notations(sample: ValueSample) -> int:
+    """Return the notations that must keep their spelling for the values to stay distinct."""
+    _, canonical, spelled = sample.records.T
+    is_rewritten = canonical != spelled
+    if not is_rewritten.any():
+        return 0
+    is_missing = sample.flags & notations.MISSING != 0
+    rows = np.flatnonzero((sample.flags != 0) & ~is_missing)
+    rows = rows[np.argsort(canonical[rows])]
+    left, right = rows[:-1], rows[1:]
+    is_merged = (canonical[left] == canonical[right]) & (spelled[left] != spelled[right])
+    merged = np.isin(canonical, canonical[left[is_merged]]) & is_rewritten
+    markers = _combine_flags(sample.flags[is_missing]) & ~notations.CLASS_MASK
+    if is_rewritten[is_missing].all():
+        markers &= markers - 1  # Without empty values, the first marker is the writer's null.
+    markers &= ~(notations.HIVE_NULL | notations.ESCAPED_HIVE_NULL)
+    return _combine_flags(sample.flags[merged]) | markers
+
+
+def _check_not_serialized(writers: Sequence[ValueSample]) -> None:
+    for writer in writers:
+        if _has_mostly(writer, notations.LIST):
+            raise InvalidInputError(
+                f"{writer.file_name or 'a partition directory'}: column {writer.name!r} has "
+                "serialized lists, each of which would be one value. Store them as lists in "
+                "Parquet or JSON lines, or split the text in data.derived. To keep each as one "
+                "value, add a prefix there"
+            )
+
+
+def _choose_kind(
+    writers: Sequence[ValueSample], flags: int, inherited: ValueRules | None
+) -> ValueKind:
+    """A warm-start chain goes on accepting the values that its base has accepted."""
+    if all((writer.flags & notations.MISSING).all() for writer in writers):
+        return (inherited or ValueRules()).kind
+    may_refuse = inherited is None or inherited.kind != "text"
+    if flags & notations.LIST:
+        return "text"
+    kind: ValueKind = "text" if flags & notations.PHRASE else "word"
+    if any(
+        _has_mostly(writer, notations.INSTANT) and not (writer.flags & notations.LONG_INTEGER).any()
+        for writer in writers
+    ):
+        kind = "zoned_instant" if flags & notations.NAMED_ZONE else "instant"
+    elif any(_has_mostly(writer, notations.INTEGER) for writer in writers):
+        kind = "integer"
+    return kind if may_refuse or not flags & notations.REFUSED_CLASSES[kind] else "text"
+
+
+def _choose_time_unit(writers: Sequence[ValueSample], values: NDArray[np.float64]) -> int:
+    """Return 1 for instants, the units per second of recent epoch times, and otherwise 0."""
+    if any(_has_mostly(writer, notations.INSTANT) for writer in writers):
+        return 1
+    positive = values[values > 0]
+    low, high = (positive.min(), positive.max()) if len(positive) else (0, 0)
+    units = (
+        u for u in _TIME_UNITS if MIN_RECENT_SECONDS <= low / u < high / u < MAX_RECENT_SECONDS
+    )
+    return next(units, 0)
