@@ -115,6 +115,8 @@ def test_partition_directories_are_columns(is_parquet):
     ("quoting", "text", "site"),
     [
         ("backslash", b'"a \\"b\\\\"', 'a "b\\'),
+        ("backslash", rb"\,a\,b", ",a,b"),
+        ("backslash", rb"C:\logs\\", r"C:\logs\\"),
         ("none", b'"a" b', '"a" b'),
         ("standard", b'5" disk', '5" disk'),
         ("standard", b' "a,b" ', "a,b"),

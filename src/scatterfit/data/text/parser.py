@@ -191,10 +191,7 @@ class TextParser:
         if status == text_kernels.WRONG_COLUMN_COUNT:
             count = self._schema.column_count
             name = _DELIMITER_NAMES.get(self._schema.delimiter, repr(self._schema.delimiter))
-            cause = f"expected {count} {name}-separated fields, found {detail}"
-            if self.dialect.has_escapes and detail > count:
-                return f"{cause}; a backslash escapes a character only inside quotes"
-            return cause
+            return f"expected {count} {name}-separated fields, found {detail}"
         token_index, row = divmod(detail, BLOCK_ROW_COUNT)
         start, end = self.workspace.separators[token_index : token_index + 2, row].tolist()
         token_bytes = ctypes.string_at(start + 1, end - start - 1)

@@ -48,7 +48,7 @@ A vector has up to 64 delimiters, which are stored in whole groups.
     REPEATED_HEADER,
     INVALID_UTF8,
 ) = range(10)
-_FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED = range(6)
+_FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED, _LITERAL = range(7)
 
 _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
 _PREFETCH_SIZE = 4096
@@ -144,6 +144,7 @@ def _unquote_row(
     dialect: Dialect,
     separators: Separators,
     output: int,
+    has_unquoted_escapes: bool,
 ) -> tuple[int, int, int]:
     """Copy a row's tokens to the address `output`, and store all their boundaries in `separators`.
 
@@ -161,6 +162,11 @@ def _unquote_row(
                 continue
         elif state == _ESCAPED or (state == _AFTER_QUOTE and byte == _QUOTE):
             state = _QUOTED
+        elif state == _LITERAL and byte != _LINE_FEED:
+            size -= int(byte == dialect.delimiter)  # The delimiter replaces its backslash.
+            state = _UNQUOTED
+        elif has_unquoted_escapes and byte == _BACKSLASH and state in (_FIELD_START, _UNQUOTED):
+            state = _LITERAL
         elif byte == dialect.delimiter or byte == _LINE_FEED:
             if byte == _LINE_FEED and state == _UNQUOTED:
                 while size and load_byte(output + size - 1) == _CARRIAGE_RETURN:
@@ -212,10 +218,16 @@ def split_row(
     next_start = end + 1
     if truncate_word(load_word(start), 3) == BYTE_ORDER_MARK:
         start += 3
-    if has_quote and dialect.has_quotes:
-        status, end, column_count = _unquote_row(
-            start, min(limit, last), dialect, separators, unquoted
-        )
+    max_column_count = dialect.column_count if dialect.has_escapes else MAX_ROW_SIZE + 1
+    if (has_quote and dialect.has_quotes) or column_count > max_column_count:
+        # Spark writes a backslash outside quotes as it is, and a warehouse escapes delimiters
+        # with it. Only the second gives a row more delimiters than the header has.
+        for has_unquoted_escapes in (False, True):
+            status, end, column_count = _unquote_row(
+                start, min(limit, last), dialect, separators, unquoted, has_unquoted_escapes
+            )
+            if column_count <= max_column_count:
+                break
         if status == UNCLOSED_QUOTE and limit < last and not is_final:
             status = STOPPED
         return status, (end + 1 if status == VALID else next_start), column_count
