@@ -72,5 +72,6 @@ def _add_paths(row: object, has_content: dict[str, bool]) -> None:
         elif isinstance(value, dict):
             for key, member in value.items():
                 path = prefix + key
-                has_content[path] = has_content.get(path, False) or bool(member)
+                is_filled = any(member) if isinstance(member, list) else bool(member)
+                has_content[path] = has_content.get(path, False) or is_filled
                 pending.append((f"{path}.", member))
