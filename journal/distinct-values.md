@@ -38,7 +38,9 @@ alternating runs:
 
 | Input | Before | Through Arrow | One kernel (chosen) |
 | --- | --- | --- | --- |
-| 200,000 rows of text, all inspected | 0.53 | 0.86 to 1.11 | SMALL |
-| 400,000 rows of text, sampled | 0.43 to 0.51 | 0.94 to 1.16 | BIG |
+| 200,000 rows of text, all inspected | 0.50 to 0.57 | 0.86 to 1.11 | 0.59 to 0.67 |
+| 400,000 rows of text, sampled | 0.43 to 0.52 | 0.94 to 1.16 | 0.58 to 0.63 |
+| 400,000 rows of Parquet, all inspected | 1.43 to 1.75 | 1.77 to 2.28 | |
 
-This cost is bounded by the size of the sample. The time to decode a row is unchanged within the noise of that machine.
+This cost is bounded by the size of the sample. Decoding a row takes 0.99 to 1.07 times as long as before in
+four inputs (medians of 20 alternating pairs), which is within the noise of that machine.

@@ -120,6 +120,12 @@ def test_python_values_of_mixed_types_mean_what_they_mean_alone(tmp_path, values
     assert model.predict({"x": values[::-1]}).tolist() == expected[::-1]
 
 
+def test_empty_struct_is_scored_alone(tmp_path):
+    table = pa.table({"label": [0, 1] * 50, "device": [{"os": "ios"}, {}] * 50})
+    model = train_model(tmp_path, table, categorical=["device.os"])
+    assert model.predict({"device": [{}]})[0] == model.predict(table)[1]
+
+
 def test_long_list_is_scored_whole_and_does_not_affect_other_rows(tmp_path):
     random = np.random.default_rng(0)
     columns = {name: random.integers(0, 9, (500, 2)).tolist() for name in ("viewed", "query")}

@@ -103,7 +103,9 @@ def _convert_objects(values: list[Any]) -> pa.Array:
         offsets = [0, *accumulate(map(len, lists))]
         return pa.LargeListArray.from_arrays(offsets, elements, mask=_find_nulls(values))
     if kinds and all(issubclass(kind, Mapping) for kind in kinds):
-        keys = list(dict.fromkeys(key for value in values for key in value or ())) or [""]
+        keys = list(dict.fromkeys(key for value in values for key in value or ()))
+        if not keys:  # Like a null, an empty struct says nothing about its fields.
+            return pa.nulls(len(values))
         fields = [_convert_objects([(value or {}).get(key) for value in values]) for key in keys]
         return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
     if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):

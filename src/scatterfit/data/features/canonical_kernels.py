@@ -177,10 +177,11 @@ def _classify_text(start: int, end: int) -> int:
 
 
 @kernel
-def write_canonical_text(start: int, end: int, output: int) -> tuple[int, int, int]:
+def write_canonical_text(start: int, end: int, output: int, mask: int) -> tuple[int, int, int]:
     """Return the canonical token and the flags of a trimmed token.
 
-    `output` is the address of `OUTPUT_SIZE` bytes, to which a changed token is written.
+    `output` is the address of `OUTPUT_SIZE` bytes, to which a changed token is written. Classes
+    that are not in `mask` may be left out.
     """
     value, flags = _parse_keyword(start, end)
     if flags:
@@ -197,7 +198,9 @@ def write_canonical_text(start: int, end: int, output: int) -> tuple[int, int, i
         if kind != NOT_A_TIME:
             flags = notations.TIME | notations.INSTANT * (kind == INSTANT)
             return output, write_time(kind, seconds, nanoseconds, output), flags
-    return start, end, _classify_text(start, end)
+    may_be_list = load_byte(start) | 0x20 == _OPENING_BRACE
+    needs_class = may_be_list or mask & (notations.NAMED_ZONE | notations.PHRASE) != 0
+    return start, end, (_classify_text(start, end) if needs_class else 0)
 
 
 @kernel
@@ -205,7 +208,7 @@ def _hash_canonical_text(hash_key: int, mask: int, start: int, end: int) -> uint
     start, end = trim_spaces(start, end)
     if not _is_utf8(start, end):
         return INVALID_TEXT
-    output, output_end, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE))
+    output, output_end, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), mask)
     if flags & mask & notations.CLASS_MASK:
         return REFUSED_VALUE
     if flags & mask:

@@ -15,6 +15,7 @@ from scatterfit.data.features.canonical_kernels import (
     parse_value,
     write_canonical_text,
 )
+from scatterfit.data.features.notations import CLASS_MASK
 from scatterfit.data.features.value_kernels import (
     convert_label,
     has_time_unit,
@@ -23,6 +24,7 @@ from scatterfit.data.features.value_kernels import (
     hash_number,
     hash_token,
     trim_spaces,
+    truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_word
@@ -30,6 +32,7 @@ from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, 
 _MINUS, _ZERO = b"-0"
 _MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
+_LETTER_BITS = uint64(0x4040404040404040)
 CACHE_SIZE = 1024
 
 
@@ -96,8 +99,11 @@ def hash_canonical_strings(
 @kernel
 def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
     """The hashes have 64 bits, because 32 would collide among the values of a sample."""
+    word = truncate_word(load_word(start), end - start)
+    if word & _LETTER_BITS and hash_short_value(0, word, end - start)[1]:
+        return 0, uint64(0), uint64(0)  # A word that has no other spelling.
     start, end = trim_spaces(start, end)
-    first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE))
+    first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), CLASS_MASK)
     canonical = hash_token(0, first, last) << uint64(32) | hash_token(1, first, last)
     return flags, canonical, hash_token(0, start, end) << uint64(32) | hash_token(1, start, end)
 

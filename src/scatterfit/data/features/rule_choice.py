@@ -1,7 +1,7 @@
 """Chooses the `ValueRules` of each column from sampled rows. See journal/distinct-values.md."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,15 +25,15 @@ def choose_value_rules(
     `batches` were decoded with `features`, and `numeric_values` are theirs. Raises
     `InvalidInputError` for a column of serialized lists.
     """
-    samples = _group_samples(batches)
     rules = dict(features.value_rules)
     numeric_names = [field.name for field in features.fields if field.kind == "numeric"]
     scalar_names = {name for f in features.scalar_fields for name in f.members or [f.name]}
     is_affected = False
-    for (name, is_numeric), writers in samples.items():
+    for writers in _group_samples(batches):
+        name = writers[0].name
         inherited = features.value_rules.get(name)
         column_rules = rules.get(name, ValueRules())
-        if is_numeric:
+        if writers[0].is_numeric:
             if name not in numeric_names:  # The weight.
                 continue
             values = numeric_values[:, numeric_names.index(name)].astype(np.float64)
@@ -58,17 +58,17 @@ def choose_value_rules(
     return replace(features, value_rules=value_rules, is_provisional=False), is_affected
 
 
-def _group_samples(batches: Iterable[RowBatch]) -> dict[tuple[str, bool], list[ValueSample]]:
-    """Return one sample per writer, by the column's name and whether it is numeric."""
-    parts = defaultdict(list)
+def _group_samples(batches: Iterable[RowBatch]) -> Iterator[list[ValueSample]]:
+    """Yield the samples of each column in one role, joined to one sample per writer."""
+    columns: dict[tuple[str, bool], dict[str, list[ValueSample]]] = defaultdict(dict)
     for batch in batches:
         for sample in batch.value_samples:
-            parts[sample.name, sample.is_numeric, sample.file_name].append(sample)
-    writers = defaultdict(list)
-    for (name, is_numeric, _), samples in parts.items():
-        records = np.concatenate([sample.records for sample in samples])
-        writers[name, is_numeric].append(samples[0]._replace(records=records))
-    return writers
+            columns[sample.name, sample.is_numeric].setdefault(sample.file_name, []).append(sample)
+    for writers in columns.values():
+        yield [
+            parts[0]._replace(records=np.concatenate([part.records for part in parts]))
+            for parts in writers.values()
+        ]
 
 
 def _combine_flags(flags: NDArray[np.int64]) -> int:
