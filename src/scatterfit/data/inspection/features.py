@@ -1,5 +1,7 @@
 """Resolves the feature spec from the rows that inspection reads anyway."""
 
+import dataclasses
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -37,8 +39,8 @@ def inspect_features(
     features = choose_bins(features, numeric_values)
     config = replace(config, features=features)
     if is_affected or _list_boundaries(features) != _list_boundaries(provisional):
-        samples = _read_samples(sampler, config, options)
-    return config, samples
+        return config, _read_samples(sampler, config, options)
+    return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
 
 
 def _read_samples(sampler: Sampler, config: DataConfig, options: RowOptions) -> list[RowSample]:
