@@ -113,10 +113,10 @@ def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
         "scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", sum(map(len, parts)) - 1
     )
     storage = MemoryStorage(*parts)
-    dataset = files.inspect_files(storage.files, CONFIG, storage)
+    dataset, _ = files.inspect_files(storage.files, CONFIG, storage)
     boundaries = dataset.config.features.fields[0].boundaries
     assert not dataset.is_exact
     assert boundaries[0] < values[2000] < values[-2000] < boundaries[-1]
     resolved_storage = MemoryStorage(*parts)
-    assert files.inspect_files(storage.files, dataset.config, resolved_storage) == dataset
+    assert files.inspect_files(storage.files, dataset.config, resolved_storage)[0] == dataset
     assert sorted(storage.read_sizes) == sorted(resolved_storage.read_sizes)
