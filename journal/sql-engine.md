@@ -42,7 +42,9 @@ The whole step costs the retail job 330 to 430 ns a row at 60,000 rows a batch, 
 and 2.5 to 4.3 ms for 10 rows (measured on a loaded machine). More than a third of a large batch is the
 copy of the kept rows of all columns. Hashing first and dropping afterwards was not tried.
 
-## Column types
+## Column types, first design
+
+[expression-types.md](expression-types.md) replaced this, and the timestamps without a zone.
 
 The stored type cannot be used, since text has none and pandas turns integers with nulls into floats.
 Inspection starts without types. When an expression fails, the failing batch joins a sample, from which

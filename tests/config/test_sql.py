@@ -26,19 +26,21 @@ REFUSALS = [
     ("read_text('job.toml')", "function 'read_text'"),
     ("sum(a)", "function 'sum'"),
     ("ln(a)", "function 'ln'"),
-    ("repeat(a, 1000000000)", "function 'repeat'"),
-    ("range(1000000000)", "function 'range'"),
+    ("repeat(a, 1000000000)", "times the size"),
+    ("range(1000000000)", "bytes; the limits"),
     ("unnest(a)", "function 'unnest'"),
     ("CASE WHEN a THEN [abs(random())] END", "function 'random'"),
-    ("a.lower()", "function 'a.lower'"),
+    ("a.random()", "function 'random'"),
+    ("lpad(a, b, '0')", "must be a literal"),
+    ("a = ANY(SELECT unnest(b) FROM t)", "subquery"),
     ("(SELECT 1)", "subquery"),
     ("a IN (SELECT 1)", "subquery"),
     ("row_number() OVER ()", "window"),
-    ("list_sort(a, lambda x: x)", "lambda"),
+    ("list_filter(a, x -> x)", "lambda x"),
+    ("list_filter(a, lambda x: x > random())", "function 'random'"),
     ("*", "star"),
     ("$1", "one expression"),
-    ("a COLLATE nocase", "collate"),
-    ("a::JSON", "type 'json'"),
+    ("a::INT[100000]", "fixed size"),
     *((text, "one expression") for text in ("a, b", "a b", "a FROM t", "a WHERE b", "DISTINCT a")),
     *((text, "one expression") for text in ("a; SELECT b", "a UNION SELECT b", "a LIMIT 1")),
     *((text, "invalid expression") for text in ("", "a +", "a) OR (b", "a; DROP TABLE t", "'a")),
@@ -72,8 +74,15 @@ def test_every_allowed_function_is_a_deterministic_scalar_function():
     kinds = {}
     for name, *kind in rows.fetchall():
         kinds.setdefault(name, set()).add(tuple(kind))
-    for name in FUNCTION_GROWTH_FACTORS.keys() - {"timezone"}:
-        assert kinds[name] <= {("scalar", "CONSISTENT"), ("macro", None)}, name
+    for name in FUNCTION_GROWTH_FACTORS.keys() & kinds.keys() - {"make_timestamptz", "timezone"}:
+        assert kinds[name] - {("table", None)} <= {("scalar", "CONSISTENT"), ("macro", None)}, name
+
+
+def test_hash_function_keeps_its_values():
+    # DuckDB does not promise this, and exports depend on it.
+    assert open_connection().execute("SELECT hash(7::BIGINT), hash('a')").fetchall() == [
+        (8736873150706563146, 12561829011207016135)
+    ]
 
 
 def test_growth_is_limited_across_derived_columns():
@@ -90,6 +99,40 @@ def test_cycle_is_refused():
 def test_feature_that_reads_the_label_is_refused():
     with pytest.raises(InvalidJobError, match=r"data\.derived\.y: .*must not read the label"):
         load_data(derived={"x": "y", "y": "Label + 1"})
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"derived": {"label": "coalesce(X, 0) > 0"}},
+        {"derived": {"label": "x + y > 0"}},
+        {"derived": {"label": "y > 0 OR z", "z": "x > 0"}},
+        {"derived": {"label": "y > 0", "x": "y + 1"}},
+        {"derived": {"label": "y.clicks > 0", "x": "y IS NULL"}},
+        {"derived": {"label": "y > 0"}, "crosses": [["x", "y"]]},
+        {"derived": {"label": "x = y"}, "numeric": ["y"]},
+    ],
+)
+def test_feature_that_reads_a_source_of_the_label_is_refused(keys):
+    with pytest.raises(InvalidJobError, match=r"data\.derived\.label: .*features must not read"):
+        load_data(**keys)
+
+
+@pytest.mark.parametrize("text", ["x = y", "x = ANY(y)", "y - x < 60", "list_contains(y, x)", "xy"])
+def test_label_may_compare_a_feature_with_another_column(text):
+    assert load_data(derived={"label": text}).derived == {"label": text}
+
+
+def test_date_is_expanded_in_the_filter_and_refused_in_a_feature():
+    data = {"train": "logs", "categorical": ["x"], "derived": {"y": "day < {date:%Y%m%d}"}}
+    job = load_job({"date": "2026-03-04", "data": data | {"filter": "y AND z >= '{date-3}'"}})
+    assert job.data.filter == "y AND z >= '2026-03-01'"
+    assert job.data.derived == {"y": "day < 20260304"}
+    assert "{" not in load_data(filter="z < '{date}'").filter
+    with pytest.raises(InvalidJobError, match=r"data\.derived\.x: .*must not depend on \{date\}"):
+        load_data(derived={"x": "z < '{date}'"})
+    with pytest.raises(InvalidJobError, match="not a date range"):
+        load_data(filter="z = '{date-7..date-1}'")
 
 
 def test_type_of_a_column_that_no_expression_reads_is_refused():

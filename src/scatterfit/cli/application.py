@@ -37,7 +37,7 @@ def create_date_option(help_text: str) -> Any:
 
 
 DateOption = Annotated[
-    date | None, create_date_option("The value of {date} in paths. Default: today, UTC.")
+    date | None, create_date_option("The value of {date} in the job. Default: today, UTC.")
 ]
 JobArgument = Annotated[Path, typer.Argument(metavar="JOB", help="The job file.")]
 RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run id.")]

@@ -40,7 +40,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     weight: str | None = None
     """The column with each row's weight in training and in every metric. A missing weight is 1."""
     filter: str | None = None
-    """A SQL expression. Only rows for which it is true are trained and evaluated on."""
+    """A SQL expression, which may have `{date}`. Only rows for which it is true are used."""
     numeric: ColumnNames = ()
     """The names of the numeric columns."""
     categorical: ColumnNames = ()
@@ -49,7 +49,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     derived: dict[str, str] = msgspec.field(default_factory=dict)
     """Further columns by name, each a SQL expression on one row."""
     column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
-    """The types of columns that expressions read. The default follows from the sampled rows."""
+    """The types of columns that expressions read. The default is the declared or sampled type."""
     crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
@@ -127,6 +127,10 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         if self.has_column_names:
             return len(self.numeric), len(self.categorical)
         return self.numeric_field_count, self.categorical_field_count
+
+    def list_feature_columns(self) -> list[str]:
+        """Return the column name of each field and of each member of a cross."""
+        return [*self.list_field_names(), *(name for cross in self.crosses for name in cross)]
 
     def list_field_names(self) -> list[str]:
         """Return the column name of each field, the numeric ones first."""

@@ -16,6 +16,22 @@ ColumnType = Literal[
 """How an expression sees a column. Unlike a string, verbatim text cannot be given as a number."""
 
 
+class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The type with which one expression reads one column, in training and in serving."""
+
+    name: str
+    """DuckDB's name of the type. A `ColumnType` selects the rules of feature version 2."""
+    is_text: bool = False
+    """Whether training read delimited text, so that an empty string, `\\N` and NaN are null."""
+    is_verbatim: bool = False
+    """Whether a number cannot replace a string, because strings such as `01234` occur."""
+
+    @property
+    def is_version_2(self) -> bool:
+        """Whether `name` is a `ColumnType`."""
+        return self.name.islower()
+
+
 class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One feature of a row: a column, a struct field, a derived column or a cross."""
 
@@ -68,10 +84,21 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     hash_key_count: int = 0
     """The keys that this spec and its warm-start chain have used, also for dropped fields."""
     column_types: dict[str, str] = {}
-    """The `ColumnType` of each column of the input that an expression reads."""
+    """The sampled type of each column that an expression reads. In version 2, a `ColumnType`."""
+    expression_types: dict[str, dict[str, InputType]] = {}
+    """By the job key of an expression, the type of each input column. Empty in version 2."""
+    has_provisional_types: bool = False
+    """Whether inspection is still sampling, so that values outside `column_types` are reported."""
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
+
+    def get_input_types(self, key: str, input_names: Sequence[str]) -> dict[str, InputType]:
+        """Return the types for the expression `key`, which depends on the columns `input_names`."""
+        if key in self.expression_types:
+            return self.expression_types[key]
+        types = self.column_types
+        return {name: InputType(types[name]) for name in input_names if name in types}
 
     @property
     def scalar_fields(self) -> tuple[Field, ...]:

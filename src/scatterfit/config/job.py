@@ -23,7 +23,7 @@ from scatterfit.config.nightly import (
 )
 from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
-from scatterfit.config.sql.program import check_expressions
+from scatterfit.config.sql.program import check_expressions, check_label_sources, list_steps
 from scatterfit.config.validation import describe_validation_error
 from scatterfit.errors import InvalidJobError
 
@@ -66,7 +66,7 @@ class Job(ConfigSection, frozen=True, kw_only=True):
     name: Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)] = "job"
     """The prefix of the run id: up to 40 letters, digits, `_`, `.` and `-`."""
     date: datetime.date | None = None
-    """The value of `{date}` in paths, and the date in the registry. The default is today, UTC."""
+    """The value of `{date}`, and the date in the registry. The default is today, UTC."""
     warm_start_run: str | None = None
     """The id of a succeeded run whose model and optimizer state this job continues from."""
     data: DataConfig
@@ -169,18 +169,30 @@ def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
     train = list_patterns(job.data.train)
     holdout = list_patterns(job.data.holdout)
     date = date or job.date
-    if date is None and job.registry is None and not any(map(has_date_template, train + holdout)):
+    texts = (*train, *holdout, job.data.filter or "", *job.data.derived.values())
+    if date is None and job.registry is None and not any(map(has_date_template, texts)):
         return job
     today = get_utc_date(time.time())
     date = date or today
     if job.registry is not None and (date - today).days > 1:
         raise InvalidJobError(f"date {date} is in the future: its model would block earlier dates")
     data = replace(
-        job.data,
+        _expand_expression_dates(job.data, date),
         train=expand_date_ranges(train, date),
         holdout=expand_date_ranges(holdout, date),
     )
     return replace(job, date=date, data=data)
+
+
+def _expand_expression_dates(config: DataConfig, date: datetime.date) -> DataConfig:
+    def expand_text(text: str) -> str:
+        texts = expand_date_ranges([text], date)
+        if len(texts) > 1:
+            raise InvalidJobError(f"{text}: an expression takes single dates, not a date range")
+        return texts[0]
+
+    derived = {name: expand_text(text) for name, text in config.derived.items()}
+    return replace(config, filter=config.filter and expand_text(config.filter), derived=derived)
 
 
 def is_frame(value: object) -> bool:
@@ -214,7 +226,12 @@ def load_job_template(source: JobSource) -> Job:
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
     try:
-        check_expressions(job.data)
+        data = _expand_expression_dates(job.data, job.date or get_utc_date(0))
+        check_expressions(data)
+        check_label_sources(data)
+        for step in list_steps(data, data.list_feature_columns(), has_filter=False):
+            if has_date_template(job.data.derived[str(step.name)]):
+                raise ValueError(f"{step.key}: a feature must not depend on {{date}}")
     except ValueError as error:
         raise InvalidJobError(str(error)) from None
 

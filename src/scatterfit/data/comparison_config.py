@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import InputType
 from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import list_job_steps
@@ -34,8 +35,11 @@ def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
     keys = get_feature_keys(incumbent)
     keys["derived"] = _get_derived(candidate, row_steps) | _get_derived(incumbent, feature_steps)
     keys["optional_columns"] = candidate.optional_columns + incumbent.optional_columns
-    column_types = _get_types(candidate, row_steps) | _get_types(incumbent, feature_steps)
-    keys["features"] = replace(keys["features"], column_types=column_types)
+    keys["features"] = replace(
+        keys["features"],
+        column_types=get_features(candidate).column_types | get_features(incumbent).column_types,
+        expression_types=_get_types(incumbent, feature_steps) | _get_types(candidate, row_steps),
+    )
     try:
         config = replace(candidate, **keys, segments=())
         changed_steps = set(row_steps) ^ set(_list_row_steps(config))
@@ -58,6 +62,6 @@ def _get_derived(config: DataConfig, steps: list[Step]) -> dict[str, str]:
     return {step.name: config.derived[step.name] for step in steps if step.name is not None}
 
 
-def _get_types(config: DataConfig, steps: list[Step]) -> dict[str, str]:
-    types = get_features(config).column_types
-    return {name: types[name] for step in steps for name in step.input_names if name in types}
+def _get_types(config: DataConfig, steps: list[Step]) -> dict[str, dict[str, InputType]]:
+    features = get_features(config)
+    return {step.key: features.get_input_types(step.key, step.input_names) for step in steps}

@@ -124,7 +124,7 @@ def list_job_steps(config: DataConfig, has_label: bool) -> list[Step]:
 
 def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     """Return the columns that are hashed. Without the label, it needs no weight or segment."""
-    names = [*config.list_field_names(), *(name for cross in config.crosses for name in cross)]
+    names = config.list_feature_columns()
     if has_label:
         names = [config.label, *names, *filter(None, [config.weight]), *config.segments]
     return list(dict.fromkeys(names))

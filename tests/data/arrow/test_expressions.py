@@ -22,8 +22,8 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.syntax import parse_expression
 from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.expressions import evaluation
-from scatterfit.data.arrow.expressions.conversion import convert_column
-from scatterfit.data.arrow.expressions.queries import run_query
+from scatterfit.data.arrow.expressions.conversion import convert_column, resolve_column_type
+from scatterfit.data.arrow.expressions.queries import TypedArray, run_query
 from scatterfit.data.inspection import files
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.prediction import iterate_input_batches
@@ -35,7 +35,7 @@ from tests.data.helpers import MemoryStorage, create_input_index, list_rows, rea
 NOON = datetime.datetime(2026, 3, 1, 12)
 DERIVED = {
     "weekday": "EXTRACT(dow FROM event_time)",
-    "key": "CAST(ad_id AS VARCHAR) || '/' || prefix",
+    "key": "CAST(ad_id AS BIGINT) || '/' || prefix",
     "prefix": "substr(site, 1, 2)",
     "is_cheap": "price <= 0.1",
     "label": "coalesce(label, 0) > 0",
@@ -165,29 +165,37 @@ def test_derived_columns_serve_in_every_role(name, tmp_path):
 @pytest.mark.parametrize(
     ("text", "values", "expected"),
     [
-        ("x > 5", ["07", "10"], "integer"),
-        ("x > 5", ["7.0", ""], "integer"),
-        ("x > 0", ["1"] * 20 + ["1.5"], "float"),
-        ("x", ["0", "1"], "boolean"),
-        ("x > '2026-03-01'", ["2026-03-02"], "date"),
-        ("hour(x) > 5", ["2026-03-02", "2026-03-02 07:00:00+01"], "timestamp"),
-        ("length(x) = 2", ["12", "13"], "string"),
-        ("length(x) = 2", ["07", "12"], "verbatim"),
-        ("x <> 'a'", ["12", "13"], "string"),
-        ("x IS NOT NULL", ["1", str(2**64)], "verbatim"),
+        ("x > 5", ["07", "10"], "BIGINT"),
+        ("x > 5", ["", "NA", "7"], "BIGINT"),
+        ("x > 0", ["1"] * 20 + ["1.5"], "DOUBLE"),
+        ("x > '2026-03-01'", ["2026-03-02"], "DATE"),
+        ("hour(x) > 5", ["2026-03-02", "2026-03-02 07:00:00+01"], "TIMESTAMP WITH TIME ZONE"),
+        ("length(x) = 2", ["12", "13"], "VARCHAR"),
+        ("x = '01234'", ["1234", "99", "01234"], "VARCHAR"),
+        ("x <> 'a'", ["12", "13"], "VARCHAR"),
+        ("x IS NULL", ["", ""], "VARCHAR"),
+        ("x IS NULL", ["", "1"], "BIGINT"),
+        ("x % 2 = 1", ["1", str(2**64)], "HUGEINT"),
     ],
 )
-def test_type_holds_the_values_of_all_sampled_files(text, values, expected):
+def test_type_of_text_holds_the_values_of_all_sampled_files(text, values, expected):
     config = DataConfig(train=(), categorical=("x",), filter=text)
     contents = [f"label,x\n1,{value}\n".encode() for value in values]
-    assert inspect_contents(config, *contents).config.features.column_types == {"x": expected}
+    assert get_filter_type(inspect_contents(config, *contents).config) == expected
 
 
-def test_declared_type_is_not_inferred():
+def test_type_in_the_job_is_not_inferred():
     config = DataConfig(train=(), categorical=("x",), filter="x > 0", column_types={"x": "float"})
-    assert inspect_contents(config, b"label,x\n1,1\n").config.features.column_types == {
-        "x": "float"
-    }
+    assert get_filter_type(inspect_contents(config, b"label,x\n1,1\n").config) == "DOUBLE"
+
+
+def get_filter_type(config):
+    return config.features.expression_types["data.filter"]["x"].name
+
+
+def convert_values(values, type_name):
+    argument = convert_column(pa.array(values), resolve_column_type(type_name))
+    return run_query("c0", [argument], len(values)).array.to_pylist()
 
 
 @pytest.mark.parametrize(
@@ -198,7 +206,9 @@ def test_declared_type_is_not_inferred():
         ("float", 0.1, ["0.1", "1e-1", Decimal("0.10")]),
         ("boolean", True, ["true", "True", "1", 1, 1.0]),
         ("string", "7", [7, 7.0, b"7"]),
-        ("string", None, ["", "NULL", "\\N", float("nan")]),
+        ("string", None, ["", "\\N", float("nan")]),
+        ("string", "NA", ["NA"]),
+        ("timestamp", NOON, ["2026-03-01 13:00:00.000 Europe/Berlin"]),
         ("date", NOON.date(), ["2026-03-01", "2026-03-01T00:00:00Z", NOON.replace(hour=0)]),
         ("timestamp", NOON, ["2026-03-01T13:00+01:00", "2026-03-01 12:00:00.000000001 UTC"]),
         ("timestamp", NOON, ["2026-03-01 07:00:00 -0500", NOON.replace(tzinfo=datetime.UTC)]),
@@ -207,7 +217,7 @@ def test_declared_type_is_not_inferred():
 )
 def test_conversion_gives_one_value_for_every_notation(type_name, expected, values):
     for value in values:
-        assert convert_column(pa.array([value, None]), type_name).to_pylist() == [expected, None]
+        assert convert_values([value, None], type_name) == [expected, None]
 
 
 @pytest.mark.parametrize(
@@ -217,7 +227,7 @@ def test_conversion_gives_one_value_for_every_notation(type_name, expected, valu
         ("boolean", [2, "maybe"]),
         ("date", [NOON, 20260301]),
         ("timestamp", [1772366400, "noon"]),
-        ("string", [1.5, True, NOON, b"\xff", {"a": 1}]),
+        ("string", [1.5, True, NOON, b"\xff", [1]]),
         ("verbatim", [7]),
         ("integer[]", [1, "[1]"]),
     ],
@@ -225,14 +235,14 @@ def test_conversion_gives_one_value_for_every_notation(type_name, expected, valu
 def test_inexact_conversion_is_refused(type_name, values):
     for value in values:
         with pytest.raises(ColumnTypeError):
-            convert_column(pa.array([value]), type_name)
+            convert_values([value], type_name)
 
 
 @pytest.mark.parametrize(
     ("keys", "message"),
     [
-        ({"filter": "x + 1"}, r"day_0: data\.filter: .*expected a boolean"),
-        ({"filter": "y + 1 > 0"}, r"day_0: data\.filter: .*No function matches.*'y' as string"),
+        ({"filter": "[x]"}, r"day_0: data\.filter: .*BOOLEAN"),
+        ({"filter": "y + 1 > 0"}, r"day_0: data\.filter: .*No function matches.*'y' as VARCHAR"),
         ({"filter": "x > 100"}, r"day_0: data\.filter keeps no row"),
         ({"filter": "current_date IS NOT NULL"}, "no column is named 'current_date'"),
         ({"derived": {"x": "CAST(y AS INT)"}}, r"data\.derived\.x: .*convert string 'b'"),
@@ -284,7 +294,9 @@ def test_threads_evaluate_one_expression_concurrently():
     sql = parse_expression("x + 1").sql
 
     def add_one(start):
-        return run_query(sql, [pa.array(range(start, start + 5000))], 5000).to_pylist()
+        return run_query(
+            sql, [TypedArray(pa.array(range(start, start + 5000)))], 5000
+        ).array.to_pylist()
 
     with ThreadPoolExecutor(4) as executor:
         assert list(executor.map(add_one, range(40))) == [
@@ -296,8 +308,8 @@ def test_time_zone_of_the_machine_has_no_effect():
     program = """
 from scatterfit.config.sql.syntax import parse_expression
 from scatterfit.data.arrow.expressions.queries import run_query
-text = "[hour(to_timestamp(0)), hour(TIMESTAMP '2026-07-01' AT TIME ZONE 'Europe/Berlin')]"
-assert run_query(parse_expression(text).sql, [], 1).to_pylist() == [[0, 2]]
+text = "[hour(to_timestamp(0)), hour(TIMESTAMPTZ '2026-07-01' AT TIME ZONE 'Europe/Berlin')]"
+assert run_query(parse_expression(text).sql, [], 1).array.to_pylist() == [[0, 2]]
 """
     subprocess.run(
         [sys.executable, "-c", program], env=os.environ | {"TZ": "Asia/Tokyo"}, check=True

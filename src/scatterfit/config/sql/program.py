@@ -1,6 +1,6 @@
 """Orders the expressions that some columns need. Only a job that has one imports the engine."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 from scatterfit.config.data import DataConfig
@@ -31,6 +31,12 @@ class Step(NamedTuple):
     input_names: tuple[str, ...]
     """The columns of the input that it depends on, also through other derived columns."""
     size_bound: SizeBound
+
+    @property
+    def direct_input_names(self) -> list[str]:
+        """The columns of the input that its own expression names."""
+        columns = zip(self.expression.column_names, self.derived_names, strict=True)
+        return [name for name, derived_name in columns if derived_name is None]
 
     @property
     def key(self) -> str:
@@ -66,10 +72,53 @@ def check_expressions(config: DataConfig) -> None:
     for name in config.column_types:
         if name not in input_names:
             raise ValueError(f"data.column_types: no expression reads {name!r}")
-    members = [name for cross in config.crosses for name in cross]
-    for step in list_steps(config, [*config.list_field_names(), *members], has_filter=False):
+    for step in list_steps(config, config.list_feature_columns(), has_filter=False):
         if config.label.casefold() in map(str.casefold, step.expression.column_names):
             raise ValueError(f"{step.key}: a feature must not read the label {config.label!r}")
+
+
+def check_label_sources(config: DataConfig) -> None:
+    """Raise `ValueError` if the features read a column from which the label is derived.
+
+    Of columns that the label only relates to each other, such as `ad_id = clicked_ad_id`, the
+    features may read all but one.
+    """
+    if config.label not in config.derived:
+        return
+    feature_names = config.list_feature_columns()
+    names = [name for name in feature_names if name not in config.derived]
+    names += list_input_names(list_steps(config, feature_names, has_filter=False))
+    steps = {step.name: step for step in list_steps(config, [config.label], has_filter=False)}
+    for sources in _list_source_groups(steps[config.label], steps):
+        if all(any(_is_overlapping(source, name) for name in names) for source in sources):
+            raise ValueError(
+                f"{steps[config.label].key}: the label is derived from "
+                f"{' and '.join(map(repr, sources))}, which the features must not read"
+            )
+
+
+def _list_source_groups(step: Step, steps: Mapping[str | None, Step]) -> Iterator[list[str]]:
+    """Yield the sets of input columns that each reveal a part of the result of `step`."""
+    from scatterfit.config.sql.analysis import list_column_groups
+
+    for indices in list_column_groups(step.expression.sql):
+        derived_names = [step.derived_names[index] for index in indices]
+        if len(indices) == 1 and derived_names[0] is not None:
+            yield from _list_source_groups(steps[derived_names[0]], steps)
+            continue
+        names = [step.expression.column_names[i] for i in indices if not step.derived_names[i]]
+        names += list_input_names(steps[name] for name in derived_names if name)
+        yield from [names] if names else []
+
+
+def _is_overlapping(name: str, other: str) -> bool:
+    """Return whether the names are equal, or one is a field of the other."""
+    return all(
+        part == other_part
+        for part, other_part in zip(
+            name.casefold().split("."), other.casefold().split("."), strict=False
+        )
+    )
 
 
 def _add_step(

@@ -79,6 +79,8 @@ def decode_row_groups(
             read_dictionary=dictionary_indices,
             buffer_size=buffer_size,
             pre_buffer=False,
+            # In nanoseconds, the years after 2262 overflow silently.
+            coerce_int96_timestamp_unit="us",
             page_checksum_verification=True,
         ).reader
         for groups in runs:

@@ -80,7 +80,7 @@ def locate_leaves(reader: FileReader, footer: Footer, selector: ColumnSelector) 
     for index, path in selector.list_field_paths(footer.schema):
         # If an optional field is missing, any leaf stands in for its column.
         for leaf in columns[index][: 1 if path is None else None]:
-            if path is None or leaf.path[: len(path)] == path:
+            if path is None or leaf.path[: len(path)] == path[: len(leaf.path)]:
                 selected[leaf.leaf_index] = leaf
     leaves = [selected[index] for index in sorted(selected)]
     if footer.is_signed:
@@ -94,6 +94,9 @@ def _iterate_leaf_types(
 ) -> Iterator[tuple[FieldPath, pa.DataType]]:
     """Parquet stores the leaves of a type in depth-first order."""
     stored = kind.storage_type if isinstance(kind, pa.BaseExtensionType) else kind
+    if pa.types.is_map(stored):  # Any key needs all leaves.
+        yield from ((path, leaf_type) for _, leaf_type in _iterate_leaf_types(stored.field(0).type))
+        return
     if not stored.num_fields:
         yield path, kind
     for field in map(stored.field, range(stored.num_fields)):

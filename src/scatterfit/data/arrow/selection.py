@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
+from scatterfit.data.arrow.maps import is_map_type, look_up_key
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
@@ -76,8 +77,10 @@ class ColumnSelector:
     ) -> FieldPath | None:
         path: FieldPath = ()
         while field_name is not None:
-            while is_list_type(kind):
+            while is_list_type(kind) and not _has_key(kind, field_name):
                 kind = kind.value_type
+            if _has_key(kind, field_name):
+                return (*path, field_name)
             if pa.types.is_null(kind):  # An inferred type, if all rows are null or empty.
                 return None
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
@@ -123,10 +126,17 @@ def _filter_array(array: pa.Array, mask: NDArray[np.bool_], selection: pa.Array)
     return array.filter(selection)
 
 
+def _has_key(kind: pa.DataType, name: str) -> bool:
+    """Return whether `name` is a key in the maps of type `kind`, and no field of their entries."""
+    return pa.types.is_map(kind) or (is_map_type(kind) and name.lower() not in ("key", "value"))
+
+
 def _extract_field(array: pa.Array, path: FieldPath) -> pa.Array:
     """A field is null where a parent is null. The field of a list of structs is a list."""
     if not path:
         return array
+    if _has_key(array.type, path[0]):
+        return look_up_key(array, path[0])
     if is_list_type(array.type):
         offsets, elements = flatten_lists(array)
         return pa.LargeListArray.from_arrays(offsets, _extract_field(elements, path))

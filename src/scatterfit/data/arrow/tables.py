@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
@@ -36,7 +36,13 @@ class TableConverter:
     """Converts the record batches of one table or file, whose columns are `names`."""
 
     def __init__(
-        self, names: Sequence[str], name: str, config: DataConfig, columns: Columns, has_label: bool
+        self,
+        names: Sequence[str],
+        name: str,
+        config: DataConfig,
+        columns: Columns,
+        has_label: bool,
+        file_format: Format = "parquet",
     ) -> None:
         self._name = name
         self._config = config
@@ -45,7 +51,12 @@ class TableConverter:
         self._context = HashingContext(
             config, columns, features, has_label, name, self.selector.describe_column
         )
-        self._steps = list_job_steps(config, has_label)
+        self._evaluator = None
+        if steps := list_job_steps(config, has_label):
+            from scatterfit.data.arrow.expressions.evaluation import create_evaluator
+
+            sources = self.selector.sources
+            self._evaluator = create_evaluator(steps, self._context, sources, file_format)
         self.column_names = self.selector.column_names
         """The top-level columns that `convert_batches` needs."""
         self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
@@ -101,14 +112,10 @@ class TableConverter:
         if indices is not None:
             arrays = take_rows(arrays, indices)
             source_rows = np.append(indices, len(batch))
-        if not self._steps:
+        if self._evaluator is None:
             yield arrays, source_rows
             return
-        from scatterfit.data.arrow.expressions.evaluation import evaluate_steps
-
-        types = self._context.features.column_types
-        rows = range(len(source_rows) - 1)
-        for evaluated in evaluate_steps(self._steps, types, arrays, rows, self._name):
+        for evaluated in self._evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
             yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _hash_rows(

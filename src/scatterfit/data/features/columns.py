@@ -24,14 +24,13 @@ class ListColumnError(InvalidInputError):
 
 
 class ExpressionError(InvalidInputError):
-    """An expression failed on `sample`, the Arrow arrays of the columns that expressions read.
+    """An expression failed on `sample`, the array and the origin of each column of expressions.
 
     Inspection of the training input handles this by choosing other column types.
     """
 
-    def __init__(self, message: str, step_index: int, sample: Mapping[str, Any]) -> None:
+    def __init__(self, message: str, sample: Mapping[str, Any]) -> None:
         super().__init__(message)
-        self.step_index = step_index
         self.sample = sample
 
 

@@ -12,7 +12,6 @@ from scatterfit.data.features.bin_choice import choose_bins
 from scatterfit.data.features.columns import ExpressionError, ListColumnError
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection.counts import Counts, Inspection
-from scatterfit.data.schema import list_job_steps
 
 InspectionFactory = Callable[[DataConfig], Inspection]
 
@@ -26,7 +25,7 @@ def inspect_features(
         return inspection, inspection.count_rows()
     inspection, counts, numeric_values = _sample_with_lists(create_inspection, config, base)
     provisional = inspection.columns.features
-    features = choose_bins(provisional, numeric_values)
+    features = replace(choose_bins(provisional, numeric_values), has_provisional_types=False)
     inspection.replace_features(features)
     if _list_boundaries(features) != _list_boundaries(provisional):
         counts = inspection.count_rows()  # The sampled hashes are compared with the holdout's.
@@ -40,13 +39,18 @@ def _sample_with_lists(
 
     Only decoding tells the type of a JSON or a derived column. So every field starts with one
     value per row, and inspection starts again whenever it finds lists in more columns. Likewise,
-    it starts again whenever an expression fails on rows that suggest other column types.
+    it starts again whenever rows suggest other types for the columns of expressions.
     """
     list_names: set[str] = set()
-    column_types: dict[str, str] = {}
+    typed = FeatureSpec(fields=())
     failures: list[ExpressionError] = []
     while True:
-        features = replace(create_feature_spec(config, base, list_names), column_types=column_types)
+        features = replace(
+            create_feature_spec(config, base, list_names),
+            column_types=typed.column_types,
+            expression_types=typed.expression_types,
+            has_provisional_types=True,
+        )
         try:
             inspection = create_inspection(replace(config, features=features))
             return inspection, *inspection.sample_numeric_values()
@@ -55,15 +59,11 @@ def _sample_with_lists(
                 raise
             list_names.update(error.column_names)
         except ExpressionError as error:
-            from scatterfit.data.arrow.expressions.inference import infer_column_types
+            from scatterfit.data.arrow.expressions.inference import infer_types
 
-            if not error.sample:
-                raise
             failures.append(error)
-            previous_types = column_types
-            steps = list_job_steps(config, has_label=True)
-            column_types = infer_column_types(steps, config.column_types, failures)
-            if column_types == previous_types:
+            typed = infer_types(features, config, base, failures)
+            if typed == features:
                 raise
 
 

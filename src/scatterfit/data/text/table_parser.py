@@ -26,7 +26,7 @@ class TableParser:
         is_json = schema.format == "jsonl"
         names = list_source_names(config, has_label) if is_json else schema.column_names
         self._columns = columns
-        self._converter = TableConverter(names, name, config, columns, has_label)
+        self._converter = TableConverter(names, name, config, columns, has_label, schema.format)
         self._decoder: Decoder = (
             JsonDecoder(self._converter.column_names, find_partition_values(name, names))
             if is_json

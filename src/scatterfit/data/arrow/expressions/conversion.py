@@ -1,87 +1,181 @@
-"""Converts a column, however its format stores it, to the type that an expression expects.
+"""Converts a column, however its source stores it, to the type that it had in training.
 
-A conversion is exact or fails, so an expression sees the same value in every format.
+A column that has that type passes unchanged. Any other becomes the widest Arrow type of the same
+family, or is refused if a value would change. The engine's cast then narrows it, or overflows.
 """
 
-from collections.abc import Callable
+import json
+from collections.abc import Callable, Sequence
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from duckdb.sqltypes import DuckDBPyType
 
+from scatterfit.config.features import InputType
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers
+from scatterfit.data.arrow.expressions.queries import TypedArray, parse_type, run_query
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
+from scatterfit.data.arrow.maps import flatten_map
 from scatterfit.data.features.canonical_kernels import NULL_MARKERS
 
-LIST_SUFFIX = "[]"
-
-_NULL_STRINGS = pa.array([b"", *NULL_MARKERS], pa.large_binary())
+_SQL_TYPE_NAMES = {
+    "boolean": "BOOLEAN",
+    "integer": "BIGINT",
+    "float": "DOUBLE",
+    "date": "DATE",
+    "timestamp": "TIMESTAMP",
+    "string": "VARCHAR",
+    "verbatim": "VARCHAR",
+}
+_NULL_MARKERS = pa.array([b"", *NULL_MARKERS], pa.large_binary())
+_TEXT_NULL_MARKERS = pa.array([b"", rb"\N"], pa.large_binary())
+"""The markers that are no ordinary string."""
 _MAX_EXACT_FLOAT = 2.0**53
 _TIMESTAMP = pa.timestamp("us")
 _INSTANT = pa.timestamp("us", "UTC")
 _TIMESTAMP_REWRITES = (
-    (r"^(\d{4}-\d\d-\d\d)$", r"\1 00:00"),
-    (r"(\.\d{6})\d+", r"\1"),
     (r" ?(?:UTC|Z)$", ""),
-    (r"(:[\d.]+) ([+-][\d:]+)$", r"\1\2"),
-    (r"([T ][\d:.]+)$", r"\1Z"),
+    (r" ([+-][\d:]+)$", r"\1"),
+    (r"([T ]\d\d)$", r"\1:00"),
 )
-"""From the notations of an instant to the one that Arrow parses. Without a zone, it is UTC."""
+"""From the notations of an instant to those that the engine parses."""
 
 
-def convert_column(array: pa.Array, type_name: str) -> pa.Array:
-    """Return `array` as a `ColumnType`, or raise `ColumnTypeError`. NaN, an empty string and the
-    null markers of text become null."""
+def resolve_column_type(column_type: str) -> InputType:
+    """Return the SQL type of a `ColumnType`."""
+    name, bracket, _ = column_type.partition("[")
+    return InputType(_SQL_TYPE_NAMES[name] + "[]" * bool(bracket), True, name == "verbatim")
+
+
+def convert_column(array: pa.Array, input_type: InputType) -> TypedArray:
+    """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`."""
+    is_version_2 = input_type.is_version_2
+    input_type = resolve_column_type(input_type.name) if is_version_2 else input_type
     try:
-        return _convert_values(array, type_name)
-    except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+        converted = _Converter(input_type, is_version_2).convert(array, parse_type(input_type.name))
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
         raise ColumnTypeError(str(error)[:200]) from None
+    return TypedArray(converted, input_type.name)
 
 
-def _convert_values(array: pa.Array, type_name: str) -> pa.Array:
-    array = _normalize_values(array)
-    if type_name.endswith(LIST_SUFFIX):
-        return _convert_lists(array, type_name.removesuffix(LIST_SUFFIX))
-    arrow_type, convert = _CONVERSIONS[type_name]
-    if array.null_count == len(array):
-        return pa.nulls(len(array), arrow_type)
-    return array if array.type == arrow_type else convert(array)
+def list_child_types(kind: DuckDBPyType) -> list[tuple[str, DuckDBPyType]]:
+    """Return the fields of a struct, the element of a list, or the key and value of a map."""
+    return kind.children if kind.id in ("list", "map", "struct") else []  # type: ignore[return-value]
 
 
-def _normalize_values(array: pa.Array) -> pa.Array:
-    """Reduce the representations of strings and of fractions to one each."""
-    kind = array.type
-    if pa.types.is_dictionary(kind):
-        entries = array.dictionary
-        entries = entries.cast(pa.large_binary()) if entries.type in STRING_TYPES else entries
-        return _normalize_values(entries.take(array.indices))
-    if kind in STRING_TYPES:
-        array = array.cast(pa.large_binary())
-        # The cast from bytes checks UTF-8.
-        return _set_null(array, pc.is_in(array, _NULL_STRINGS)).cast(pa.large_string())
-    if pa.types.is_floating(kind):
-        if kind != pa.float64():  # The float32 0.1 equals the 0.1 of text and of a literal.
+def decode_strings(array: pa.Array, null_markers: pa.Array = _NULL_MARKERS) -> pa.Array:
+    """Return any array of strings as `large_string`, with null instead of `null_markers`."""
+    array = _decode_dictionary(array).cast(pa.large_binary())
+    # The cast from bytes checks UTF-8.
+    return _set_null(array, pc.is_in(array, null_markers)).cast(pa.large_string())
+
+
+def get_value_type(array: pa.Array) -> pa.DataType:
+    """Return the type of the values of `array`, which may be a dictionary."""
+    return array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+
+
+class _Converter:
+    def __init__(self, input_type: InputType, is_version_2: bool) -> None:
+        self._input_type = input_type
+        self._is_version_2 = is_version_2
+
+    def convert(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        if array.null_count == len(array):
+            return pa.nulls(len(array))
+        if isinstance(array.type, pa.BaseExtensionType):
+            is_uuid = array.type == pa.uuid()
+            return array if is_uuid else self.convert(array.storage, target)
+        is_string = get_value_type(array) in STRING_TYPES
+        if target.id in ("varchar", "blob", "uuid") and is_string:
+            return self._convert_strings(array, target)
+        array = decode_strings(array) if is_string else self._normalize_values(array, target)
+        if children := list_child_types(target):
+            return self._convert_nested(array, target, [kind for _, kind in children])
+        if array.null_count == len(array):
+            return pa.nulls(len(array))
+        if target.id == "varchar":
+            _check_type(array, not self._input_type.is_verbatim)
+        # "timestamp with time zone", "utinyint" and so on have the conversion of their family.
+        family = next((name for name in _CONVERSIONS if name in target.id), None)
+        return array if family is None else _CONVERSIONS[family](array, target)
+
+    def _convert_strings(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        if target.id == "blob" or (target.id == "uuid" and "binary" in str(array.type)):
+            return _decode_dictionary(array).cast(pa.large_binary())
+        if self._input_type.is_text:
+            return decode_strings(
+                array, _NULL_MARKERS if self._is_version_2 else _TEXT_NULL_MARKERS
+            )
+        if get_value_type(array) not in (pa.string(), pa.large_string()):
+            array = _decode_dictionary(array).cast(pa.large_string())
+        array.validate(full=True)
+        return array
+
+    def _normalize_values(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        array = _decode_dictionary(array)
+        if not pa.types.is_floating(array.type):
+            return array
+        if array.type != pa.float64() and target.id != "float":
+            # A frame that was narrowed to float32 still has the 0.1 of training.
             array = array.cast(pa.string()).cast(pa.float64())
-        return _set_null(array, pc.is_nan(array))
-    return array.cast(pa.large_string()) if pa.types.is_decimal(kind) else array
+        return _set_null(array, pc.is_nan(array)) if self._input_type.is_text else array
+
+    def _convert_nested(
+        self, array: pa.Array, target: DuckDBPyType, children: Sequence[DuckDBPyType]
+    ) -> pa.Array:
+        mask = array.is_null() if array.null_count else None
+        if target.id == "list":
+            _check_type(array, is_list_type(array.type))
+            offsets, elements = flatten_lists(array)
+            values = self.convert(elements, children[0])
+            return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+        if target.id == "map":
+            offsets, *entries = flatten_map(array)
+            if not len(entries[0]):  # Arrow has no map with keys of the null type.
+                return run_query(
+                    f"if(c0, MAP {{}}::{target}, NULL)", [TypedArray(array.is_valid())], len(array)
+                ).array
+            keys, values = map(self.convert, entries, children)
+            return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
+        if array.type == pa.large_string():  # An object of JSON lines.
+            return _parse_json(array, target)
+        _check_type(array, pa.types.is_struct(array.type))
+        stored = dict(
+            zip((field.name.casefold() for field in array.type), array.flatten(), strict=True)
+        )
+        names = [name for name, _ in target.children]
+        fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in names]
+        return pa.StructArray.from_arrays(
+            list(map(self.convert, fields, children)), names, mask=mask
+        )
+
+
+def _parse_json(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    structure = json.dumps(str(target)).replace("'", "''")
+    return run_query(f"from_json(c0, '{structure}')", [TypedArray(array)], len(array)).array
+
+
+def _decode_dictionary(array: pa.Array) -> pa.Array:
+    if not pa.types.is_dictionary(array.type):
+        return array
+    entries = array.dictionary
+    is_string = entries.type in STRING_TYPES  # `take` has no kernel for view types.
+    return (entries.cast(pa.large_binary()) if is_string else entries).take(array.indices)
 
 
 def _set_null(array: pa.Array, mask: pa.Array) -> pa.Array:
     return pc.if_else(mask, None, array) if mask.true_count else array
 
 
-def _convert_lists(array: pa.Array, element_type_name: str) -> pa.Array:
-    if array.null_count == len(array):
-        return pa.nulls(len(array), pa.large_list(_CONVERSIONS[element_type_name][0]))
-    _check_type(array, is_list_type(array.type))
-    offsets, elements = flatten_lists(array)
-    values = _convert_values(elements, element_type_name)
-    return pa.LargeListArray.from_arrays(offsets, values, mask=array.is_null())
-
-
-def _convert_to_float(array: pa.Array) -> pa.Array:
-    if array.type != pa.large_string():
-        _check_type(array, pa.types.is_integer(array.type) or array.type == pa.bool_())
+def _convert_to_float(array: pa.Array, target: DuckDBPyType | None = None) -> pa.Array:
+    if pa.types.is_floating(array.type):
+        return array.cast(pa.float32()) if array.type == pa.float16() else array
+    if pa.types.is_integer(array.type) or array.type == pa.bool_():
         return array.cast(pa.float64())
+    _check_type(array, array.type == pa.large_string() or pa.types.is_decimal(array.type))
+    array = array.cast(pa.large_string())
     numbers, is_valid = convert_numbers(array)
     assert is_valid is not None
     # A numeric feature may be a time, but an expression must not take it for a number.
@@ -93,35 +187,51 @@ def _convert_to_float(array: pa.Array) -> pa.Array:
     return pa.array(numbers, from_pandas=True)
 
 
-def _convert_to_integer(array: pa.Array) -> pa.Array:
+def _convert_to_integer(array: pa.Array, target: DuckDBPyType | None = None) -> pa.Array:
     if pa.types.is_integer(array.type):
-        return array.cast(pa.int64())
-    if array.type == pa.large_string() and not _has_only_digits(array):
+        return array
+    if pa.types.is_decimal(array.type):
+        array = array.cast(pa.large_string())
+    if array.type == pa.large_string():
+        if not pc.ascii_is_decimal(pc.ascii_ltrim(array, "-")).false_count:
+            return array if str(target) in ("HUGEINT", "UBIGINT") else array.cast(pa.int64())
         array = _convert_to_float(array)
-    if array.type == pa.float64() and pc.greater_equal(pc.abs(array), _MAX_EXACT_FLOAT).true_count:
-        raise ColumnTypeError("a floating-point value is too large to be an exact integer")
-    _check_type(array, array.type in (pa.large_string(), pa.float64(), pa.bool_()))
-    return array.cast(pa.int64())
+    _check_type(array, pa.types.is_floating(array.type) or array.type == pa.bool_())
+    return _check_exact_floats(array).cast(pa.int64())
 
 
-def _has_only_digits(array: pa.Array) -> bool:
-    return not pc.ascii_is_decimal(pc.ascii_ltrim(array, "-")).false_count
+def _convert_to_decimal(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    if pa.types.is_decimal256(array.type) or pa.types.is_floating(array.type):
+        return _check_exact_floats(array).cast(pa.large_string())
+    return array
 
 
-def _convert_to_boolean(array: pa.Array) -> pa.Array:
-    numbers = _convert_to_integer(array)
+def _check_exact_floats(array: pa.Array) -> pa.Array:
+    if pa.types.is_floating(array.type):
+        array = _set_null(array, pc.is_nan(array))
+        if pc.greater_equal(pc.abs(array), _MAX_EXACT_FLOAT).true_count:
+            raise ColumnTypeError("a floating-point value is too large to be exact")
+    return array
+
+
+def _convert_to_boolean(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    if array.type == pa.bool_():
+        return array
+    numbers = _convert_to_integer(array).cast(pa.int64())
     others = numbers.filter(pc.not_equal(pc.bit_wise_and(numbers, -2), 0))
     if len(others):
         raise ColumnTypeError(f"{others[0]} is not a boolean")
     return numbers.cast(pa.bool_())
 
 
-def _convert_to_timestamp(array: pa.Array) -> pa.Array:
+def _convert_to_timestamp(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    """A timestamp without a zone is in UTC."""
     if array.type == pa.large_string():
-        return _parse_instants(array).cast(_TIMESTAMP)
+        array = _parse_instants(array)
     _check_type(array, pa.types.is_timestamp(array.type) or pa.types.is_date(array.type))
-    options = pc.CastOptions(_TIMESTAMP, allow_time_truncate=True)
-    return array.cast(options=options)
+    zone = "UTC" if "zone" in target.id or "tz" in target.id else None
+    kind = pa.timestamp("ns" if target.id.endswith("_ns") else "us", zone)
+    return array.cast(options=pc.CastOptions(kind, allow_time_truncate=True))
 
 
 def _parse_instants(array: pa.Array) -> pa.Array:
@@ -134,11 +244,17 @@ def _parse_instants(array: pa.Array) -> pa.Array:
             continue
     for pattern, replacement in _TIMESTAMP_REWRITES:
         array = pc.replace_substring_regex(array, pattern, replacement)
-    return array.cast(_INSTANT)
+    sql = r"if(regexp_matches(c0, '^\d{4}-\d\d-\d\d'), TRY_CAST(c0 AS TIMESTAMPTZ), NULL)"
+    instants = run_query(sql, [TypedArray(array)], len(array)).array
+    if len(others := array.filter(instants.is_null()).drop_null()):
+        raise ColumnTypeError(f"{others[0].as_py()!r:.60} is not a timestamp")
+    return instants
 
 
-def _convert_to_date(array: pa.Array) -> pa.Array:
-    timestamps = _convert_to_timestamp(array)
+def _convert_to_date(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    if array.type == pa.date32():
+        return array
+    timestamps = _convert_to_timestamp(array, target)
     dates = timestamps.cast(pa.date32())
     others = timestamps.filter(pc.not_equal(dates.cast(_TIMESTAMP), timestamps))
     if len(others):
@@ -146,28 +262,27 @@ def _convert_to_date(array: pa.Array) -> pa.Array:
     return dates
 
 
-def _convert_to_string(array: pa.Array) -> pa.Array:
-    """A reader that infers types turns the strings of a few rows into numbers."""
-    _check_type(array, pa.types.is_integer(array.type) or array.type == pa.float64())
-    integers = array if pa.types.is_integer(array.type) else _convert_to_integer(array)
-    return integers.cast(pa.large_string())
-
-
-def _refuse_conversion(array: pa.Array) -> pa.Array:
-    raise ColumnTypeError(f"it has the type {array.type}")
+def _convert_to_string(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    """A reader that infers types turns strings of digits into numbers, and JSON into structs."""
+    if pa.types.is_struct(array.type):
+        return run_query("to_json(c0)", [TypedArray(array)], len(array)).array
+    if not pa.types.is_decimal(array.type):
+        _check_type(array, pa.types.is_integer(array.type) or pa.types.is_floating(array.type))
+        array = _convert_to_integer(array)
+    return array.cast(pa.large_string())
 
 
 def _check_type(array: pa.Array, is_convertible: bool) -> None:
     if not is_convertible:
-        _refuse_conversion(array)
+        raise ColumnTypeError(f"it has the type {array.type}")
 
 
-_CONVERSIONS: dict[str, tuple[pa.DataType, Callable[[pa.Array], pa.Array]]] = {
-    "boolean": (pa.bool_(), _convert_to_boolean),
-    "integer": (pa.int64(), _convert_to_integer),
-    "float": (pa.float64(), _convert_to_float),
-    "date": (pa.date32(), _convert_to_date),
-    "timestamp": (_TIMESTAMP, _convert_to_timestamp),
-    "string": (pa.large_string(), _convert_to_string),
-    "verbatim": (pa.large_string(), _refuse_conversion),
+_CONVERSIONS: dict[str, Callable[[pa.Array, DuckDBPyType], pa.Array]] = {
+    **dict.fromkeys(("tinyint", "smallint", "integer", "bigint", "hugeint"), _convert_to_integer),
+    **dict.fromkeys(("float", "double"), _convert_to_float),
+    "boolean": _convert_to_boolean,
+    "decimal": _convert_to_decimal,
+    "date": _convert_to_date,
+    "timestamp": _convert_to_timestamp,
+    "varchar": _convert_to_string,
 }

@@ -1,120 +1,143 @@
-"""Chooses the type of each column that an expression reads.
+"""Chooses the types with which each expression reads its columns.
 
-Text, JSON and partition directories declare no types. So a column of strings gets the narrowest
-type that holds all its sampled values and with which the expressions can be evaluated.
+A declared type stays. Text has the type that DuckDB detects in the samples, and another one only
+in an expression that fails with it.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
+from functools import reduce
 from itertools import islice, product
 
+import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
-from scatterfit.config.sql.program import Step, list_input_names
-from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
-from scatterfit.data.arrow.expressions.conversion import LIST_SUFFIX, convert_column
-from scatterfit.data.arrow.expressions.evaluation import evaluate_steps
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec, InputType
+from scatterfit.config.sql.program import Step, list_input_names, list_steps
+from scatterfit.config.sql.syntax import rewrite_for_version_2
+from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.arrow.expressions.conversion import (
+    decode_strings,
+    get_value_type,
+    resolve_column_type,
+)
+from scatterfit.data.arrow.expressions.detection import NULL_TYPE, Origin, detect_type
+from scatterfit.data.arrow.expressions.evaluation import Evaluator
+from scatterfit.data.arrow.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.arrow.lists import is_list_type
-from scatterfit.data.features.columns import ExpressionError
+from scatterfit.data.features.columns import ExpressionError, get_features
+from scatterfit.data.schema import list_job_steps
 
 MAX_TRIAL_COUNT = 256
 """The combinations of types that are tried for one expression."""
 
-_TYPE_NAMES = ("integer", "float", "boolean", "date", "timestamp", "string")
-_DECLARED_TYPE_NAMES = (
-    (pa.types.is_boolean, "boolean"),
-    (pa.types.is_floating, "float"),
-    (pa.types.is_decimal, "float"),
-    (pa.types.is_timestamp, "timestamp"),
-)
-"""The stored types that a narrower type would misrepresent, even if it holds the sample."""
+_INSTANT = "TIMESTAMP WITH TIME ZONE"
+_ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
 
 
-def infer_column_types(
-    steps: Sequence[Step], declared_types: Mapping[str, str], failures: Sequence[ExpressionError]
-) -> dict[str, str]:
-    """Return types with which `steps` succeed on the samples of `failures`, if there are any."""
-    candidates = {
-        name: [declared_types[name]]
-        if name in declared_types
-        else _list_candidates([failure.sample[name] for failure in failures])
-        for name in list_input_names(steps)
-    }
-    types = {name: type_names[0] for name, type_names in candidates.items()}
-    while (index := _count_valid_steps(steps, types, failures)) < len(steps):
-        names = steps[index].input_names
-        combinations = islice(product(*(candidates[name] for name in names)), MAX_TRIAL_COUNT)
-        trials = (types | dict(zip(names, choice, strict=True)) for choice in combinations)
-        better = next((t for t in trials if _count_valid_steps(steps, t, failures) > index), None)
-        if better is None:
-            break
-        types = better
-    return types
+def infer_types(
+    features: FeatureSpec,
+    config: DataConfig,
+    base: DataConfig | None,
+    failures: list[ExpressionError],
+) -> FeatureSpec:
+    """Return `features` with types that hold the samples of `failures`, and with which the
+    expressions succeed on them if there are any such types."""
+    steps = list_job_steps(config, has_label=True)
+    column_types: dict[str, str] = {}
+    candidates = {}
+    for name in list_input_names(steps):
+        samples = [failure.sample[name] for failure in failures]
+        column_types[name] = reduce(unify_types, (detect_type(*sample) for sample in samples))
+        if name in config.column_types:
+            declared = resolve_column_type(config.column_types[name])
+            candidates[name] = [
+                replace(declared, name=declared.name.replace("TIMESTAMP", _INSTANT))
+            ]
+        else:
+            candidates[name] = _list_candidates(column_types[name], samples)
+    features = replace(features, column_types=column_types, expression_types={})
+    for count, step in enumerate(steps, 1):
+        trials = [
+            replace(features, expression_types=features.expression_types | {step.key: types})
+            for types in _list_choices(step, candidates, base)
+        ]
+        needed = list_steps(config, filter(None, [step.name]), has_filter=True)
+        needed = [other for other in steps[:count] if other in needed]
+        valid_trials = (trial for trial in trials if _is_valid(needed, trial, failures))
+        features = next(valid_trials, trials[0]) if len(trials) > 1 else trials[0]
+    return features
 
 
-def _count_valid_steps(
-    steps: Sequence[Step], types: Mapping[str, str], failures: Sequence[ExpressionError]
-) -> int:
-    """Return the index of the first step that fails on any sample, or the number of steps."""
-    count = len(steps)
-    for failure in failures:
-        rows = range(len(next(iter(failure.sample.values()))))
-        try:
-            for _ in evaluate_steps(steps, types, failure.sample, rows, ""):
-                pass
-        except ExpressionError as error:
-            count = min(count, error.step_index)
-    return count
+def _list_choices(
+    step: Step, candidates: Mapping[str, list[InputType]], base: DataConfig | None
+) -> list[dict[str, InputType]]:
+    """Return the types to try for the inputs of `step`, the preferred ones first."""
+    names = step.direct_input_names
+    combinations = islice(product(*(candidates[name] for name in names)), MAX_TRIAL_COUNT)
+    choices = [dict(zip(names, types, strict=True)) for types in combinations]
+    if base is None or step not in list_job_steps(base, has_label=True):
+        return choices
+    # A warm start continues an expression that only the rules of feature version 2 accept, or in
+    # which they give AT TIME ZONE another meaning.
+    base_types = get_features(base).get_input_types(step.key, step.input_names)
+    if not any(input_type.is_version_2 for input_type in base_types.values()):
+        return choices
+    sql = step.expression.sql
+    return [*choices, base_types] if rewrite_for_version_2(sql) == sql else [base_types, *choices]
 
 
-def _list_candidates(arrays: Sequence[pa.Array]) -> list[str]:
-    """Return the types that hold all values, the preferred one first."""
-    if any(is_list_type(array.type) for array in arrays):
-        elements = [array.flatten() for array in arrays if is_list_type(array.type)]
-        return [name + LIST_SUFFIX for name in _list_scalar_candidates(elements)]
-    names = _list_scalar_candidates(arrays)
-    has_values = any(array.null_count < len(array) for array in arrays)
-    return names if has_values else names + [name + LIST_SUFFIX for name in names]
-
-
-def _list_scalar_candidates(arrays: Sequence[pa.Array]) -> list[str]:
-    arrays = [array.dictionary if pa.types.is_dictionary(array.type) else array for array in arrays]
-    names = [name for name in _TYPE_NAMES if all(_is_convertible(a, name) for a in arrays)]
-    strings = [array for array in arrays if array.type in STRING_TYPES]
-    if "string" in names and any(map(_has_unrecoverable_digits, strings)):
-        names[-1] = "verbatim"
-        if "integer" not in names and "float" in names and any(map(_has_long_integers, strings)):
-            names.remove("float")
-    preferred = [
-        name
-        for has_type, name in _DECLARED_TYPE_NAMES
-        if name in names and any(has_type(array.type) for array in arrays)
-    ]
-    if any(_has_match(array, r"^(?i:true|false)$") for array in strings) and "boolean" in names:
-        preferred.append("boolean")
-    if {"integer", "float"} <= set(names):  # Floats would hide an overflow and lose digits.
-        names.remove("float")
-    return list(dict.fromkeys(preferred + names)) or ["string"]
-
-
-def _is_convertible(array: pa.Array, type_name: str) -> bool:
+def _is_valid(steps: list[Step], features: FeatureSpec, failures: list[ExpressionError]) -> bool:
+    evaluator = Evaluator(steps, replace(features, has_provisional_types=False), "", {}, ())
     try:
-        # A failing cast is slow for every value, so a few values go first.
-        convert_column(array[:16], type_name)
-        convert_column(array, type_name)
-    except ColumnTypeError:
+        for failure in failures:
+            arrays = {name: array for name, (array, _) in failure.sample.items()}
+            for _ in evaluator.evaluate_rows(
+                arrays, range(max(map(len, arrays.values()), default=1))
+            ):
+                pass
+    except ExpressionError:
         return False
     return True
 
 
-def _has_unrecoverable_digits(strings: pa.Array) -> bool:
-    """Return whether reading the strings as numbers would change them."""
-    return _has_match(strings, r"^(\+\d+|0\d+|\d+\.\d*)$") or _has_long_integers(strings)
+def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> list[InputType]:
+    """Return the types to try for a column whose samples have the type `type_name`."""
+    origins = {origin for array, origin in samples if not pa.types.is_null(array.type)}
+    arrays = [] if "BLOB" in type_name else [array for array, _ in samples]
+    strings = [texts for array in arrays if (texts := _get_strings(array)) is not None]
+    names = [type_name.replace(NULL_TYPE, "VARCHAR")]
+    if origins != {"declared"} or NULL_TYPE in type_name:
+        suffix = "[]" * type_name.count("[]")
+        names += [name + suffix for name in _ALTERNATIVE_TYPES]
+        names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
+        if "json" in origins:
+            names += [name + suffix for name in _detect_object_types(strings)]
+    # Reading these strings as numbers changes them.
+    pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
+    is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
+    return [
+        InputType(name, origins == {"text"}, is_verbatim and name.startswith("VARCHAR"))
+        for name in dict.fromkeys(names)
+    ]
 
 
-def _has_long_integers(strings: pa.Array) -> bool:
-    return _has_match(strings, r"^-?\d{19,}$")
+def _get_strings(array: pa.Array) -> pa.Array | None:
+    """Return the strings of a column of strings, or of lists of them."""
+    while is_list_type(array.type):
+        array = array.flatten()
+    return decode_strings(array) if get_value_type(array) in STRING_TYPES else None
 
 
-def _has_match(strings: pa.Array, pattern: str) -> bool:
-    return bool(pc.match_substring_regex(strings.cast(pa.large_binary()), pattern).true_count)
+def _detect_object_types(strings: list[pa.Array]) -> list[str]:
+    """Return the struct type of strings that are JSON objects."""
+    try:
+        argument = [TypedArray(pa.concat_arrays(strings or [pa.nulls(0, pa.string())]))]
+        structure = run_query("json_group_structure(c0::JSON)", argument, 0).array[0].as_py()
+        literal = str(structure).replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
+        name = run_query(f"from_json(NULL::JSON, '{literal}')", [], 1).type_name
+    except duckdb.Error:
+        return []
+    return [name.replace(NULL_TYPE, "VARCHAR")] if name and name.startswith("STRUCT") else []

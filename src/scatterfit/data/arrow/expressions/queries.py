@@ -3,30 +3,71 @@
 import threading
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
+from duckdb.sqltypes import DuckDBPyType
 
 from scatterfit.config.sql.database import open_connection
 
 _MAX_CACHED_QUERY_COUNT = 1024
 
 
-def run_query(sql: str, arguments: Sequence[pa.Array], row_count: int) -> pa.Array:
+class TypedArray(NamedTuple):
+    """Values and their SQL type, which Arrow's type does not always tell."""
+
+    array: pa.Array
+    type_name: str | None = None
+    """None for the type with which the engine reads `array`."""
+
+
+def run_query(sql: str, arguments: Sequence[TypedArray], row_count: int) -> TypedArray:
     """Return the value of `sql` for each row. `arguments` are the columns `c0`, `c1` and so on."""
-    arguments = arguments or [pa.nulls(row_count, pa.bool_())]
-    batch = pa.record_batch({f"c{index}": array for index, array in enumerate(arguments)})
-    return _prepare_query(threading.get_ident(), sql, tuple(batch.schema.types)).run(batch)
+    arrays, type_names = zip(*arguments or [TypedArray(pa.nulls(row_count))], strict=True)
+    batch = pa.record_batch({f"c{index}": array for index, array in enumerate(arrays)})
+    query = _prepare_query(threading.get_ident(), sql, tuple(batch.schema.types), type_names)
+    return TypedArray(query.run(batch), query.type_name)
+
+
+@lru_cache(maxsize=_MAX_CACHED_QUERY_COUNT)
+def parse_type(name: str) -> DuckDBPyType:
+    """Return the SQL type `name`. Raises `duckdb.Error` if there is none."""
+    with open_connection() as connection:
+        return connection.sqltype(name)
+
+
+@lru_cache(maxsize=_MAX_CACHED_QUERY_COUNT)
+def get_type_name(kind: pa.DataType) -> str:
+    """Return the SQL type with which the engine reads the Arrow type `kind`."""
+    with open_connection() as connection:
+        return str(connection.from_arrow(pa.table({"c0": pa.nulls(0, kind)})).types[0])
+
+
+@lru_cache(maxsize=_MAX_CACHED_QUERY_COUNT)
+def unify_types(name: str, other_name: str) -> str:
+    """Return the type of a union of columns with the two types."""
+    selects = (f"SELECT NULL::{parse_type(type_name)}" for type_name in (name, other_name))
+    with open_connection() as connection:
+        return str(connection.sql(" UNION ALL ".join(selects)).types[0])
 
 
 class _Query:
     """A relation that scans the current batch. Creating one costs more than 10,000 rows."""
 
-    def __init__(self, sql: str, types: Sequence[pa.DataType]) -> None:
+    def __init__(
+        self, sql: str, types: Sequence[pa.DataType], type_names: Sequence[str | None]
+    ) -> None:
         self._input = _Input(pa.schema((f"c{index}", kind) for index, kind in enumerate(types)))
         self._connection = open_connection()
         self._connection.register("input", self._input)
-        self._relation = self._connection.sql(f"SELECT {sql} FROM input")
+        casts = [
+            f"c{index}::{parse_type(name)} AS c{index}"
+            for index, (kind, name) in enumerate(zip(types, type_names, strict=True))
+            if name is not None and name != get_type_name(kind)
+        ]
+        source = f"(SELECT * REPLACE ({', '.join(casts)}) FROM input)" if casts else "input"
+        self._relation = self._connection.sql(f"SELECT {sql} FROM {source}")
+        self.type_name = str(self._relation.types[0])
 
     def run(self, batch: pa.RecordBatch) -> pa.Array:
         self._input.batches = [batch]
@@ -46,6 +87,8 @@ class _Input:
 
 
 @lru_cache(maxsize=_MAX_CACHED_QUERY_COUNT)
-def _prepare_query(thread_id: int, sql: str, types: tuple[pa.DataType, ...]) -> _Query:
+def _prepare_query(
+    thread_id: int, sql: str, types: tuple[pa.DataType, ...], type_names: tuple[str | None, ...]
+) -> _Query:
     """`thread_id` only keeps two threads from sharing a connection."""
-    return _Query(sql, types)
+    return _Query(sql, types, type_names)

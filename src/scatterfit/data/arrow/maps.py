@@ -1,0 +1,53 @@
+"""Reads maps, which each kind of data frame represents in its own way."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from scatterfit.data.arrow.lists import flatten_lists, is_list_type
+
+
+def is_map_type(kind: pa.DataType) -> bool:
+    """Return whether `kind` is a map, or the list of entries that Polars or pandas has for one."""
+    if not is_list_type(kind):
+        return bool(pa.types.is_map(kind))
+    entry = kind.value_type
+    if pa.types.is_struct(entry):
+        return bool(entry.names == ["key", "value"])
+    return is_list_type(entry) and entry.value_type in (pa.string(), pa.large_string())
+
+
+def flatten_map(array: pa.Array) -> tuple[NDArray[np.int64], pa.Array, pa.Array]:
+    """Return the offsets of each row's entries, and the keys and values of all entries.
+
+    `array` has maps, lists of pairs as in pandas and Polars, or the structs that dicts become.
+    """
+    if pa.types.is_struct(array.type):
+        names = pa.array([field.name for field in array.type], pa.string())
+        values = pa.concat_arrays(array.flatten() or [pa.nulls(0)])
+        is_present = values.is_valid().to_numpy(zero_copy_only=False)
+        rows, key_indices = np.nonzero(is_present.reshape(len(names), len(array)).T)
+        offsets = np.searchsorted(rows, np.arange(len(array) + 1))
+        return offsets, names.take(key_indices), values.take(key_indices * len(array) + rows)
+    if pa.types.is_map(array.type):
+        array = array.cast(pa.list_(array.type.field(0)))
+    if is_list_type(array.type):
+        offsets, entries = flatten_lists(array)
+        if not len(entries) and pa.types.is_null(entries.type):
+            return offsets, entries, entries
+        if is_list_type(entries.type):
+            return offsets, pc.list_element(entries, 0), pc.list_element(entries, 1)
+        if entries.type.num_fields == 2:
+            keys, values = entries.flatten()
+            return offsets, keys, values
+    raise pa.ArrowTypeError(f"it has the type {array.type}, expected a map")
+
+
+def look_up_key(array: pa.Array, key: str) -> pa.Array:
+    """Return the value of `key` in each map of `array`, or null."""
+    offsets, keys, values = flatten_map(array)
+    matches = pc.indices_nonzero(pc.equal(keys.cast(pa.large_string()), key)).to_numpy()
+    indices = np.full(len(array), -1)
+    indices[np.searchsorted(offsets, matches.astype(np.int64), side="right") - 1] = matches
+    return values.take(pa.array(indices, mask=indices < 0))
