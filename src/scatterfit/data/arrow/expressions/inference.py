@@ -137,7 +137,7 @@ def _detect_object_types(strings: list[pa.Array]) -> list[str]:
         argument = [TypedArray(pa.concat_arrays(strings or [pa.nulls(0, pa.string())]))]
         structure = run_query("json_group_structure(c0::JSON)", argument, 0).array[0].as_py()
         literal = str(structure).replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
-        name = run_query(f"from_json(NULL::JSON, '{literal}')", [], 1).type_name
+        name = run_query(f"from_json('{{}}', '{literal}')", [], 1).type_name
     except duckdb.Error:
         return []
     return [name.replace(NULL_TYPE, "VARCHAR")] if name and name.startswith("STRUCT") else []
