@@ -29,7 +29,7 @@ class LimitMonitor:
         """When a client saw the run as running, and the seconds without progress by then."""
         self._world = world
         workload = world.scenario.workload
-        self._task_seconds = max(workload.train_seconds, workload.stage_seconds)
+        self._task_seconds = workload.train_seconds
         """The work inside a task is progress too, and the store does not see it."""
         self._restart_time = 0.0
         self._request_counts: Counter[str] = Counter()

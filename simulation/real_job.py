@@ -3,25 +3,26 @@
 from __future__ import annotations
 
 import asyncio
-import tempfile
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Executor, Future
-from contextlib import suppress
 from functools import partial
+from queue import SimpleQueue
+from threading import Thread
 from typing import TYPE_CHECKING, Any, cast
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from scatterfit import reference
 from scatterfit.config.job import load_job
-from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import ThreadBridge, gather
+from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.grid import create_grid
-from scatterfit.core.input_files import InputFile
 from scatterfit.core.model import Model
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.files import reading
 from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
-from scatterfit.protocol.inputs import Inputs, StoreInputStorage
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.service.preparation.defaults import resolve_computation
@@ -52,6 +53,7 @@ class RealJob:
         client = StoreClient(copy, world.create_random("inspection"))
         job = load_job(random_job.tables)
         self.inputs: Inputs = asyncio.run(inspect_inputs(job, client))
+        job = replace(job, data=replace(job.data, features=self.inputs.train.config.features))
         self.job = resolve_computation(job, self.inputs.train)
         # The order of the sums follows the grid, which has two levels for few shards only here.
         limit = world.scenario.max_one_level_shard_count
@@ -66,8 +68,8 @@ class RealJob:
     async def _compute_reference_digest(self, client: StoreClient) -> str | None:
         job = self.job
         train = self.inputs.train
-        with tempfile.TemporaryDirectory() as part_directory, ThreadBridge() as bridge:
-            storage = ClientStorage(client, bridge, part_directory)
+        with ThreadBridge() as bridge:
+            storage = ClientStorage(client, bridge)
             arguments = (job.model, job.training, train.summary, train, self.inputs.holdout)
             try:
                 result = await asyncio.to_thread(reference.run_reference, *arguments, storage, 1)
@@ -79,30 +81,23 @@ class RealJob:
 class RealRowSource(StoreRowSource):
     """A real worker's row source, without the threads that would make a history irreproducible.
 
-    The data layer blocks on its requests. Here a request with no known result aborts the call.
-    It is sent on the virtual loop, and the call starts again with that result.
+    The data layer blocks on its requests. Here it runs in one thread, in lockstep with the virtual
+    loop: the loop waits until the thread needs a request or has a result.
     """
 
     def __init__(self, run: Run, inputs: Inputs) -> None:
-        super().__init__(run, inputs, Executor())
+        self._bridge = _LockstepBridge()
+        self._lock = asyncio.Lock()
+        bridge = cast(ThreadBridge, self._bridge)
+        super().__init__(run, inputs, bridge, Executor(), asyncio.Event())
 
-    async def _run_in_thread(self, function: Callable[[StoreInputStorage], Result]) -> Result:
-        storage = _MemoizedStorage(self._run)
-        while True:
-            with (
-                suppress(_PendingRequest),
-                patch.object(reading, "ThreadPoolExecutor", _InlineExecutor),
-            ):
-                return function(cast(StoreInputStorage, storage))
-            await storage.send_pending_requests()
-
-
-class _PendingRequest(BaseException):
-    """Not an `Exception`, so that no handler in the data layer catches it."""
+    async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
+        async with self._lock:
+            return await self._bridge.call_in_thread(lambda: next(batches, None))
 
 
 class _InlineExecutor(Executor):
-    """Runs each call at once, so that all requests that a pool would overlap become pending."""
+    """Runs each call at once."""
 
     def __init__(self, max_workers: int) -> None:
         pass
@@ -113,49 +108,45 @@ class _InlineExecutor(Executor):
         future: Future[Result] = Future()
         try:
             future.set_result(function(*args, **kwargs))
-        except (Exception, _PendingRequest) as error:
+        except Exception as error:
             future.set_exception(error)
         return future
 
 
-class _CapturingBridge:
-    """Keeps the coroutine that a `ThreadBridge` would wait for."""
+class _LockstepBridge:
+    """A `ThreadBridge` for one thread at a time."""
 
-    def run(self, coroutine: Coroutine[Any, Any, object]) -> None:
-        self.coroutine = coroutine
+    def __init__(self) -> None:
+        self._requests: SimpleQueue[Coroutine[Any, Any, Any] | Future[Any]] = SimpleQueue()
+        self._responses: SimpleQueue[Future[Any]] = SimpleQueue()
 
+    def run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        self._requests.put(coroutine)
+        return cast(Result, self._responses.get().result())
 
-class _MemoizedStorage:
-    """An `InputStorage` that returns known results, and raises `_PendingRequest` for others."""
-
-    def __init__(self, run: Run) -> None:
-        self._bridge = _CapturingBridge()
-        self._storage = StoreInputStorage(run.client, run.keys, cast(ThreadBridge, self._bridge))
-        self._results: dict[tuple[object, ...], Any] = {}
-        self._pending_calls: dict[tuple[object, ...], Callable[[], object]] = {}
-
-    async def send_pending_requests(self) -> None:
-        async def send_request(key: tuple[object, ...]) -> None:
-            self._pending_calls.pop(key)()
-            self._results[key] = await self._bridge.coroutine
-
-        await gather(map(send_request, list(self._pending_calls)))
-
-    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        return self._get_result(self._storage.read_file, file, start, end)
-
-    def read_part(self, name: str, start: int, end: int) -> Buffer:
-        return self._get_result(self._storage.read_part, name, start, end)
-
-    def find_part(self, name: str) -> Buffer | None:
-        return self._get_result(self._storage.find_part, name)
-
-    def write_part(self, name: str, data: Buffer) -> None:
-        self._get_result(self._storage.write_part, name, bytes(data))
-
-    def _get_result(self, method: Callable[..., Result], *arguments: object) -> Result:
-        key = (method.__name__, *arguments)
-        if key not in self._results:
-            self._pending_calls[key] = partial(method, *arguments)
-            raise _PendingRequest
-        return cast(Result, self._results[key])
+    async def call_in_thread(self, function: Callable[[], Result]) -> Result:
+        """Return `function()`. An interruption fails the thread's requests until it has ended."""
+        interruption: BaseException | None = None
+        thread = Thread(target=lambda: self._requests.put(_InlineExecutor(1).submit(function)))
+        thread.daemon = True
+        resume_thread: Callable[[], None] = thread.start
+        while True:
+            with patch.object(reading, "ThreadPoolExecutor", _InlineExecutor):
+                resume_thread()
+                request = self._requests.get()
+            if isinstance(request, Future):
+                if interruption is not None:
+                    raise interruption
+                return cast(Result, request.result())
+            response: Future[Any] = Future()
+            resume_thread = partial(self._responses.put, response)
+            try:
+                if interruption is None:
+                    response.set_result(await request)
+            except Exception as error:
+                response.set_exception(error)
+            except BaseException as error:
+                interruption = error
+            if not response.done():
+                request.close()
+                response.set_exception(InterruptedError())

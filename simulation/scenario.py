@@ -28,7 +28,6 @@ class Workload:
     parameter_count: int = 1000
     import_seconds: float = 0.3
     create_replica_seconds: float = 0.05
-    stage_seconds: float = 0.5
     parse_seconds: float = 0.01
     """Receiving and parsing `input_bytes`."""
     train_seconds: float = 0.1
@@ -56,8 +55,6 @@ class Scenario:
     worker_count: int | None = None
     round_count: int = 4
     max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT
-    needs_staging: bool = False
-    staging_worker_count: int | None = None
     memory_mb: int = 3008
     lifetime_seconds: int = 900
     limits: LimitsConfig = field(default_factory=LimitsConfig)

@@ -36,7 +36,7 @@ ERRORS = {404: ObjectNotFoundError, 409: ObjectExistsError, 503: StoreThrottledE
 REFUSAL_STATUSES = {"conflict": 409, "corrupt_upload": 400}
 """The store compares the body of every write with its checksum."""
 OBJECT_KIND = re.compile(
-    r"contribution|partial-sum|slice|bundle|evaluation|staging|claim|heartbeat"
+    r"contribution|partial-sum|slice|bundle|evaluation|claim|heartbeat"
     r"|manifest|result|control|report|spec|^input"
 )
 

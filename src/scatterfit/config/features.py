@@ -75,6 +75,15 @@ class SegmentColumn(msgspec.Struct, frozen=True):
     """The text of each hash. None is the missing value."""
 
 
+class HoldoutKey(msgspec.Struct, frozen=True):
+    """What `data.holdout_fraction` hashes. It stays along a warm-start chain."""
+
+    hash_keys: tuple[int, ...]
+    """The `hash_key` of each hashed field."""
+    has_context: bool
+    """Whether the preceding rows are hashed too, because independent rows have equal features."""
+
+
 class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Training, evaluation and serving all derive a row's hashes from this and nothing else."""
 
@@ -92,6 +101,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
+    holdout_key: HoldoutKey | None = None
 
     def get_input_types(self, key: str, input_names: Sequence[str]) -> dict[str, InputType]:
         """Return the types for the expression `key`, which depends on the columns `input_names`."""

@@ -22,14 +22,17 @@ from tests.jobs import INSTANT_EMULATOR
 def job(tmp_path, monkeypatch):
     """A large input in three formats with 30 malformed rows, and a holdout with 10."""
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
     rows = generate_rows(1000)
     rows[::100] = [{**row, "clicked": 7} for row in rows[::100]]
     (tmp_path / "logs").mkdir()
     for name in ("csv", "zstd", "parquet"):
         (tmp_path / "logs" / name).write_bytes(ENCODERS[name](rows))
+    rows = generate_rows(1000, seed=1)
+    rows[::100] = [{**row, "clicked": 7} for row in rows[::100]]
+    (tmp_path / "holdout").write_bytes(ENCODERS["csv"](rows))
     return {
-        "data": {**asdict(CONFIG), "train": "logs", "holdout": "logs/csv"},
+        "data": {**asdict(CONFIG), "train": "logs", "holdout": "holdout"},
         "model": {"parameter_count": 8000},
         "training": {"shard_count": 2, "round_count": 3},
         "emulator": INSTANT_EMULATOR,
@@ -39,8 +42,8 @@ def job(tmp_path, monkeypatch):
 @pytest.fixture
 def small_holdout(job, tmp_path, monkeypatch):
     """Make `logs` a small input, and add a large plain file and a small compressed one."""
-    monkeypatch.setattr("scatterfit.data.inspection.files.SMALL_INPUT_SIZE", 2**19)
-    (tmp_path / "large").write_bytes(ENCODERS["csv"](generate_rows(30_000)))
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 2**19)
+    (tmp_path / "large").write_bytes(ENCODERS["csv"](generate_rows(30_000, seed=2)))
     (tmp_path / "zstd").write_bytes(ENCODERS["zstd"](generate_rows(100)))
     job["data"]["max_skipped_row_count"] = 30
 
@@ -107,12 +110,10 @@ def test_prefetched_headers_change_no_result(job, tmp_path, monkeypatch, pattern
     assert asyncio.run(inspect_inputs(scatterfit.load_job(job), client)) == expected
 
 
-def test_holdout_that_is_trained_on_is_noted_or_refused(job, caplog):
-    job["data"]["max_skipped_row_count"] = 30
-    scatterfit.plan(job)
-    assert "data.train also selects 1 of the files of data.holdout" in caplog.text
-    with pytest.raises(InvalidJobError, match="cannot rely on them"):
-        scatterfit.plan({**job, "registry": {"warm_start": False}})
+def test_holdout_file_that_is_trained_on_is_refused(job):
+    job["data"]["holdout"] = "logs/csv"
+    with pytest.raises(InvalidJobError, match=r"also selects 1 of the files of data\.holdout"):
+        scatterfit.plan(job)
 
 
 def test_file_behind_a_symbolic_link_is_not_read_twice(job, tmp_path):

@@ -3,64 +3,37 @@
 import asyncio
 import logging
 import os
-from typing import TYPE_CHECKING
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.concurrency import ThreadBridge, gather
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
-from scatterfit.data.dataset import Dataset, describe_large_holdout, skip_optional_staging
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.inspection.files import SMALL_INPUT_SIZE, inspect_files
-from scatterfit.data.row_order import FILE_ORDER, OrderRequest, RowOrder
-from scatterfit.data.schema import HEADER_READ_SIZE, list_source_names
 from scatterfit.errors import (
     InvalidJobError,
 )
 from scatterfit.models.family import get_row_options
-from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
-from scatterfit.service.preparation.listing import LISTING_CONCURRENCY, URL_PREFIX, list_input_files
+from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.service.preparation.listing import URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
-
-if TYPE_CHECKING:
-    from scatterfit.data.inspection.copies import RowSample
 
 _logger = logging.getLogger(__name__)
 
 
 class ClientStorage(LocalStorage):
-    """Reads local files and objects from threads, and keeps staged parts on disk."""
+    """Reads local files and objects from threads."""
 
-    def __init__(
-        self, client: StoreClient | None, bridge: ThreadBridge, part_directory: str = ""
-    ) -> None:
-        super().__init__(part_directory)
-        self._client = client
+    def __init__(self, client: StoreClient | None, bridge: ThreadBridge) -> None:
         self._store_source = StoreFileSource(client, bridge) if client else None
-        self._headers: dict[str, bytes] = {}
-
-    async def prefetch_headers(self, files: list[InputFile]) -> None:
-        """Read the start of each file. From threads, each read would take several times the CPU."""
-
-        async def read_header(file: InputFile) -> None:
-            end = min(file.size, HEADER_READ_SIZE)
-            if self._client is None or not file.bucket:
-                header = self.read_file(file, 0, end)
-            else:
-                header = await read_input_range(self._client, file, 0, end)
-            self._headers[file.name] = bytes(header)
-
-        await map_concurrently(read_header, (f for f in files if f.size), LISTING_CONCURRENCY)
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        # A header is served once, so that a repeated read of a malformed one is a new download.
-        if end <= len(header := self._headers.pop(file.name, b"")):
-            return header[start:end]
         if self._store_source is None or not file.bucket:
             return super().read_file(file, start, end)
         return self._store_source.read_file(file, start, end)
@@ -68,74 +41,73 @@ class ClientStorage(LocalStorage):
 
 def has_store_input(job: Job) -> bool:
     patterns = list_patterns(job.data.train) + list_patterns(job.data.holdout)
-    return any(pattern.startswith(URL_PREFIX) for pattern in patterns)
+    return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
+
+
+class Selection(NamedTuple):
+    """The listed files of a job."""
+
+    train: list[InputFile]
+    holdout: list[InputFile]
+    table_schemas: dict[str, bytes]
+
+
+async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
+    """List the job's files. `client` may be None unless `has_store_input(job)`."""
+    table_schemas: dict[str, bytes] = {}
+
+    async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
+        return _index_files(await list_input_files(list_patterns(patterns), client, table_schemas))
+
+    train, holdout = await gather(map(select_files, (job.data.train, job.data.holdout)))
+    _check_disjoint_files(train, holdout)
+    return Selection(list(train.values()), list(holdout.values()), table_schemas)
 
 
 async def inspect_inputs(
-    job: Job, client: StoreClient | None, base: DataConfig | None = None
+    job: Job,
+    client: StoreClient | None,
+    base: DataConfig | None = None,
+    selection: Selection | None = None,
 ) -> Inputs:
-    """Freeze the job's input. `client` may be None unless `has_store_input(job)`.
+    """Freeze the job's input, which is listed now unless `selection` is given.
 
     The holdout gets the feature spec of the training input, which continues that of `base`.
     """
+    selection = selection or await select_inputs(job, client)
+    with ThreadBridge() as bridge:
+        source = ClientStorage(client, bridge)
+        return await asyncio.to_thread(_inspect_selection, job, selection, source, base)
 
-    async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
-        column_names = list_source_names(job.data, has_label=True)
-        return _index_files(await list_input_files(list_patterns(patterns), client, column_names))
 
-    async def inspect_selection(
-        selection: dict[str, InputFile],
-        config: DataConfig,
-        order: RowOrder | OrderRequest,
-        samples: list["RowSample"],
-    ) -> Dataset:
-        files = list(selection.values())
-        with ThreadBridge() as bridge:
-            storage = ClientStorage(client, bridge)
-            options = get_row_options(job.model)
-            if sum(file.size for file in files) > SMALL_INPUT_SIZE:
-                await storage.prefetch_headers(files)
-            return await asyncio.to_thread(
-                inspect_files, files, config, storage, options, order, samples.extend, base
-            )
+def _inspect_selection(
+    job: Job, selection: Selection, source: FileSource, base: DataConfig | None
+) -> Inputs:
+    from scatterfit.data.holdout_split import choose_holdout_key  # Loads Numba.
+    from scatterfit.data.inspection.files import inspect_files
+    from scatterfit.data.inspection.profiling import add_profiles
 
-    train, holdout = await select_files(job.data.train), await select_files(job.data.holdout)
-    train_samples: list[RowSample] = []
-    holdout_samples: list[RowSample] = []
-    order = OrderRequest(job.training.seed, list(holdout.values()))
-    dataset = await inspect_selection(train, job.data, order, train_samples)
-    inputs = Inputs(
-        dataset,
-        await inspect_selection(holdout, dataset.config, FILE_ORDER, holdout_samples)
-        if holdout
-        else None,
-    )
-    if inputs.train.is_exact:
-        summary = inputs.train.summary
+    options = get_row_options(job.model)
+    config = replace(job.data, table_schemas=selection.table_schemas)
+    train, rows = inspect_files(selection.train, config, source, options, job.training.seed, base)
+    if train.is_exact:
+        summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
-    copy_names = await _find_copies(inputs, train_samples, holdout_samples, client)
-    _check_holdout(
-        job,
-        [
-            file
-            for name, file in holdout.items()
-            if (name in train and file.size) or file.name in copy_names
-        ],
-    )
-    if job.data.holdout_fraction is not None:
-        holdout_samples = train_samples  # Both are drawn from the same rows.
-    inputs = await asyncio.to_thread(_add_profiles, inputs, train_samples, holdout_samples)
-    if job.data.shuffle is None and inputs.train.order.is_mixed:
-        _logger.warning("note: the training order is: %s", inputs.train.order.describe())
-    if job.data.holdout_fraction is not None:
-        if not inputs.train.is_exact:
-            return replace(inputs, holdout=describe_large_holdout(inputs.train))
-        config = replace(inputs.train.config, is_holdout=True)
-        return replace(inputs, holdout=await inspect_selection(train, config, FILE_ORDER, []))
-    if inputs.holdout is None or inputs.train.needs_staging:
-        return inputs
-    # How the holdout is split does not affect the model, and staging would delay round 1.
-    return replace(inputs, holdout=skip_optional_staging(inputs.holdout))
+    if job.data.holdout_fraction:
+        features = get_features(train.config)
+        key = choose_holdout_key(features, [rows], base.features if base else None)
+        train = replace(
+            train, config=replace(train.config, features=replace(features, holdout_key=key))
+        )
+    holdout = None
+    holdout_rows = rows if job.data.holdout_fraction else None
+    if selection.holdout:
+        holdout, holdout_rows = inspect_files(selection.holdout, train.config, source, options)
+        # How the holdout is divided does not affect the model, and ranges download less.
+        holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
+    if job.data.shuffle is None and train.order.is_mixed:
+        _logger.warning("note: the training order is: %s", train.order.describe())
+    return Inputs(add_profiles(train, rows, holdout_rows), holdout)
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
@@ -149,43 +121,11 @@ def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
     return selection
 
 
-async def _find_copies(
-    inputs: Inputs,
-    train_samples: list["RowSample"],
-    holdout_samples: list["RowSample"],
-    client: StoreClient | None,
-) -> set[str]:
-    """Return the names of the holdout files that are copies of training rows."""
-    from scatterfit.data.inspection.copies import find_copied_bytes, find_copied_rows
-
-    if inputs.holdout is None:
-        return set()
-    names = await asyncio.to_thread(find_copied_rows, train_samples, holdout_samples)
-    if not (inputs.train.is_exact and inputs.holdout.is_exact):
-        with ThreadBridge() as bridge:
-            storage = ClientStorage(client, bridge)
-            names |= await asyncio.to_thread(
-                find_copied_bytes, inputs.train, inputs.holdout, storage
-            )
-    return names
-
-
-def _add_profiles(
-    inputs: Inputs, train_samples: list["RowSample"], holdout_samples: list["RowSample"]
-) -> Inputs:
-    from scatterfit.data.inspection.profiling import add_profiles
-
-    return replace(inputs, train=add_profiles(inputs.train, train_samples, holdout_samples))
-
-
-def _check_holdout(job: Job, shared_files: list[InputFile]) -> None:
-    """Note holdout files that are also trained on, or refuse them if a gate relies on them."""
-    if not shared_files:
-        return
-    message = (
-        f"data.train also selects {len(shared_files)} of the files of data.holdout, or copies of "
-        f"their rows, such as {shared_files[0].name}, so the metrics overstate the model"
-    )
-    if job.registry is not None:
-        raise InvalidJobError(f"{message}, and the gate of [registry] cannot rely on them")
-    _logger.warning("note: %s", message)
+def _check_disjoint_files(train: dict[str, InputFile], holdout: dict[str, InputFile]) -> None:
+    """The evaluation round finds copies of training rows in other files."""
+    if names := [file.name for name, file in holdout.items() if name in train and file.size]:
+        raise InvalidJobError(
+            f"data.train also selects {len(names)} of the files of data.holdout, such as "
+            f"{names[0]}, so the metrics would overstate the model; select each file only once, "
+            "or use data.holdout_fraction"
+        )
