@@ -95,7 +95,7 @@ def compute_expected_rows(rows):
 
 def inspect_contents(config, *contents):
     storage = MemoryStorage(*contents)
-    return inspect_files(storage.files, config, storage)
+    return inspect_files(storage.files, config, storage)[0]
 
 
 @pytest.mark.parametrize("name", ENCODERS)
@@ -145,12 +145,13 @@ def test_derived_columns_serve_in_every_role(name, tmp_path):
     data = {
         "train": "hour=07/logs",
         "weight": "weight",
+        "holdout_fraction": 0.3,
         "numeric": ["total"],
         "categorical": ["tokens"],
         "crosses": [["has viewed", "tokens"]],
         "segments": ["is_late"],
     }
-    data["train"] = data["holdout"] = path = tmp_path / data["train"]
+    data["train"] = path = tmp_path / data["train"]
     path.parent.mkdir()
     results = []
     for content, expressions in ((rows, derived), (flat_rows, {})):
