@@ -52,7 +52,12 @@ class TableConverter:
         self._context = HashingContext(
             config, columns, features, has_label, name, self.selector.describe_column
         )
-        self._steps = list_job_steps(config, has_label)
+        self._evaluator = None
+        if steps := list_job_steps(config, has_label):
+            from scatterfit.data.arrow.expressions.evaluation import create_evaluator
+
+            sources = self.selector.sources
+            self._evaluator = create_evaluator(steps, self._context, sources, file_format)
         self.column_names = self.selector.column_names
         """The top-level columns that `convert_batches` needs."""
         self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
@@ -98,14 +103,10 @@ class TableConverter:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
-        if not self._steps:
+        if self._evaluator is None:
             yield arrays, source_rows
             return
-        from scatterfit.data.arrow.expressions.evaluation import evaluate_steps
-
-        types = self._context.features.column_types
-        rows = range(len(source_rows) - 1)
-        for evaluated in evaluate_steps(self._steps, types, arrays, rows, self._name):
+        for evaluated in self._evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
             yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _hash_rows(

@@ -19,7 +19,6 @@ from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.features.rule_choice import choose_value_rules
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.sampling import RowSample, Sampler
-from scatterfit.data.schema import list_job_steps
 
 
 def inspect_features(
@@ -37,7 +36,7 @@ def inspect_features(
     batches = [sample.rows for sample in samples]
     features, is_affected = choose_value_rules(provisional, batches, numeric_values)
     features = choose_bins(features, numeric_values)
-    config = replace(config, features=features)
+    config = replace(config, features=replace(features, has_provisional_types=False))
     if is_affected or _list_boundaries(features) != _list_boundaries(provisional):
         return config, _read_samples(sampler, config, options)
     return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
@@ -55,14 +54,19 @@ def _sample_with_lists(
 
     Only decoding tells the type of a JSON or a derived column. So every field starts with one
     value per row, and inspection starts again whenever it finds lists in more columns. Likewise,
-    it starts again whenever an expression fails on rows that suggest other column types.
+    it starts again whenever rows suggest other types for the columns of expressions.
     """
     list_names: set[str] = set()
-    column_types: dict[str, str] = {}
+    typed = FeatureSpec(fields=())
     failures: list[ExpressionError] = []
     while True:
-        features = create_feature_spec(config, base, list_names)
-        features = replace(features, column_types=column_types, is_provisional=True)
+        features = replace(
+            create_feature_spec(config, base, list_names),
+            column_types=typed.column_types,
+            expression_types=typed.expression_types,
+            has_provisional_types=True,
+            is_provisional=True,
+        )
         try:
             provisional = replace(config, features=features)
             return provisional, _read_samples(sampler, provisional, options)
@@ -71,15 +75,11 @@ def _sample_with_lists(
                 raise
             list_names.update(error.column_names)
         except ExpressionError as error:
-            from scatterfit.data.arrow.expressions.inference import infer_column_types
+            from scatterfit.data.arrow.expressions.inference import infer_types
 
-            if not error.sample:
-                raise
             failures.append(error)
-            previous_types = column_types
-            steps = list_job_steps(config, has_label=True)
-            column_types = infer_column_types(steps, config.column_types, failures)
-            if column_types == previous_types:
+            typed = infer_types(features, config, base, failures)
+            if typed == features:
                 raise
 
 
