@@ -15,6 +15,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.json
 from isal import igzip
+from scatterfit.data.inspection.detection import detect_schema
 
 from benchmarks.text_parsers import print_row_times
 from scatterfit.config.data import DataConfig

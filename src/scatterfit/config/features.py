@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-FEATURE_VERSION = 2
+FEATURE_VERSION = 3
 """Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
 
 ColumnType = Literal[
@@ -14,6 +14,40 @@ ColumnType = Literal[
     "boolean[]", "integer[]", "float[]", "date[]", "timestamp[]", "string[]", "verbatim[]",
 ]  # fmt: skip
 """How an expression sees a column. Unlike a string, verbatim text cannot be given as a number."""
+
+ValueKind = Literal["text", "word", "integer", "instant", "zoned_instant"]
+"""What a categorical column holds. A word has no spaces, and a zoned instant may name its zone."""
+
+
+class ValueRules(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What training has decided about the values of one column."""
+
+    kept_notations: tuple[str, ...] = ()
+    """The notations, such as `fraction` or `NA`, that are hashed as spelled instead of as
+    canonical text, because that would merge values which one file has kept apart."""
+    kind: ValueKind = "text"
+    """A categorical value that cannot have this kind is refused. Text can be anything."""
+    time_unit: int = 0
+    """For a numeric column of instants, the units per second. Other units are refused."""
+
+
+_DEFAULT_RULES = ValueRules()
+
+
+class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The type with which one expression reads one column, in training and in serving."""
+
+    name: str
+    """DuckDB's name of the type. A `ColumnType` selects the rules of feature version 2."""
+    is_text: bool = False
+    """Whether training read delimited text, so that an empty string, `\\N` and NaN are null."""
+    is_verbatim: bool = False
+    """Whether a number cannot replace a string, because strings such as `01234` occur."""
+
+    @property
+    def is_version_2(self) -> bool:
+        """Whether `name` is a `ColumnType`."""
+        return self.name.islower()
 
 
 class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -77,11 +111,30 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     hash_key_count: int = 0
     """The keys that this spec and its warm-start chain have used, also for dropped fields."""
     column_types: dict[str, str] = {}
-    """The `ColumnType` of each column of the input that an expression reads."""
+    """The sampled type of each column that an expression reads. In version 2, a `ColumnType`."""
+    expression_types: dict[str, dict[str, InputType]] = {}
+    """By the job key of an expression, the type of each input column. Empty in version 2."""
+    has_provisional_types: bool = False
+    """Whether inspection is still sampling, so that values outside `column_types` are reported."""
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
     holdout_key: HoldoutKey | None = None
+    value_rules: dict[str, ValueRules] = {}
+    """By column name. Read it through `get_value_rules`."""
+    is_provisional: bool = False
+    """Whether inspection has yet to choose `value_rules`, so that batches need `value_samples`."""
+
+    def get_value_rules(self, name: str) -> ValueRules:
+        """Return the rules of the column `name`."""
+        return self.value_rules.get(name, _DEFAULT_RULES)
+
+    def get_input_types(self, key: str, input_names: Sequence[str]) -> dict[str, InputType]:
+        """Return the types for the expression `key`, which depends on the columns `input_names`."""
+        if key in self.expression_types:
+            return self.expression_types[key]
+        types = self.column_types
+        return {name: InputType(types[name]) for name in input_names if name in types}
 
     @property
     def scalar_fields(self) -> tuple[Field, ...]:

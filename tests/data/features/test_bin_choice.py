@@ -78,11 +78,12 @@ def test_chain_keeps_bins_unless_they_never_distinguished_values():
     ratings = NARROW_SAMPLES["rating"]
     latitudes = NARROW_SAMPLES["latitude"]
     for base in (choose_features(latitudes), choose_features(np.floor(1 / FRACTIONS**2))):
-        assert choose_features(ratings, base) == base
-    assert choose_features(ratings, choose_features([np.nan])) == choose_features(ratings)
+        assert choose_features(ratings, base).fields == base.fields
+    expected = choose_features(ratings).fields
+    assert choose_features(ratings, choose_features([np.nan])).fields == expected
     released = get_features(CONFIG)
     assert choose_features(ratings, released).fields == released.fields
-    assert choose_features(latitudes, released) == choose_features(latitudes)
+    assert choose_features(latitudes, released).fields == choose_features(latitudes).fields
 
 
 def encode_rows(values, write_table):
@@ -112,10 +113,10 @@ def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
         "scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", sum(map(len, parts)) - 1
     )
     storage = MemoryStorage(*parts)
-    dataset = files.inspect_files(storage.files, CONFIG, storage)
+    dataset, _ = files.inspect_files(storage.files, CONFIG, storage)
     boundaries = dataset.config.features.fields[0].boundaries
     assert not dataset.is_exact
     assert boundaries[0] < values[2000] < values[-2000] < boundaries[-1]
     resolved_storage = MemoryStorage(*parts)
-    assert files.inspect_files(storage.files, dataset.config, resolved_storage) == dataset
+    assert files.inspect_files(storage.files, dataset.config, resolved_storage)[0] == dataset
     assert sorted(storage.read_sizes) == sorted(resolved_storage.read_sizes)

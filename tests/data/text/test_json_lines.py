@@ -7,6 +7,7 @@ from itertools import chain, cycle
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.inspection.detection import detect_schema, read_schema
 
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.content import PlainContent

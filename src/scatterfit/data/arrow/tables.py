@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
@@ -20,6 +20,7 @@ from scatterfit.data.arrow.row_hashing import (
 )
 from scatterfit.data.arrow.segment_names import name_segment_values
 from scatterfit.data.arrow.selection import ColumnSelector
+from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
@@ -35,16 +36,28 @@ class TableConverter:
     """Converts the record batches of one table or file, whose columns are `names`."""
 
     def __init__(
-        self, names: Sequence[str], name: str, config: DataConfig, columns: Columns, has_label: bool
+        self,
+        names: Sequence[str],
+        name: str,
+        config: DataConfig,
+        columns: Columns,
+        has_label: bool,
+        file_format: Format = "parquet",
     ) -> None:
         self._name = name
         self._config = config
+        self._format = file_format
         self.selector = ColumnSelector(names, name, config, list_source_names(config, has_label))
         features = columns.declared_features or get_features(config)
         self._context = HashingContext(
             config, columns, features, has_label, name, self.selector.describe_column
         )
-        self._steps = list_job_steps(config, has_label)
+        self._evaluator = None
+        if steps := list_job_steps(config, has_label):
+            from scatterfit.data.arrow.expressions.evaluation import create_evaluator
+
+            sources = self.selector.sources
+            self._evaluator = create_evaluator(steps, self._context, sources, file_format)
         self.column_names = self.selector.column_names
         """The top-level columns that `convert_batches` needs."""
         self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
@@ -90,14 +103,10 @@ class TableConverter:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
-        if not self._steps:
+        if self._evaluator is None:
             yield arrays, source_rows
             return
-        from scatterfit.data.arrow.expressions.evaluation import evaluate_steps
-
-        types = self._context.features.column_types
-        rows = range(len(source_rows) - 1)
-        for evaluated in evaluate_steps(self._steps, types, arrays, rows, self._name):
+        for evaluated in self._evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
             yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _hash_rows(
@@ -111,6 +120,9 @@ class TableConverter:
             segment_arrays = [arrays[name] for name in self._config.segments]
             names = name_segment_values(segment_arrays, batch.segment_hashes)
             batch = replace(batch, segment_names=names)
+        if self._context.features.is_provisional:
+            samples = sample_values(arrays, self.selector.sources, self._context, self._format)
+            batch = replace(batch, value_samples=tuple(samples))
         is_valid = np.logical_and.reduce([check.is_valid for check in hasher.checks])
         if is_valid.all():
             return select_rows(batch, slice(None))
