@@ -1,44 +1,76 @@
-# Which rows `holdout_fraction` holds out
+# A holdout that does not leak
 
 ## Problem
 
-The choice must not depend on shards, order, features or other files, and evaluation should not read
-a large input a second time.
+`holdout_fraction` first chose rows by the file's name and their position in it. A file that was delivered
+twice then had most rows on both sides, and after a compaction a warm start had trained on nearly all of its
+holdout. Every reader had to know the split, and compressed input was decoded twice. A separate holdout was
+compared with the training rows only in whole samples, so 9,000 copied rows and one new row passed.
 
-## Options
+## Which rows are held out
+
+AUC of a linear model on one field, `user`, with 25,000 rows and a fraction of 0.2. A user's click rate is 0.2
+or 0.8. "Independent" trains on 20,000 rows and evaluates on new ones. Measured, one run each, with the generator
+of `tests/service/test_holdout_leaks.py`. The standard error is about 0.008.
+
+| Users | Copies of each row | Independent | By position | By features | With 3 preceding rows | Chosen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 | 1 | 0.801 | 0.804 | 0.789 | 0.803 | 0.803 |
+| 5,000 | 1 | 0.772 | 0.769 | 0.499 | 0.783 | 0.783 |
+| 40,000 | 1 | 0.614 | 0.623 | 0.499 | 0.620 | 0.620 |
+| Unique | 1 | 0.500 | 0.499 | 0.498 | 0.500 | 0.498 |
+| 5,000 | 2, in order | 0.776 | 0.830 | 0.499 | 0.786 | 0.786 |
+| Unique | 2, in order | 0.500 | 0.968 | 0.498 | 0.500 | 0.498 |
+| Unique | 5, shuffled | 0.500 | 0.998 | 0.498 | 0.999 | 0.498 |
+| Unique | 20, shuffled | 0.500 | 1.000 | 0.498 | 1.000 | 0.498 |
+| 5,000 | 5, shuffled | 0.777 | 0.873 | 0.499 | 0.868 | 0.868 |
+
+No single hash is right. Features alone hold out whole users, and the preceding rows are lost in a shuffle.
+The label tells the cases apart: copies always agree in it, and independent rows do not. So inspection counts
+label conflicts among equal rows and chooses the hash. The choice and the hashed fields stay along a warm-start
+chain, so a new feature moves no row. The label itself is not hashed, which would put a value's clicks on one
+side and its other rows on the other.
+
+Within a task, a small cache counts each hash. A frequent one, such as the row with all fields missing, is
+divided by a running hash instead of going to one side whole.
+
+Wrong guesses:
+
+- The cache was direct-mapped. Two of 50 periodic values evicted each other, and neither was ever held out.
+- Any input whose rows mostly occurred more than 8 times counted as having few values, for the sake of labels
+  that are a function of the features. Twenty shuffled copies then gave 1.000. That rule now also requires at
+  most 2,000 distinct rows.
+
+What remains: the last row of the table, where the parsed rows cannot tell copies from repeats. And a sample of a
+large input can miss that millions of values each repeat. If one field then determines all others, the metrics
+are those of unseen values.
+
+## A separate holdout
+
+Both inputs are sampled by the same hash, so the counts of a sampled row are exact, and about 500,000
+fingerprints reach the last task. It refuses when two tests agree. Holdout rows match rare training rows more
+often than the Good-Turing estimate allows, and the matches have almost no label conflicts. The first test
+alone would refuse one row per user and day, and the second alone any deterministic label. The price is that the
+refusal comes after training.
+
+## Where the rows are stored
 
 | Option | Why not |
 | --- | --- |
-| A hash of the row's values | Equal rows land on one side, and a new column moves rows |
-| Whole files | Fails for one file, and holds out whole hours or campaigns |
-| The head of each file or row group | Cheap in every format, but wrong for sorted files |
-| The row number | A shard that starts in the middle of plain text does not know it |
-| A rule that depends on the size of the input | A warm start would have trained on the next night's holdout |
+| A further section of the contribution | Contributions could no longer be collected, so the store would hold those of a whole epoch instead of two or three rounds |
+| Each contribution carries the shard's rows so far | Held-out rows are uploaded again in every round, and one lost object means reading the shard's whole input in one task |
+| The worker's memory | A replacement must read its shard's whole input again |
 
-Chosen: the position in the file, which is the row index of Parquet and the uncompressed byte offset of
-text. One pseudorandom block of every `1 / fraction` is held out, so the holdout is stratified over
-a sorted file. Text is cut before it is parsed, so both parsers select the same rows.
+Chosen: one object per task, written beside the contribution. It has no generation, and a lost one costs the
+input of one task. For 300 shards and 12 rounds that is 3,600 PUTs and GETs, or $0.019 (computed at list prices).
+A task stores about 32 MiB at most, so a large fraction of a large input is evaluated on a uniform sample.
 
-## Block size
+Nanoseconds per row of 39 fields, in batches of 17,000 rows, with the rates of 1.68 billion rows. Measured three
+times on a loaded machine. Training takes about 400.
 
-A block is one row of Parquet or 64 bytes of text. In a plain file of more than 64 MiB, one block is held
-out of every 4 MiB, and evaluation downloads only those. For 401 GB that is about 96,000 requests, or
-$0.04 (projected, at list prices). Strata of 2 MiB would cost as much as reading everything. The price is
-a coarser sample, with as few as 16 blocks from one file.
-
-Compressed text and Parquet row groups cannot be entered in the middle. They are downloaded and decoded
-twice, and hashed once.
-
-## Cost
-
-CPU seconds to decode and hash a million Criteo-like rows from memory, with a fraction of 0.02. Measured
-three times on a loaded machine.
-
-| Format | No split | Training rows | Held-out rows | Bytes read for them |
-| --- | --- | --- | --- | --- |
-| Plain text, 239 MB | 0.18 to 0.22 | 0.55 to 0.57 | 0.01 | 2.1% |
-| Gzip | 0.94 to 0.96 | 1.12 to 1.22 | 0.85 to 0.96 | All |
-| Parquet | 1.65 to 1.86 | 1.59 to 2.20 | 1.26 to 1.39 | All |
-
-Cutting the training rows out of large plain text took 0.73 to 0.95 s, so its few ranges are parsed in
-place. Of what remains, joining their batches is 0.06 s, and 0.16 s is in the benchmark's own read buffers.
+| Job | Time | Bytes per task of 470,000 rows |
+| --- | --- | --- |
+| No holdout | 1.0 to 1.3 | 17 kB |
+| A separate holdout | 17 to 18 | 20 kB |
+| `holdout_fraction = 0.02`, which copies the other rows | 62 to 199 | 1.5 MB |
+| `holdout_fraction = 0.5` | 112 to 141 | 13 MB |
