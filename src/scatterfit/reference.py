@@ -17,6 +17,7 @@ from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import InputStorage
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import (
     Contribution,
@@ -41,6 +42,7 @@ from scatterfit.data.input_index import build_input_index, list_chunks, read_chu
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.set_aside import RowSplitter, SetAsideRows, decode_set_aside
 from scatterfit.data.staging.shards import stage_shard
+from scatterfit.models.composite import apply_intercept
 from scatterfit.models.factory import create_model
 from scatterfit.models.family import load_family
 from scatterfit.models.final_evaluation import Evaluator, FinalEvaluation
@@ -69,6 +71,7 @@ class ReferenceResult:
     model_digest: str
     holdout_skipped_row_count: int
     segment_metrics: tuple[SegmentMetrics, ...]
+    intercept: InterceptFit | None
 
 
 def run_reference(
@@ -131,10 +134,16 @@ def run_rounds(
         finally:
             trainers.shutdown(cancel_futures=True)
     check_skipped_row_count(skipped_count, data)
-    replica = run.replicas[0]
+    replica = apply_intercept(run.replicas[0], evaluation.intercept)
     digest = replica.compute_digest()
     return ReferenceResult(
-        replica, run.history, evaluation.metrics, digest, skipped_count, evaluation.segments
+        replica,
+        run.history,
+        evaluation.metrics,
+        digest,
+        skipped_count,
+        evaluation.segments,
+        evaluation.intercept,
     )
 
 

@@ -159,6 +159,7 @@ def format_result(result: RunResult) -> str:
             (name.replace("_", " "), f"{value:.5f}") for name, value in metrics if value is not None
         ]
     rows += [
+        ("intercept", result.intercept.format_outcome() if result.intercept else None),
         ("date", result.date.isoformat() if result.date else None),
         ("warm start", result.warm_start_run),
         ("registry", result.promotion.format_outcome() if result.promotion else None),

@@ -21,6 +21,8 @@ LAYOUT_VERSION = 1
 """Changes only if a release cannot use the last version of an earlier run: the bytes of a slice
 or the hashes of features have another meaning. That breaks every warm-start chain."""
 LOSS_SCALE = 2**24
+MAX_RELATIVE_WEIGHT = 2**16
+"""Keeps the sums of `Statistics` within 64 bits."""
 
 
 class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -1,13 +1,15 @@
 """The holdout metrics of segments: the rows that share a frequent value of a column."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
 from scatterfit.config.features import SegmentColumn
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Metrics, Model
+from scatterfit.core.model import Metrics
+
+ComputeMetrics = Callable[[Sequence[Buffer]], Metrics]
 
 _SEGMENTS_PREFIX = b"\xc1"
 """No MessagePack value, and so no plain result of `Replica.evaluate_shard`, starts with it."""
@@ -46,29 +48,37 @@ def attach_segment_sums(totals: bytes, segments: Sequence[SegmentSums]) -> bytes
     return _SEGMENTS_PREFIX + msgspec.msgpack.encode((totals, segments)) if segments else totals
 
 
-def combine_segments(
-    model: Model, evaluations: Sequence[Buffer], columns: Sequence[SegmentColumn]
-) -> tuple[list[Buffer], tuple[SegmentMetrics, ...]]:
-    """Return `evaluations` without the sums of segments, and the metrics of those segments.
-
-    The segments of a column are ordered by descending row count, with the other values last.
-    """
+def detach_segment_sums(
+    evaluations: Sequence[Buffer], columns: Sequence[SegmentColumn]
+) -> tuple[list[Buffer], list[SegmentSums]]:
+    """Invert `attach_segment_sums` for the results of all shards."""
     totals: list[Buffer] = []
-    parts: dict[tuple[int, int], list[SegmentSums]] = defaultdict(list)
+    all_segments: list[SegmentSums] = []
     for data in evaluations:
         segments: list[SegmentSums] = []
         if columns and data[:1] == _SEGMENTS_PREFIX:
             data, segments = msgspec.msgpack.decode(data[1:], type=tuple[bytes, list[SegmentSums]])
         totals.append(data)
-        for segment in segments:
-            parts[segment.key].append(segment)
+        all_segments += segments
+    return totals, all_segments
+
+
+def combine_segments(
+    compute_metrics: ComputeMetrics,
+    segments: Sequence[SegmentSums],
+    columns: Sequence[SegmentColumn],
+) -> tuple[SegmentMetrics, ...]:
+    """The segments of a column are ordered by descending row count, with the other values last."""
+    parts: dict[tuple[int, int], list[SegmentSums]] = defaultdict(list)
+    for segment in segments:
+        parts[segment.key].append(segment)
     results = [
-        _compute_segment(model, columns[column_index], value_index, shard_sums)
+        _compute_segment(compute_metrics, columns[column_index], value_index, shard_sums)
         for (column_index, value_index), shard_sums in sorted(parts.items())
     ]
     names = [column.name for column in columns]
     results.sort(key=lambda item: (names.index(item.column), item.is_other, -item.row_count))
-    return totals, tuple(results)
+    return tuple(results)
 
 
 def tabulate_segments(segments: Sequence[SegmentMetrics]) -> list[list[list[str]]]:
@@ -89,7 +99,10 @@ def tabulate_segments(segments: Sequence[SegmentMetrics]) -> list[list[list[str]
 
 
 def _compute_segment(
-    model: Model, column: SegmentColumn, value_index: int, shard_sums: Sequence[SegmentSums]
+    compute_metrics: ComputeMetrics,
+    column: SegmentColumn,
+    value_index: int,
+    shard_sums: Sequence[SegmentSums],
 ) -> SegmentMetrics:
     is_other = value_index == len(column.values)
     return SegmentMetrics(
@@ -97,5 +110,5 @@ def _compute_segment(
         value=None if is_other else column.values[value_index],
         is_other=is_other,
         row_count=sum(part.row_count for part in shard_sums),
-        metrics=model.compute_metrics([part.sums for part in shard_sums]),
+        metrics=compute_metrics([part.sums for part in shard_sums]),
     )

@@ -24,6 +24,8 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """The rounds of the first epoch, whose tasks set rows aside."""
     sample_stride: int
     """One of this many consecutive training rows is sampled."""
+    unit_weight: float
+    """`InputSummary.unit_weight`."""
     evaluated_fraction: float
     """The fraction of all rows that is held out and stored: at most `data.holdout_fraction`."""
     fingerprint_fraction: float
@@ -49,6 +51,7 @@ def plan_set_aside(
     return SetAsidePlan(
         round_count=round_count,
         sample_stride=stride,
+        unit_weight=summary.unit_weight,
         evaluated_fraction=evaluated_fraction,
         fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
         task_size=math.ceil(input_size * (evaluated_fraction + 1 / stride)),

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Statistics
+from scatterfit.core.model import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.data.batches import concatenate_batches, select_rows
@@ -39,6 +39,9 @@ class SetAsideRows:
     round_index: int
     sample: RowBatch | None
     """A uniform sample of the rows that the task has trained on."""
+    running_weights: NDArray[np.int64]
+    """The relative weight of all trained rows and of the positive ones, times `LOSS_SCALE`: a
+    pair up to each sampled row, and the task's totals. They are free of the sample's noise."""
     holdout: RowBatch | None
     """Rows of `data.holdout_fraction`, which no task has trained on."""
     row_groups: RowGroups
@@ -60,6 +63,8 @@ class RowSplitter:
         # With one shard, this makes the sample independent of the number of rounds.
         self._row_index = sum(statistics.row_count for statistics in history)
         self._sample: list[RowBatch] = []
+        self._running_weights: list[NDArray[np.int64]] = []
+        self._total_weights = np.zeros((1, 2), np.int64)
         self._holdout: list[RowBatch] = []
         self._row_groups: list[RowGroups] = []
         self.is_first_epoch = self._round_index <= plan.round_count
@@ -79,7 +84,9 @@ class RowSplitter:
             is_trained = ~select_lowest(hashes, self._holdout_fraction)
             batch = select_rows(batch, np.flatnonzero(is_trained))
         if self.is_first_epoch:
-            _append_rows(self._sample, batch, self._choose_sample(batch.row_count))
+            sampled_rows = self._choose_sample(batch.row_count)
+            _append_rows(self._sample, batch, sampled_rows)
+            self._sum_weights(batch, sampled_rows)
             if fraction := self._plan.fingerprint_fraction:
                 self._row_groups.append(sample_row_groups(batch, self._features, fraction))
         return batch
@@ -88,7 +95,26 @@ class RowSplitter:
         """Return what was set aside, for `decode_set_aside`."""
         row_groups = merge_row_groups(self._row_groups).tobytes()
         batches = map(_encode_batches, (self._sample, self._holdout))
-        return msgspec.msgpack.encode((self._round_index, *batches, row_groups))
+        weights = np.concatenate([*self._running_weights, self._total_weights]).tobytes()
+        return msgspec.msgpack.encode((self._round_index, *batches, row_groups, weights))
+
+    def _sum_weights(self, batch: RowBatch, sampled_rows: NDArray[np.int64]) -> None:
+        ends = np.append(sampled_rows + 1, batch.row_count)
+        positive_rows = np.flatnonzero(batch.labels > 0)
+        positive_ends = np.searchsorted(positive_rows, ends)
+        if batch.weights is None:
+            sums = [LOSS_SCALE * ends, LOSS_SCALE * positive_ends]
+        else:
+            relative_weights = batch.weights.astype(np.float64) / self._plan.unit_weight
+            scaled = np.rint(LOSS_SCALE * np.minimum(relative_weights, MAX_RELATIVE_WEIGHT))
+            weights = scaled.astype(np.int64)
+            sums = [
+                np.append(0, weights.cumsum())[ends],
+                np.append(0, weights[positive_rows].cumsum())[positive_ends],
+            ]
+        running_weights = self._total_weights + np.column_stack(sums)
+        self._running_weights.append(running_weights[:-1])
+        self._total_weights = running_weights[-1:]
 
     def _choose_sample(self, row_count: int) -> NDArray[np.int64]:
         """Return one pseudorandom row of every `sample_stride`. A fixed one could alias."""
@@ -107,11 +133,14 @@ class RowSplitter:
 
 
 def decode_set_aside(data: Buffer) -> SetAsideRows:
-    round_index, sample, holdout, row_groups = msgspec.msgpack.decode(
-        data, type=tuple[int, _EncodedBatch, _EncodedBatch, bytes]
+    round_index, sample, holdout, row_groups, weights = msgspec.msgpack.decode(
+        data, type=tuple[int, _EncodedBatch, _EncodedBatch, bytes, bytes]
     )
     groups = np.frombuffer(row_groups, ROW_GROUP)
-    return SetAsideRows(round_index, _decode_batch(sample), _decode_batch(holdout), groups)
+    running_weights = np.frombuffer(weights, np.int64).reshape(-1, 2)
+    return SetAsideRows(
+        round_index, _decode_batch(sample), running_weights, _decode_batch(holdout), groups
+    )
 
 
 def _append_rows(batches: list[RowBatch], batch: RowBatch, rows: NDArray[np.int64]) -> None:

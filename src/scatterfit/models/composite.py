@@ -6,23 +6,25 @@ that the protocol calls.
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate, pairwise
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import (
     Contribution,
     Metrics,
     ReliabilityBin,
+    Replica,
     SliceState,
     Statistics,
 )
 from scatterfit.core.rows import RowBatch
-from scatterfit.kernels.arrays import compute_tensor_digest
+from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 
 
 class Exchange(Protocol):
@@ -63,12 +65,21 @@ class Learner(Protocol):
         """Return what a prediction needs, by name. The arrays are valid until the next call."""
 
 
+class InterceptLearner(Learner, Protocol):
+    """The learner of a model with an `intercept_name`, whose metrics are `models/metrics.py`'s."""
+
+    def compute_logits(self, batch: RowBatch) -> Floats: ...
+
+
 @dataclass(frozen=True)
 class CompositeReplica:
     """Implements `Replica`."""
 
     exchanges: Sequence[Exchange]
     learner: Learner
+    intercept_name: str | None = None
+    intercept_offset: float = 0.0
+    """Part of the export and the digest only. `LogitTotals.shift_logits` adds it to metrics."""
 
     def load_slice(self, slice_index: int, parameters: Buffer) -> None:
         for exchange, values, payload in self._distribute_payload(parameters):
@@ -88,7 +99,14 @@ class CompositeReplica:
         return self.learner.evaluate_shard(batches)
 
     def compute_digest(self) -> str:
-        return compute_tensor_digest(self.learner.export_tensors())
+        return compute_tensor_digest(self.export_tensors())
+
+    def export_tensors(self) -> dict[str, NDArray[Any]]:
+        tensors = self.learner.export_tensors()
+        if self.intercept_name and self.intercept_offset:
+            intercept = tensors[self.intercept_name] + np.float32(self.intercept_offset)
+            return tensors | {self.intercept_name: intercept}
+        return tensors
 
     def _distribute_payload(self, data: Buffer) -> Iterable[tuple[Exchange, NDArray[Any], Buffer]]:
         payloads = split_payloads(data, len(self.exchanges))
@@ -104,9 +122,11 @@ class CompositeModel:
     combine_evaluations: Callable[[Sequence[Buffer]], Metrics]
     combine_bins: Callable[[Sequence[Buffer]], tuple[ReliabilityBin, ...]]
     """Both take the results of `Learner.evaluate_shard`. Only probabilities have bins."""
+    intercept_name: str | None = None
+    """The exported tensor that is added to every logit. If set, the run's last step fits it."""
 
     def create_replica(self) -> CompositeReplica:
-        return CompositeReplica(self.exchanges, self.create_learner())
+        return CompositeReplica(self.exchanges, self.create_learner(), self.intercept_name)
 
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
         parts = [split_payloads(section, len(self.exchanges)) for section in sections]
@@ -141,6 +161,21 @@ class CompositeModel:
 
     def compute_reliability(self, evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
         return self.combine_bins(evaluations)
+
+
+def get_intercept_learner(replica: Replica) -> InterceptLearner | None:
+    """Return the learner of `replica`, or None if its model has no intercept to fit."""
+    if isinstance(replica, CompositeReplica) and replica.intercept_name:
+        return cast(InterceptLearner, replica.learner)
+    return None
+
+
+def apply_intercept(replica: Replica, fit: InterceptFit | None) -> Replica:
+    """Return the final model. It shares its arrays with `replica`, the last version."""
+    if fit is None:
+        return replica
+    assert isinstance(replica, CompositeReplica)
+    return replace(replica, intercept_offset=fit.offset)
 
 
 def join_payloads(payloads: Sequence[Buffer]) -> Buffer:

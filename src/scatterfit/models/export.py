@@ -147,7 +147,7 @@ def export_model(
     )
     text = msgspec.json.format(msgspec.json.encode(description)) + b"\n"
     assert isinstance(replica, CompositeReplica)
-    tensors = replica.learner.export_tensors()
+    tensors = replica.export_tensors()
     tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     try:

@@ -12,6 +12,7 @@ from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.float32_rows import compile_float32_kernels
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.family import load_family
+from scatterfit.models.logit_sums import sum_totals
 from scatterfit.models.metrics import (
     compute_probabilities,
 )
@@ -40,6 +41,7 @@ def compile_kernels(model: ModelConfig) -> None:
     elements = np.zeros(2, np.uint32)
     _run_round(model, replace(batch, list_lengths=lengths, list_hashes=elements), list_count=1)
     compute_probabilities(batch.labels)
+    sum_totals([]).shift_logits(0)
     compile_float32_kernels()
 
 

@@ -2,14 +2,16 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import (
     Metrics,
     Model,
@@ -19,9 +21,10 @@ from scatterfit.core.model import (
     Statistics,
 )
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import sum_first_epoch
-from scatterfit.core.segments import SegmentMetrics, combine_segments
+from scatterfit.core.schedule import list_shard_intervals, sum_first_epoch
+from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
 from scatterfit.core.set_aside import SetAsidePlan
+from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.holdout_overlap import (
@@ -33,12 +36,16 @@ from scatterfit.data.holdout_overlap import (
 )
 from scatterfit.data.set_aside import SetAsideRows
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.composite import get_intercept_learner
 from scatterfit.models.fm.divergence import (
     SampleLoss,
     check_final_loss,
     find_first_checked_round,
     measure_sample_loss,
 )
+from scatterfit.models.intercept import SCORED_ROW, fit_intercept
+from scatterfit.models.logit_sums import sum_totals
+from scatterfit.models.metrics import derive_metrics, derive_reliability
 
 
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
@@ -47,17 +54,20 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     sample_loss: SampleLoss | None
     train_row_groups: bytes
     holdout_row_groups: bytes
+    scored_rows: dict[int, bytes]
+    """The `SCORED_ROW` rows of each round, if the model has an intercept."""
 
 
 class FinalEvaluation(NamedTuple):
     metrics: Metrics
     reliability: tuple[ReliabilityBin, ...]
     segments: tuple[SegmentMetrics, ...]
+    intercept: InterceptFit | None
 
 
 @dataclass(frozen=True)
 class Evaluator:
-    """Evaluates the version that follows the rounds of `history`."""
+    """Fits the intercept of the version that follows `history`, and evaluates the result."""
 
     data: DataConfig
     training: ResolvedTraining
@@ -68,6 +78,7 @@ class Evaluator:
         """`rows` are what the shard has set aside, by round, and its part of a separate holdout."""
         features = get_features(self.data)
         samples: dict[int, RowBatch] = {}
+        running_weights: list[NDArray[np.int64]] = []
         train_groups: list[RowGroups] = []
         holdout_groups: list[RowGroups] = []
         holdout_row_count = 0
@@ -75,6 +86,7 @@ class Evaluator:
         def select_holdout(item: SetAsideRows | RowBatch) -> RowBatch | None:
             if isinstance(item, SetAsideRows):
                 train_groups.append(item.row_groups)
+                running_weights.append(item.running_weights)
                 if item.sample is not None:
                     samples[item.round_index] = item.sample
                 return item.holdout
@@ -97,6 +109,7 @@ class Evaluator:
             measure_sample_loss(replica, checked) if checked else None,
             merge_row_groups(train_groups).tobytes(),
             merge_row_groups(holdout_groups).tobytes(),
+            _score_samples(replica, samples, running_weights),
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -114,6 +127,52 @@ class Evaluator:
             holdout_row_count / max(totals.row_count, 1),
         )
         columns = get_features(self.data).segments
-        sums, segments = combine_segments(model, [shard.holdout_sums for shard in shards], columns)
+        sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
+        if len(rows := self._order_scored_rows(shards)):
+            holdout = sum_totals(sums)
+            fit = fit_intercept(
+                rows, totals.positive_count, holdout, not self.data.holdout_fraction
+            )
+            offset = fit.offset if fit else 0.0
+            holdout = holdout.shift_logits(offset)
+            segments = combine_segments(
+                lambda parts: derive_metrics(sum_totals(parts).shift_logits(offset)),
+                segment_sums,
+                columns,
+            )
+            return FinalEvaluation(
+                derive_metrics(holdout), derive_reliability(holdout), segments, fit
+            )
+        segments = combine_segments(model.compute_metrics, segment_sums, columns)
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
-        return FinalEvaluation(model.compute_metrics(sums), bins, segments)
+        return FinalEvaluation(model.compute_metrics(sums), bins, segments, None)
+
+    def _order_scored_rows(self, shards: Sequence[ShardEvaluation]) -> NDArray[Any]:
+        """Return the rows of all tasks in input order, which differs from that of the rounds."""
+        parts = sorted(
+            (list_shard_intervals(self.training, round_index, shard_index), rows)
+            for shard_index, shard in enumerate(shards)
+            for round_index, rows in shard.scored_rows.items()
+        )
+        return np.frombuffer(b"".join(rows for _, rows in parts), SCORED_ROW)
+
+
+def _score_samples(
+    replica: Replica, samples: dict[int, RowBatch], running_weights: Sequence[NDArray[np.int64]]
+) -> dict[int, bytes]:
+    """A stratum continues into the shard's next round, so the round count does not affect it."""
+    learner = get_intercept_learner(replica)
+    if learner is None or not samples:
+        return {}
+    batch = concatenate_batches(list(samples.values()))
+    starts = np.cumsum([(0, 0), *(weights[-1] for weights in running_weights)], axis=0)
+    ends = np.concatenate(
+        [start + weights[:-1] for start, weights in zip(starts, running_weights, strict=False)]
+    )
+    ends[-1] = starts[-1]
+    rows = np.empty(batch.row_count, SCORED_ROW)
+    rows["logit"] = learner.compute_logits(batch)
+    rows["weight"] = 1 if batch.weights is None else batch.weights
+    rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T
+    parts = np.split(rows, np.cumsum([sample.row_count for sample in samples.values()])[:-1])
+    return {index: part.tobytes() for index, part in zip(samples, parts, strict=True)}

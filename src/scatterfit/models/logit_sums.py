@@ -64,6 +64,32 @@ class LogitTotals(NamedTuple):
     scaled_loss_sum: int
     scaled_probability_sum: int
 
+    def list_bins(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return the center of each bin that has rows, and its weights by label."""
+        bins = np.flatnonzero(self.counts.any(axis=0))
+        return (bins + 0.5) / BINS_PER_LOGIT - MAX_LOGIT, self.weights[:, bins].astype(np.float64)
+
+    def shift_logits(self, offset: float) -> "LogitTotals":
+        """Return the totals if `offset`, a whole number of bins, is added to every logit.
+
+        The exact sums change by as much as they would if each row were at the center of its bin.
+        """
+        bins = np.flatnonzero(self.counts.any(axis=0))
+        targets = np.clip(bins + round(offset * BINS_PER_LOGIT), 0, BIN_COUNT - 1)
+        counts = np.zeros_like(self.counts)
+        weights = np.zeros_like(self.weights)
+        np.add.at(counts.T, targets, self.counts.T[bins])
+        np.add.at(weights.T, targets, self.weights.T[bins])
+        changes = (_score_bins(targets) - _score_bins(bins)).astype(object)
+        loss_change = (self.weights[:, bins] * changes[:2]).sum()
+        probability_change = (self.weights[:, bins] * changes[2]).sum()
+        return LogitTotals(
+            counts,
+            weights,
+            self.scaled_loss_sum + loss_change,
+            self.scaled_probability_sum + probability_change,
+        )
+
 
 class LogitSums:
     """Accumulates rows. Only every `bin_step`-th bin is used, which trades precision for size."""
@@ -88,7 +114,8 @@ class LogitSums:
         groups = []
         for exponent, (histogram, sums) in sorted(self._groups.items()):
             labels, bins = np.nonzero(histogram[:, :, 0])
-            cells = (labels * BIN_COUNT + bins * self._bin_step).tolist()
+            centers = np.minimum(bins * self._bin_step + self._bin_step // 2, BIN_COUNT - 1)
+            cells = (labels * BIN_COUNT + centers).tolist()
             counts, weights = histogram[labels, bins].T.tolist()
             if exponent == 0 and weights == counts:
                 payload = _Payload(*_join_halves(sums.astype(object)), cells, counts)
@@ -140,6 +167,18 @@ def _split_weights(
     for exponent in np.unique(exponents).tolist():
         rows = exponents == exponent
         yield exponent, rows, integers[rows]
+
+
+@kernel
+def _score_bins(bins: Integers) -> Integers:
+    """Return the scaled loss of each label and the scaled probability at the center of each bin."""
+    scores = np.empty((3, len(bins)), np.int64)
+    for index in range(len(bins)):
+        probability = compute_probability((bins[index] + 0.5) / BINS_PER_LOGIT - MAX_LOGIT)
+        for label in range(2):
+            scores[label, index] = int(compute_loss(probability, label) * LOSS_SCALE + 0.5)
+        scores[2, index] = int(probability * PROBABILITY_SCALE + 0.5)
+    return scores
 
 
 @kernel

@@ -16,6 +16,7 @@ from scatterfit.models.logit_sums import (
     BINS_PER_LOGIT,
     PROBABILITY_SCALE,
     LogitSums,
+    LogitTotals,
     sum_totals,
 )
 
@@ -31,7 +32,10 @@ def evaluate_logits(batches: OutputBatches) -> Buffer:
 
 def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
     """Return the metrics over all rows behind these results of `evaluate_logits`."""
-    totals = sum_totals(evaluations)
+    return derive_metrics(sum_totals(evaluations))
+
+
+def derive_metrics(totals: LogitTotals) -> Metrics:
     negative_weights, positive_weights = totals.weights[:, totals.counts.any(axis=0)].tolist()
     positive_weight = sum(positive_weights)
     weight = positive_weight + sum(negative_weights)
@@ -50,8 +54,11 @@ def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
 
 
 def compute_reliability(evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
+    return derive_reliability(sum_totals(evaluations))
+
+
+def derive_reliability(totals: LogitTotals) -> tuple[ReliabilityBin, ...]:
     """Return the weighted deciles of the predictions. Rows with equal logits stay in one bin."""
-    totals = sum_totals(evaluations)
     weights = totals.weights.sum(axis=0)
     if not weights.any():
         return ()

@@ -2,12 +2,9 @@
 
 import numpy as np
 
-from scatterfit.core.model import LOSS_SCALE, Statistics
+from scatterfit.core.model import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import Floats
-
-MAX_RELATIVE_WEIGHT = 2**16
-"""Keeps the sums of `Statistics` within 64 bits."""
 
 
 def compute_relative_weights(batch: RowBatch, unit_weight: float) -> Floats:

@@ -6,10 +6,15 @@ from typing import NamedTuple
 
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics, sum_statistics
+from scatterfit.protocol.manifest import Evaluation
 
 
 class Comparison(NamedTuple):
-    """The metrics of two models on the same rows of the candidate's holdout."""
+    """The metrics of two models on the same rows of the candidate's holdout.
+
+    Each `log_loss` is at the intercept that suits these rows best. Otherwise, the model that has
+    seen more days like the holdout's would win, and the calibration has its own bounds.
+    """
 
     candidate: Metrics
     incumbent: Metrics
@@ -17,23 +22,44 @@ class Comparison(NamedTuple):
 
 def list_gate_failures(
     config: RegistryConfig,
-    metrics: Metrics,
+    evaluation: Evaluation,
     history: Sequence[Statistics],
     comparison: Comparison | None,
 ) -> list[str]:
     """Return why the candidate must not be promoted. An empty list means that it passes."""
+    metrics = evaluation.metrics
     totals = sum_statistics(history)
     rate = totals.positive_weight_sum / totals.weight_sum if totals.weight_sum else 0.0
     checks = [
         ("holdout normalized entropy", metrics.normalized_entropy, "max_normalized_entropy"),
         ("training normalized entropy", _compute_late_entropy(history), "max_normalized_entropy"),
-        ("holdout calibration ratio", _get_ratio(metrics.calibration), "max_calibration_ratio"),
+        (
+            "holdout calibration ratio",
+            _compute_calibration_ratio(evaluation, comparison),
+            "max_calibration_ratio",
+        ),
     ]
     if comparison is None:
         checks.append(("training positive rate", rate, "max_first_positive_rate"))
     else:
         checks += _list_comparison_checks(comparison)
     return list(filter(None, (_describe_failure(config, *check) for check in checks)))
+
+
+def _compute_calibration_ratio(
+    evaluation: Evaluation, comparison: Comparison | None
+) -> float | None:
+    """Return the candidate's calibration ratio beyond what the holdout's own level explains.
+
+    A weekend holdout shifts the incumbent's calibration alike. Without an incumbent, periods of the
+    training rows show which shifts are usual.
+    """
+    calibration = evaluation.metrics.calibration
+    if comparison is not None:
+        usual = [1.0, comparison.incumbent.calibration or 1.0]
+    else:
+        usual = [1.0, *(evaluation.intercept.calibration_range if evaluation.intercept else ())]
+    return _get_ratio(calibration and calibration / min(max(calibration, min(usual)), max(usual)))
 
 
 def _list_comparison_checks(comparison: Comparison) -> Iterator[tuple[str, float | None, str]]:

@@ -116,9 +116,9 @@ async def _evaluate_gate(
             f"the comparison with model {last_number} failed: {comparison_error}. To promote "
             "without a comparison, train this date again with registry.require_comparison = false"
         )
-    metrics = (await read_evaluation(run)).metrics
+    evaluation = await read_evaluation(run)
     history = run.latest.manifest.history
-    failures = failures or list_gate_failures(config, metrics, history, comparison)
+    failures = failures or list_gate_failures(config, evaluation, history, comparison)
     failures = failures or await _list_storage_failures(run)
     return Promotion(
         is_promoted=not failures,

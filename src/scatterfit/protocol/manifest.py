@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import Metrics, ReliabilityBin, Statistics
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.protocol.sections import PayloadSizes
@@ -15,6 +16,8 @@ class Evaluation(msgspec.Struct, frozen=True):
     reliability: tuple[ReliabilityBin, ...] = ()
     skipped_row_count: int = 0
     segments: tuple[SegmentMetrics, ...] = ()
+    intercept: InterceptFit | None = None
+    """The digest and all metrics are those of the last version with this offset."""
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

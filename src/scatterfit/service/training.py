@@ -236,6 +236,7 @@ async def _compute_reference(
         result,
         model_digest=reference.model_digest,
         metrics=reference.metrics,
+        intercept=reference.intercept,
         segment_metrics=reference.segment_metrics,
         settings=describe_settings(job),
         holdout_skipped_row_count=reference.holdout_skipped_row_count,

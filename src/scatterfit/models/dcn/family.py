@@ -52,7 +52,12 @@ class DcnFamily(NetworkFamily):
         from scatterfit.models.dcn.network import build_dcn
 
         builder = partial(build_dcn, parameter_count=model.parameter_count or 0)
-        return ModuleSource(builder, has_portable_tables=True, draws_random_numbers=False)
+        return ModuleSource(
+            builder,
+            has_portable_tables=True,
+            draws_random_numbers=False,
+            intercept_name="cross_output.bias",
+        )
 
 
 DCN_FAMILY = DcnFamily()

@@ -47,7 +47,7 @@ class HashedSpec:
 
 
 class HashedLearner:
-    """Implements `Learner` with one table, which it trains in place and then restores."""
+    """Implements `InterceptLearner` with one table, which it trains in place and then restores."""
 
     def __init__(self, spec: HashedSpec) -> None:
         self._spec = spec
@@ -96,10 +96,10 @@ class HashedLearner:
         return [sections], statistics
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
-        return evaluate_logits(
-            (compute_logits(self.arrays[0], self._spec.shape, self._bias, batch), batch)
-            for batch in batches
-        )
+        return evaluate_logits((self.compute_logits(batch), batch) for batch in batches)
+
+    def compute_logits(self, batch: RowBatch) -> Floats:
+        return compute_logits(self.arrays[0], self._spec.shape, self._bias, batch)
 
     def export_tensors(self) -> dict[str, Floats]:
         """`parameters` is a view: per hash bucket, the linear weight and then the factors."""

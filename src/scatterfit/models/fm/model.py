@@ -58,5 +58,5 @@ def create_hashed_model(
         initialize_rows=initialize_rows,
     )
     return CompositeModel(
-        [exchange], lambda: HashedLearner(spec), combine_evaluations, compute_reliability
+        [exchange], lambda: HashedLearner(spec), combine_evaluations, compute_reliability, "bias"
     )

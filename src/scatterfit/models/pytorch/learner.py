@@ -17,7 +17,7 @@ from scatterfit.core.model import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.exchange.dense import DenseExchange
-from scatterfit.kernels.arrays import allocate_rows
+from scatterfit.kernels.arrays import Floats, allocate_rows
 from scatterfit.models.pytorch.batches import iterate_minibatches
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.pytorch.network import (
@@ -103,6 +103,10 @@ class TorchLearner:
         with self._seed_task(0, 0):
             outputs = self._network.iterate_outputs(batches)
             return TASKS[self._network.config.task].evaluate_outputs(outputs)
+
+    def compute_logits(self, batch: RowBatch) -> Floats:
+        self._load_version()
+        return np.concatenate([logits for logits, _ in self._network.iterate_outputs([batch])])
 
     def export_tensors(self) -> dict[str, NDArray[Any]]:
         self._load_version()

@@ -62,4 +62,5 @@ def create_torch_model(
         create_learner=lambda: TorchLearner(spec, build_network()),
         combine_evaluations=TASKS[model.task].combine_evaluations,
         combine_bins=compute_reliability if model.task == "binary" else lambda _: (),
+        intercept_name=source.intercept_name,
     )

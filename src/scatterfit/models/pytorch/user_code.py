@@ -26,6 +26,8 @@ class ModuleSource(NamedTuple):
     """Whether the initial embedding tables have the same bits on every CPU."""
     draws_random_numbers: bool = True
     """Whether training uses the global generators, which one thread at a time may do."""
+    intercept_name: str | None = None
+    """See `CompositeModel`. A user's loss need not be the log loss, so a user's module has none."""
 
 
 def check_torch_installed() -> None:

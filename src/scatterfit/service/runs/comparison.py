@@ -14,9 +14,14 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.comparison_config import combine_configs, get_feature_keys
 from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.errors import ObjectMissingError
+from scatterfit.models.composite import get_intercept_learner
 from scatterfit.models.family import get_row_options
+from scatterfit.models.intercept import solve_holdout_offset
+from scatterfit.models.logit_sums import sum_totals
+from scatterfit.models.metrics import derive_metrics
 from scatterfit.nightly.gate import Comparison
 from scatterfit.protocol.inputs import Inputs, StoreInputStorage
+from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.set_aside import read_set_aside
@@ -101,5 +106,13 @@ async def _read_holdout_sample(run: Run) -> list[RowBatch]:
 
 
 async def _evaluate_run(run: Run, batches: list[RowBatch]) -> Metrics:
+    """Return the metrics as `Comparison` defines them."""
     replica = await load_final_replica(run)
-    return create_run_model(run).compute_metrics([replica.evaluate_shard(batches)])
+    sums = [replica.evaluate_shard(batches)]
+    if get_intercept_learner(replica) is None:
+        return create_run_model(run).compute_metrics(sums)
+    totals = sum_totals(sums)
+    intercept = (await read_evaluation(run)).intercept
+    metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
+    best_metrics = derive_metrics(totals.shift_logits(solve_holdout_offset(totals)))
+    return msgspec.structs.replace(metrics, log_loss=best_metrics.log_loss)

@@ -33,8 +33,9 @@ async def load_final_replica(run: Run) -> Replica:
     if conflict := describe_layout_conflict(run.spec):
         raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
     version = await read_version(run, run.spec.round_count)
-    replica = create_replica(run, version.slices)
-    if replica.compute_digest() != (await read_evaluation(run)).model_digest:
+    evaluation = await read_evaluation(run)
+    replica = create_replica(run, version.slices, evaluation.intercept)
+    if replica.compute_digest() != evaluation.model_digest:
         raise CorruptObjectError(f"the slices of run {run.spec.run_id} do not match model_digest")
     return replica
 

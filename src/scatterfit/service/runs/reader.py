@@ -1,10 +1,11 @@
 """Reads the versions of a run while it trains."""
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.errors import InvalidJobError, RunEndedError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.control import find_latest_control
@@ -27,6 +28,8 @@ class ModelVersion:
     slices: list[Buffer]
     """The parameters of each slice, as `Replica.load_slice` takes them."""
     run: Run
+    intercept: InterceptFit | None = None
+    """Only in the last version of a run that has a result."""
 
     def __repr__(self) -> str:
         return f"ModelVersion(run_id={self.manifest.run_id!r}, number={self.number})"
@@ -35,7 +38,7 @@ class ModelVersion:
         """Return the digest of the parameter values. For the last version it is `model_digest`."""
         from scatterfit.service.runs.replicas import create_replica  # Reading needs no kernel.
 
-        return create_replica(self.run, self.slices).compute_digest()
+        return create_replica(self.run, self.slices, self.intercept).compute_digest()
 
 
 async def read_version(run: Run, number: int) -> ModelVersion:
@@ -56,7 +59,7 @@ def list_version_numbers(run: Run, first_version: int = 1) -> range:
 
 
 async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> ModelVersion:
-    """Return a version as soon as it is committed.
+    """Return a version as soon as it is committed. The last one also waits for its intercept.
 
     Raises `VersionPrunedError` if it is pruned, and `RunEndedError` if the run stalls, fails or
     is cancelled without it. Like the run, it outlasts a store outage within the stall timeout.
@@ -64,15 +67,20 @@ async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> M
     control = await find_latest_control(run)
     poll_count = 0
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
-    while await run.read_commit(number) is None:
+    round_index = run.topology.result_round_index if number == run.spec.round_count else number
+    while (commit := await run.read_commit(round_index)) is None:
         control = await find_latest_control(run, control)
         poll_count = poll_count + 1
         if control.state != "running" or poll_count % POLLS_PER_STATUS == 0:
             status = await read_status(run, launcher.get_wall_time())
-            if status.state != "running" and status.version < number:
+            if status.state not in ("running", "succeeded"):
+                if status.version >= number:
+                    break
                 raise RunEndedError(
                     f"run {status.run_id} is {status.state} at version {status.version}: "
                     f"{status.reason}"
                 )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
-    return await read_version(run, number)
+    evaluation = commit.manifest.evaluation if commit else None
+    intercept = evaluation.intercept if evaluation else None
+    return replace(await read_version(run, number), intercept=intercept)

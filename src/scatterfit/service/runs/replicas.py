@@ -5,8 +5,10 @@ from collections.abc import Sequence
 import msgspec
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import Model, Replica
 from scatterfit.core.rows import InputSummary
+from scatterfit.models.composite import apply_intercept
 from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
@@ -21,8 +23,8 @@ def create_run_model(run: Run) -> Model:
     return create_model(job.model, job.training, get_input_summary(run), run.topology.grid)
 
 
-def create_replica(run: Run, slices: Sequence[Buffer]) -> Replica:
+def create_replica(run: Run, slices: Sequence[Buffer], intercept: InterceptFit | None) -> Replica:
     replica = create_run_model(run).create_replica()
     for index, parameters in enumerate(slices):
         replica.load_slice(index, parameters)
-    return replica
+    return apply_intercept(replica, intercept)

@@ -10,6 +10,7 @@ from scatterfit.config.job import Job
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.config.model_types import BUILT_IN_TYPES, list_unused_keys
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
@@ -54,6 +55,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The quality of the final model on the holdout."""
     segment_metrics: tuple[SegmentMetrics, ...] = ()
     """The same for the 20 most frequent values of each column of `data.segments`, and the rest."""
+    intercept: InterceptFit | None = None
+    """The `offset` that the last step added to every logit, and the calibration before it."""
     progressive_losses: tuple[float | None, ...] = ()
     """For each round, the mean loss of its rows before they were trained on."""
     wall_seconds: float | None = None
@@ -141,6 +144,7 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         reason=control.reason if has_ended_early else None,
         model_digest=evaluation and evaluation.model_digest,
         metrics=evaluation and evaluation.metrics,
+        intercept=evaluation and evaluation.intercept,
         segment_metrics=evaluation.segments if evaluation else (),
         settings=describe_settings(run.spec.job),
         holdout_skipped_row_count=evaluation.skipped_row_count if evaluation else 0,

@@ -1,9 +1,7 @@
-"""The round that evaluates the last version and commits the run's result."""
+"""The round that fits and evaluates the final model, and commits the run's result."""
 
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
-
-import msgspec
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Replica, Statistics
@@ -21,7 +19,7 @@ if TYPE_CHECKING:
 
 
 class EvaluationRound(Round):
-    """Its manifest holds the model digest and the metrics."""
+    """Its manifest holds the intercept, the model digest and the metrics."""
 
     async def run_steps(self) -> None:
         await self._claim_own_index(needs_replica=True)
@@ -37,9 +35,7 @@ class EvaluationRound(Round):
 
     async def _evaluate_holdout(self, task: Task) -> None:
         def evaluate_shard(replica: Replica, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
-            digest = replica.compute_digest() if task.shard_index == 0 else ""
-            evaluation = self._create_evaluator().evaluate_shard(replica, rows)
-            return msgspec.msgpack.encode((digest, evaluation))
+            return self._create_evaluator().evaluate_shard(replica, rows)
 
         set_aside = iterate_set_aside(self._worker, task.shard_index, self._history)
         payload, dropped = await self._operations.consume_rows(task, evaluate_shard, set_aside)
@@ -49,19 +45,22 @@ class EvaluationRound(Round):
         operations = self._operations
         headers, payloads = await operations.read_inputs(task)
         skipped_row_count = operations.sum_complete_coverage(headers).statistics.skipped_row_count
-        evaluation = await operations.compute_in_thread(
-            task, lambda: self._combine_evaluations(payloads, skipped_row_count)
+        evaluation = await operations.compute_on_replica(
+            task, lambda replica: self._combine_evaluations(replica, payloads, skipped_row_count)
         )
         await operations.write_manifest(
             skipped_row_count, history=self._history, evaluation=evaluation
         )
 
-    def _combine_evaluations(self, payloads: list[Buffer], skipped_row_count: int) -> Evaluation:
-        pairs = [msgspec.msgpack.decode(payload, type=tuple[str, bytes]) for payload in payloads]
-        shards = [evaluation for _, evaluation in pairs]
+    def _combine_evaluations(
+        self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
+    ) -> Evaluation:
+        from scatterfit.models.composite import apply_intercept  # Loads Numba.
+
         evaluator = self._create_evaluator()
-        metrics, bins, segments = evaluator.combine_shards(self._worker.model, shards)
-        return Evaluation(pairs[0][0], metrics, bins, skipped_row_count, segments)
+        metrics, bins, segments, intercept = evaluator.combine_shards(self._worker.model, payloads)
+        digest = apply_intercept(replica, intercept).compute_digest()
+        return Evaluation(digest, metrics, bins, skipped_row_count, segments, intercept)
 
     def _create_evaluator(self) -> "Evaluator":
         from scatterfit.models.final_evaluation import Evaluator  # Loads Numba.

@@ -112,6 +112,13 @@ class TaskOperations:
         with self.record_work(f"compute {task.step}"):
             return await self._worker.runtime.run_blocking(function)
 
+    async def compute_on_replica(self, task: Task, function: Callable[[Replica], Result]) -> Result:
+        """Return `function` of the parent version."""
+        with self._worker.progress.mark_busy():
+            async with self._worker.row_lock:
+                replica = await self._worker.replica.get_replica(task.round_index - 1)
+                return await self.compute_in_thread(task, lambda: function(replica))
+
     async def write_shard_output(
         self, task: Task, sections: Sequence[Buffer], statistics: Statistics
     ) -> None:

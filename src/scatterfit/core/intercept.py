@@ -1,0 +1,30 @@
+"""The result of a run's last step, which fits the model's intercept. Imports no kernel."""
+
+from typing import Literal
+
+import msgspec
+
+InterceptBasis = Literal["all rows", "mature rows", "last rows", "holdout"]
+
+
+class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
+    """How the final model differs from the last version. A calibration of 1 is ideal."""
+
+    offset: float
+    """Added to every logit."""
+    basis: InterceptBasis
+    """The rows whose click rate the model predicts: all training rows, those whose labels are
+    complete, or after a lasting change the last training rows or the holdout."""
+    training_calibration_before: float
+    """The mean prediction over the click rate on the training rows, without `offset`."""
+    holdout_calibration_before: float | None
+    """The same on the holdout. `metrics.calibration` is the value with `offset`."""
+    calibration_range: tuple[float, float]
+    """The extreme calibrations with `offset` on periods of the training rows, without noise."""
+
+    def format_outcome(self) -> str:
+        text = f"{self.offset:+.3f} to fit {self.basis}; calibration before: "
+        text += f"{self.training_calibration_before:.3f} on the training rows"
+        if self.holdout_calibration_before is not None:
+            text += f", {self.holdout_calibration_before:.3f} on the holdout"
+        return text

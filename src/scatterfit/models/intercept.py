@@ -1,0 +1,239 @@
+"""Fits the intercept for the rows that follow the logs. `journal/intercept.md` has the study.
+
+Training in time order leaves the intercept at the level of the last hours. The fit replaces it
+with the level of all rows, unless the logs end in incomplete labels or in a lasting change. It uses
+only sequential sums and basic IEEE 754 operations, so every CPU computes the same bits.
+"""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.intercept import InterceptBasis, InterceptFit
+from scatterfit.models.logit_sums import BINS_PER_LOGIT, LogitTotals
+from scatterfit.models.metrics import compute_probabilities
+
+SCORED_ROW = np.dtype(
+    [(name, "<f4") for name in ("logit", "weight", "stratum_weight", "stratum_positive_weight")]
+)
+"""A sampled training row. Its stratum is all training rows since the previous sampled one."""
+
+CELL_COUNT = 112
+WINDOW_CELL_COUNT = 8
+"""A window is a 14th of the rows, so it is a day of two weeks."""
+MAX_OFFSET = 8.0
+MAX_ITERATION_COUNT = 30
+DEVIATION_COUNT = 3
+IMMATURE_RATIO = 0.7
+"""Labels are incomplete if the last cell has less than this of the last quarter's level."""
+MAX_GRADUAL_CHANGE = 0.1
+"""A larger change of the click rate between adjacent windows may be the start of a weekend."""
+EXTRAPOLATED_WINDOW_COUNT = 0.25
+MAX_HOLDOUT_FACTOR = 1.5
+"""The holdout moves the level by at most this multiple of the change in the last training rows."""
+
+Reals = NDArray[np.float64]
+
+
+class _Cells(NamedTuple):
+    """Equal, consecutive parts of the training rows. Weights are in units of a positive row."""
+
+    weights: Reals
+    observed: Reals
+    expected: Reals
+    """The positives that the model predicts if it is calibrated on all rows."""
+
+
+def fit_intercept(
+    rows: NDArray[Any], positive_count: int, holdout: LogitTotals, is_holdout_separate: bool
+) -> InterceptFit | None:
+    """Return the fit for `SCORED_ROW` rows in input order, or None if they lack a class.
+
+    `positive_count` is the number of positive training rows. A holdout that is split from the
+    training rows says nothing about later ones, so only a separate one affects the offset.
+    """
+    rate = _compute_click_rate(rows)
+    if not 0 < rate < 1 or not rows["weight"].any():
+        return None
+    offset = solve_offset(rows["logit"], rows["weight"], rate)
+    basis: InterceptBasis = "all rows"
+    calibration_range = (1.0, 1.0)
+    if cells := _sum_cells(rows, positive_count, offset):
+        cell_count = _count_mature_cells(cells)
+        if cell_count < CELL_COUNT:
+            basis = "mature rows"
+            mature_rows = rows[: len(rows) * cell_count // CELL_COUNT]
+            rate_after = _compute_click_rate(mature_rows)
+            offset = solve_offset(mature_rows["logit"], mature_rows["weight"], rate_after)
+        else:
+            uses_holdout = is_holdout_separate and holdout.weights[1].any()
+            change = _confirm_change(cells, holdout, offset) if uses_holdout else _follow_end(cells)
+            if change:
+                basis = "holdout" if uses_holdout else "last rows"
+                offset = solve_offset(rows["logit"], rows["weight"], rate * (1 + change))
+        cells = _sum_cells(rows, positive_count, offset) or cells
+        calibration_range = _measure_range(cells, cell_count)
+    return InterceptFit(
+        offset=offset,
+        basis=basis,
+        training_calibration_before=_predict_rate(rows["logit"], rows["weight"], 0) / rate,
+        holdout_calibration_before=_compute_calibration(holdout, 0),
+        calibration_range=calibration_range,
+    )
+
+
+def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> float:
+    """Return the offset at which the weighted mean prediction is `rate`.
+
+    It is a whole number of histogram bins, so it changes no AUC.
+    """
+    low, high = -MAX_OFFSET, MAX_OFFSET
+    offset = 0.0
+    weight_sum = _sum_values(weights)
+    for _ in range(MAX_ITERATION_COUNT):  # Newton's method, with bisection outside the bracket.
+        probabilities = compute_probabilities(logits + np.float32(offset))
+        error = _sum_values(weights * probabilities) - rate * weight_sum
+        step = error / _sum_values(weights * probabilities * (1 - probabilities))
+        if abs(step) * BINS_PER_LOGIT < 0.25:
+            break
+        low, high = (low, offset) if error > 0 else (offset, high)
+        offset = offset - step if low < offset - step < high else (low + high) / 2
+    return round(offset * BINS_PER_LOGIT) / BINS_PER_LOGIT
+
+
+def solve_holdout_offset(holdout: LogitTotals) -> float:
+    """Return the offset that minimizes the log loss on `holdout`, or 0 without a positive row."""
+    logits, weights, rate = _list_bins(holdout)
+    return solve_offset(logits, weights, rate) if rate else 0.0
+
+
+def _sum_cells(rows: NDArray[Any], positive_count: int, offset: float) -> _Cells | None:
+    """Return None if a cell has no weight, as in an input with fewer rows than cells."""
+
+    def sum_by_cell(values: NDArray[Any]) -> Reals:
+        sums = np.concatenate(([0], np.cumsum(values, dtype=np.float64)))
+        return np.diff(sums[np.arange(CELL_COUNT + 1) * len(rows) // CELL_COUNT])
+
+    sample_weights = sum_by_cell(rows["weight"])
+    scale = positive_count / _sum_values(rows["stratum_positive_weight"])
+    weights = scale * sum_by_cell(rows["stratum_weight"])
+    probabilities = compute_probabilities(rows["logit"] + np.float32(offset))
+    predictions = sum_by_cell(rows["weight"] * probabilities)
+    if not (weights * predictions).all():
+        return None
+    observed = scale * sum_by_cell(rows["stratum_positive_weight"])
+    return _Cells(weights, observed, weights * predictions / sample_weights)
+
+
+def _count_mature_cells(cells: _Cells) -> int:
+    """If the last cell lacks positives, leave out the last windows that have an unusual level."""
+    quarter = slice(-CELL_COUNT // 4, None)
+    level = _sum_values(cells.observed[quarter]) / _sum_values(cells.expected[quarter])
+    expected = level * cells.expected[-1]
+    if cells.observed[-1] + DEVIATION_COUNT * math.sqrt(expected) > IMMATURE_RATIO * expected:
+        return CELL_COUNT
+    changes = _list_changes(cells)
+    low, _ = _get_usual_range(changes)
+    start = next(index for index in reversed(range(len(changes))) if changes[index] >= low)
+    return min(start + WINDOW_CELL_COUNT, CELL_COUNT - 1)
+
+
+def _follow_end(cells: _Cells) -> float:
+    """Return the relative change of the level in the last rows, as far as it is new and gradual."""
+    changes = _list_changes(cells)
+    change = _estimate_last_change(changes)
+    if not _is_significant(change, _sum_windows(cells.expected)[-1]):
+        return 0.0
+    rates = _sum_windows(cells.observed) / _sum_windows(cells.weights)
+    jumps = np.abs(rates[WINDOW_CELL_COUNT:] - rates[:-WINDOW_CELL_COUNT])
+    mean_rate = _sum_values(cells.observed) / _sum_values(cells.weights)
+    abrupt_change = max(0.0, jumps[-CELL_COUNT // 3 :].max() / mean_rate - MAX_GRADUAL_CHANGE)
+    return _limit_change(change, _measure_novelty(change, changes) - 2 * abrupt_change)
+
+
+def _confirm_change(cells: _Cells, holdout: LogitTotals, offset: float) -> float:
+    """Return the holdout's relative change, as far as it is new and the last rows show it too."""
+    calibration = _compute_calibration(holdout, offset)
+    assert calibration
+    change = 1 / calibration - 1
+    changes = _list_changes(cells)
+    last_change = _estimate_last_change(changes)
+    if change * last_change <= 0 or not _is_significant(
+        change, calibration * holdout.counts[1].sum()
+    ):
+        return 0.0
+    limit = min(_measure_novelty(change, changes), MAX_HOLDOUT_FACTOR * abs(last_change))
+    return _limit_change(change, limit)
+
+
+def _measure_range(cells: _Cells, cell_count: int) -> tuple[float, float]:
+    """Return the lowest and the highest calibration that a window has beyond its noise."""
+    observed = _sum_windows(cells.observed[:cell_count])
+    expected = _sum_windows(cells.expected[:cell_count])
+    noise = DEVIATION_COUNT * np.sqrt(expected)
+    low = (expected / np.maximum(observed - noise, expected)).min()
+    high = (expected / np.minimum(observed + noise, expected)).max()
+    return float(low), float(high)
+
+
+def _list_changes(cells: _Cells) -> Reals:
+    """Return the level of each sliding window relative to that of all rows, minus 1."""
+    return _sum_windows(cells.observed) / _sum_windows(cells.expected) - 1
+
+
+def _estimate_last_change(changes: Reals) -> float:
+    slope = changes[-1] - changes[-1 - WINDOW_CELL_COUNT]
+    return float(changes[-1] + EXTRAPOLATED_WINDOW_COUNT * slope)
+
+
+def _get_usual_range(changes: Reals) -> tuple[float, float]:
+    """A level that the first half of the logs had too belongs to a cycle."""
+    first_half = changes[: CELL_COUNT // 2 - WINDOW_CELL_COUNT + 1]
+    return float(first_half.min()), float(first_half.max())
+
+
+def _measure_novelty(change: float, changes: Reals) -> float:
+    low, high = _get_usual_range(changes)
+    return change - high if change > 0 else low - change
+
+
+def _limit_change(change: float, limit: float) -> float:
+    return math.copysign(max(0.0, min(abs(change), limit)), change)
+
+
+def _is_significant(change: float, expected_count: float) -> bool:
+    return abs(change) * math.sqrt(expected_count) > DEVIATION_COUNT
+
+
+def _compute_calibration(holdout: LogitTotals, offset: float) -> float | None:
+    logits, weights, rate = _list_bins(holdout)
+    return _predict_rate(logits, weights, offset) / rate if rate else None
+
+
+def _list_bins(holdout: LogitTotals) -> tuple[Reals, Reals, float]:
+    """Return the logit and the weight of each histogram bin with rows, and the click rate."""
+    logits, (negatives, positives) = holdout.list_bins()
+    weights = negatives + positives
+    return logits, weights, _sum_values(positives) / (_sum_values(weights) or 1)
+
+
+def _compute_click_rate(rows: NDArray[Any]) -> float:
+    weight = _sum_values(rows["stratum_weight"])
+    return _sum_values(rows["stratum_positive_weight"]) / weight if weight else 0.0
+
+
+def _predict_rate(logits: NDArray[Any], weights: NDArray[Any], offset: float) -> float:
+    probabilities = compute_probabilities(logits + np.float32(offset))
+    return _sum_values(weights * probabilities) / _sum_values(weights)
+
+
+def _sum_windows(values: Reals) -> Reals:
+    sums = np.concatenate(([0], np.cumsum(values)))
+    return sums[WINDOW_CELL_COUNT:] - sums[:-WINDOW_CELL_COUNT]
+
+
+def _sum_values(values: NDArray[Any]) -> float:
+    """Unlike that of `np.sum`, the order of a cumulative sum does not depend on the CPU."""
+    return float(np.cumsum(values, dtype=np.float64)[-1]) if len(values) else 0.0
