@@ -10,14 +10,12 @@ from scatterfit.protocol.manifest import Evaluation
 
 
 class Comparison(NamedTuple):
-    """The metrics of two models on the same rows of the candidate's holdout.
-
-    Each `log_loss` is at the intercept that suits these rows best. Otherwise, the model that has
-    seen more days like the holdout's would win, and the calibration has its own bounds.
-    """
+    """The metrics of two models on the same rows of the candidate's holdout."""
 
     candidate: Metrics
     incumbent: Metrics
+    refitted_loss_ratio: float | None = None
+    """The ratio of their log losses if each model has the best intercept for these rows."""
 
 
 def list_gate_failures(
@@ -42,7 +40,7 @@ def list_gate_failures(
     if comparison is None:
         checks.append(("training positive rate", rate, "max_first_positive_rate"))
     else:
-        checks += _list_comparison_checks(comparison)
+        checks += _list_comparison_checks(config, comparison)
     return list(filter(None, (_describe_failure(config, *check) for check in checks)))
 
 
@@ -62,13 +60,17 @@ def _compute_calibration_ratio(
     return _get_ratio(calibration and calibration / min(max(calibration, min(usual)), max(usual)))
 
 
-def _list_comparison_checks(comparison: Comparison) -> Iterator[tuple[str, float | None, str]]:
+def _list_comparison_checks(
+    config: RegistryConfig, comparison: Comparison
+) -> Iterator[tuple[str, float | None, str]]:
     """A candidate fits labels that are wrong in both inputs. Only the incumbent shows that."""
-    candidate, incumbent = comparison
+    candidate, incumbent, refitted_loss_ratio = comparison
     loss_ratio = None
     if candidate.log_loss is not None and incumbent.log_loss:
         loss_ratio = candidate.log_loss / incumbent.log_loss
-    yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
+    # The intercept alone favors the model that has trained on more days like the holdout's.
+    if refitted_loss_ratio is None or refitted_loss_ratio > config.max_log_loss_ratio:
+        yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
     yield "incumbent's AUC on this holdout", incumbent.auc, "min_incumbent_auc"
     yield (
         "incumbent's calibration ratio on this holdout",

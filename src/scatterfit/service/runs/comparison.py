@@ -41,10 +41,10 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         candidate_rows = incumbent_rows = await _read_held_out_rows(candidate)
     else:
         candidate_rows = incumbent_rows = await _read_holdout_sample(candidate)
-    return Comparison(
-        await _evaluate_run(candidate, candidate_rows),
-        await _evaluate_run(incumbent, incumbent_rows),
-    )
+    candidate_metrics, candidate_loss = await _evaluate_run(candidate, candidate_rows)
+    incumbent_metrics, incumbent_loss = await _evaluate_run(incumbent, incumbent_rows)
+    loss_ratio = candidate_loss / incumbent_loss if candidate_loss and incumbent_loss else None
+    return Comparison(candidate_metrics, incumbent_metrics, loss_ratio)
 
 
 def _has_same_features(job: Job, other: Job) -> bool:
@@ -105,14 +105,13 @@ async def _read_holdout_sample(run: Run) -> list[RowBatch]:
         )
 
 
-async def _evaluate_run(run: Run, batches: list[RowBatch]) -> Metrics:
-    """Return the metrics as `Comparison` defines them."""
+async def _evaluate_run(run: Run, batches: list[RowBatch]) -> tuple[Metrics, float | None]:
+    """Return the final model's metrics, and its log loss at the best intercept if it has one."""
     replica = await load_final_replica(run)
     sums = [replica.evaluate_shard(batches)]
     if get_intercept_learner(replica) is None:
-        return create_run_model(run).compute_metrics(sums)
+        return create_run_model(run).compute_metrics(sums), None
     totals = sum_totals(sums)
     intercept = (await read_evaluation(run)).intercept
     metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
-    best_metrics = derive_metrics(totals.shift_logits(solve_holdout_offset(totals)))
-    return msgspec.structs.replace(metrics, log_loss=best_metrics.log_loss)
+    return metrics, derive_metrics(totals.shift_logits(solve_holdout_offset(totals))).log_loss
