@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.intercept import InterceptBasis, InterceptFit
-from scatterfit.models.logit_sums import BINS_PER_LOGIT, LogitTotals
+from scatterfit.models.logit_sums import LogitTotals
 from scatterfit.models.metrics import compute_probabilities
 
 SCORED_ROW = np.dtype(
@@ -24,6 +24,7 @@ CELL_COUNT = 112
 WINDOW_CELL_COUNT = 8
 """A window is a 14th of the rows, so it is a day of two weeks."""
 MAX_OFFSET = 8.0
+OFFSET_RESOLUTION = 2**-10
 MAX_ITERATION_COUNT = 30
 DEVIATION_COUNT = 3
 IMMATURE_RATIO = 0.7
@@ -65,8 +66,8 @@ def fit_intercept(
         if cell_count < CELL_COUNT:
             basis = "mature rows"
             mature_rows = rows[: len(rows) * cell_count // CELL_COUNT]
-            rate_after = _compute_click_rate(mature_rows)
-            offset = solve_offset(mature_rows["logit"], mature_rows["weight"], rate_after)
+            mature_rate = _compute_click_rate(mature_rows)
+            offset = solve_offset(mature_rows["logit"], mature_rows["weight"], mature_rate)
         else:
             uses_holdout = is_holdout_separate and holdout.weights[1].any()
             change = _confirm_change(cells, holdout, offset) if uses_holdout else _follow_end(cells)
@@ -85,10 +86,7 @@ def fit_intercept(
 
 
 def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> float:
-    """Return the offset at which the weighted mean prediction is `rate`.
-
-    It is a whole number of histogram bins, so it changes no AUC.
-    """
+    """Return the offset at which the weighted mean prediction is `rate`."""
     low, high = -MAX_OFFSET, MAX_OFFSET
     offset = 0.0
     weight_sum = _sum_values(weights)
@@ -96,11 +94,11 @@ def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> fl
         probabilities = compute_probabilities(logits + np.float32(offset))
         error = _sum_values(weights * probabilities) - rate * weight_sum
         step = error / _sum_values(weights * probabilities * (1 - probabilities))
-        if abs(step) * BINS_PER_LOGIT < 0.25:
+        if abs(step) < OFFSET_RESOLUTION / 4:
             break
         low, high = (low, offset) if error > 0 else (offset, high)
         offset = offset - step if low < offset - step < high else (low + high) / 2
-    return round(offset * BINS_PER_LOGIT) / BINS_PER_LOGIT
+    return round(offset / OFFSET_RESOLUTION) * OFFSET_RESOLUTION
 
 
 def solve_holdout_offset(holdout: LogitTotals) -> float:

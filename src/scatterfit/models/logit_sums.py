@@ -20,6 +20,7 @@ from scatterfit.kernels.decorators import kernel
 PROBABILITY_SCALE = 2**30
 BINS_PER_LOGIT = 1024
 BIN_COUNT = int(2 * MAX_LOGIT * BINS_PER_LOGIT) + 1
+BIN_CENTERS = (np.arange(BIN_COUNT) + 0.5) / BINS_PER_LOGIT - MAX_LOGIT
 MANTISSA_BIT_COUNT = 24
 EXPONENT_STEP = 8
 """The integer of a weight is below 2**31, so its product with a scaled loss fits 64 bits."""
@@ -47,6 +48,7 @@ class _Payload(msgspec.Struct, array_like=True):
     cells: list[int]
     counts: list[int]
     weighted_groups: list[_Group] = []
+    bin_step: int = 1
 
     def list_groups(self) -> list[_Group]:
         sums = [0, self.scaled_loss_sum, 0, self.scaled_probability_sum]
@@ -63,36 +65,33 @@ class LogitTotals(NamedTuple):
     """The same shape: the weights of those rows."""
     scaled_loss_sum: int
     scaled_probability_sum: int
+    bin_step: int
+    """The order of rows is known between groups of this many bins."""
+    offset: float = 0.0
+    """Added to every logit. The sums include it, and the rows stay in their bins."""
 
     def list_bins(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Return the center of each bin that has rows, and its weights by label."""
+        """Return the logit at the center of each bin that has rows, and its weights by label."""
         bins = np.flatnonzero(self.counts.any(axis=0))
-        return (bins + 0.5) / BINS_PER_LOGIT - MAX_LOGIT, self.weights[:, bins].astype(np.float64)
+        return BIN_CENTERS[bins] + self.offset, self.weights[:, bins].astype(np.float64)
 
     def shift_logits(self, offset: float) -> "LogitTotals":
-        """Return the totals if `offset`, a whole number of bins, is added to every logit.
+        """Return the totals if `offset` is added to every logit.
 
         The exact sums change by as much as they would if each row were at the center of its bin.
         """
-        bins = np.flatnonzero(self.counts.any(axis=0))
-        targets = np.clip(bins + round(offset * BINS_PER_LOGIT), 0, BIN_COUNT - 1)
-        counts = np.zeros_like(self.counts)
-        weights = np.zeros_like(self.weights)
-        np.add.at(counts.T, targets, self.counts.T[bins])
-        np.add.at(weights.T, targets, self.weights.T[bins])
-        changes = (_score_bins(targets) - _score_bins(bins)).astype(object)
-        loss_change = (self.weights[:, bins] * changes[:2]).sum()
-        probability_change = (self.weights[:, bins] * changes[2]).sum()
-        return LogitTotals(
-            counts,
-            weights,
-            self.scaled_loss_sum + loss_change,
-            self.scaled_probability_sum + probability_change,
+        logits, _ = self.list_bins()
+        changes = (_score_logits(logits + offset) - _score_logits(logits)).astype(object)
+        weights = self.weights[:, self.counts.any(axis=0)]
+        return self._replace(
+            scaled_loss_sum=self.scaled_loss_sum + (weights * changes[:2]).sum(),
+            scaled_probability_sum=self.scaled_probability_sum + (weights * changes[2]).sum(),
+            offset=self.offset + offset,
         )
 
 
 class LogitSums:
-    """Accumulates rows. Only every `bin_step`-th bin is used, which trades precision for size."""
+    """Accumulates rows. Those of `bin_step` bins share their mean bin, which saves space."""
 
     def __init__(self, bin_step: int = 1) -> None:
         self._bin_step = bin_step
@@ -103,10 +102,10 @@ class LogitSums:
         """Add finite `logits`. Without `weights`, each row has the weight 1."""
         for exponent, rows, integers in _split_weights(weights, len(labels)):
             if exponent not in self._groups:
-                histogram = np.zeros((2, self._bin_count, 2), np.int64)
+                histogram = np.zeros((2, self._bin_count, 3), np.int64)
                 self._groups[exponent] = histogram, np.zeros(4, np.int64)
             columns = view_read_only(logits[rows]), view_read_only(labels[rows])
-            _add_rows(*columns, integers, BINS_PER_LOGIT // self._bin_step, *self._groups[exponent])
+            _add_rows(*columns, integers, self._bin_step, *self._groups[exponent])
 
     def encode_sums(self) -> bytes:
         """Return the input of `sum_totals`."""
@@ -114,14 +113,17 @@ class LogitSums:
         groups = []
         for exponent, (histogram, sums) in sorted(self._groups.items()):
             labels, bins = np.nonzero(histogram[:, :, 0])
-            centers = np.minimum(bins * self._bin_step + self._bin_step // 2, BIN_COUNT - 1)
-            cells = (labels * BIN_COUNT + centers).tolist()
-            counts, weights = histogram[labels, bins].T.tolist()
+            counts, weights, bin_sums = histogram[labels, bins].T.tolist()
+            cells = [
+                label * BIN_COUNT + (2 * bin_sum + count) // (2 * count)
+                for label, bin_sum, count in zip(labels.tolist(), bin_sums, counts, strict=True)
+            ]
             if exponent == 0 and weights == counts:
                 payload = _Payload(*_join_halves(sums.astype(object)), cells, counts)
             else:
                 groups.append(_Group(exponent, sums.tolist(), cells, counts, weights))
         payload.weighted_groups = groups
+        payload.bin_step = self._bin_step
         return msgspec.msgpack.encode(payload)
 
 
@@ -129,8 +131,11 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
     """Return the totals of all rows behind these results of `LogitSums.encode_sums`."""
     counts = np.zeros(2 * BIN_COUNT, np.int64)
     groups: dict[int, tuple[Integers, NDArray[np.object_]]] = {}
-    for payload in payloads:
-        for group in msgspec.msgpack.decode(payload, type=_Payload).list_groups():
+    bin_step = 1
+    for data in payloads:
+        payload = msgspec.msgpack.decode(data, type=_Payload)
+        bin_step = payload.bin_step
+        for group in payload.list_groups():
             if group.exponent not in groups:
                 groups[group.exponent] = np.zeros_like(counts), np.zeros(4, object)
             histogram, sums = groups[group.exponent]
@@ -145,7 +150,9 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
         cells = np.flatnonzero(histogram)
         weights[cells] += histogram[cells].astype(object) << shift
         totals += sums << shift
-    return LogitTotals(counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals))
+    return LogitTotals(
+        counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals), bin_step
+    )
 
 
 def _join_halves(sums: NDArray[np.object_]) -> tuple[int, int]:
@@ -170,11 +177,11 @@ def _split_weights(
 
 
 @kernel
-def _score_bins(bins: Integers) -> Integers:
-    """Return the scaled loss of each label and the scaled probability at the center of each bin."""
-    scores = np.empty((3, len(bins)), np.int64)
-    for index in range(len(bins)):
-        probability = compute_probability((bins[index] + 0.5) / BINS_PER_LOGIT - MAX_LOGIT)
+def _score_logits(logits: NDArray[np.float64]) -> Integers:
+    """Return each logit's scaled loss for both labels, and its scaled probability."""
+    scores = np.empty((3, len(logits)), np.int64)
+    for index in range(len(logits)):
+        probability = compute_probability(logits[index])
         for label in range(2):
             scores[label, index] = int(compute_loss(probability, label) * LOSS_SCALE + 0.5)
         scores[2, index] = int(probability * PROBABILITY_SCALE + 0.5)
@@ -186,7 +193,7 @@ def _add_rows(
     logits: Floats,
     labels: Floats,
     weights: Integers,
-    bins_per_logit: int,
+    bin_step: int,
     histogram: Integers,
     sums: Integers,
 ) -> None:
@@ -208,6 +215,8 @@ def _add_rows(
     for row in range(len(logits)):
         logit = clamp_logit(np.float64(logits[row]))
         label = 1 if labels[row] > 0 else 0
-        bin_index = int((logit + MAX_LOGIT) * bins_per_logit)
-        histogram[label, bin_index, 0] += 1
-        histogram[label, bin_index, 1] += weights[row]
+        bin_index = int((logit + MAX_LOGIT) * BINS_PER_LOGIT)
+        group_index = bin_index // bin_step
+        histogram[label, group_index, 0] += 1
+        histogram[label, group_index, 1] += weights[row]
+        histogram[label, group_index, 2] += bin_index

@@ -7,13 +7,12 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import LOSS_SCALE, Metrics, ReliabilityBin
-from scatterfit.kernels.arithmetic import MAX_LOGIT, compute_log, compute_probability
+from scatterfit.kernels.arithmetic import compute_log, compute_probability
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.evaluation import OutputBatches, sum_outputs
 from scatterfit.models.logit_sums import (
-    BIN_COUNT,
-    BINS_PER_LOGIT,
+    BIN_CENTERS,
     PROBABILITY_SCALE,
     LogitSums,
     LogitTotals,
@@ -36,7 +35,11 @@ def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
 
 
 def derive_metrics(totals: LogitTotals) -> Metrics:
-    negative_weights, positive_weights = totals.weights[:, totals.counts.any(axis=0)].tolist()
+    bins = np.flatnonzero(totals.counts.any(axis=0))
+    _, starts = np.unique(bins // totals.bin_step, return_index=True)
+    negative_weights, positive_weights = np.add.reduceat(
+        totals.weights[:, bins], starts, 1
+    ).tolist()
     positive_weight = sum(positive_weights)
     weight = positive_weight + sum(negative_weights)
     if weight == 0:
@@ -64,7 +67,7 @@ def derive_reliability(totals: LogitTotals) -> tuple[ReliabilityBin, ...]:
         return ()
     deciles = (weights.cumsum() - weights) * RELIABILITY_BIN_COUNT // weights.sum()
     deciles = np.minimum(deciles.astype(np.int64), deciles[weights > 0].max())
-    centers = (np.arange(BIN_COUNT) + 0.5) / BINS_PER_LOGIT - MAX_LOGIT
+    centers = BIN_CENTERS + totals.offset
     predictions = weights * compute_probabilities(centers.astype(np.float32))
     columns = totals.counts.sum(axis=0), totals.counts[1], weights, totals.weights[1], predictions
     sums = (np.bincount(deciles, column.astype(np.float64)).tolist() for column in columns)
