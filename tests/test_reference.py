@@ -9,6 +9,7 @@ from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.prediction import iterate_input_batches
+from scatterfit.models.composite import apply_intercept
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.export import export_model, load_model
 from scatterfit.models.factory import create_model
@@ -39,7 +40,8 @@ def test_reference_matches_a_plain_loop_for_any_thread_count(tmp_path, shard_cou
     replica, _, history = train_rounds(create_model(*arguments[:3], grid), grid, batch, 4)
     for thread_count in (1, 3):
         result = run_reference(*arguments, thread_count=thread_count)
-        assert (result.model_digest, result.history) == (replica.compute_digest(), history)
+        digest = apply_intercept(replica, result.intercept).compute_digest()
+        assert (result.model_digest, result.history) == (digest, history)
 
 
 def test_fewer_rows_than_shards_are_counted_once(tmp_path):

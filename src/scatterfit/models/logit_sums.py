@@ -20,7 +20,7 @@ from scatterfit.kernels.decorators import kernel
 PROBABILITY_SCALE = 2**30
 BINS_PER_LOGIT = 1024
 BIN_COUNT = int(2 * MAX_LOGIT * BINS_PER_LOGIT) + 1
-BIN_CENTERS = (np.arange(BIN_COUNT) + 0.5) / BINS_PER_LOGIT - MAX_LOGIT
+POSITIONS_PER_BIN = 256
 MANTISSA_BIT_COUNT = 24
 EXPONENT_STEP = 8
 """The integer of a weight is below 2**31, so its product with a scaled loss fits 64 bits."""
@@ -38,6 +38,8 @@ class _Group(msgspec.Struct, array_like=True):
     """The non-empty cells of the logit histogram, each as `label * BIN_COUNT + bin`."""
     counts: list[int]
     weights: list[int]
+    positions: bytes
+    """The mean position of each cell's logits within its bin."""
 
 
 class _Payload(msgspec.Struct, array_like=True):
@@ -48,11 +50,16 @@ class _Payload(msgspec.Struct, array_like=True):
     cells: list[int]
     counts: list[int]
     weighted_groups: list[_Group] = []
+    positions: bytes = b""
     bin_step: int = 1
 
     def list_groups(self) -> list[_Group]:
+        positions = self.positions or bytes(len(self.cells))
         sums = [0, self.scaled_loss_sum, 0, self.scaled_probability_sum]
-        groups = [_Group(0, sums, self.cells, self.counts, self.counts), *self.weighted_groups]
+        groups = [
+            _Group(0, sums, self.cells, self.counts, self.counts, positions),
+            *self.weighted_groups,
+        ]
         return [group for group in groups if group.cells]
 
 
@@ -65,33 +72,30 @@ class LogitTotals(NamedTuple):
     """The same shape: the weights of those rows."""
     scaled_loss_sum: int
     scaled_probability_sum: int
-    bin_step: int
-    """The order of rows is known between groups of this many bins."""
-    offset: float = 0.0
-    """Added to every logit. The sums include it, and the rows stay in their bins."""
+    logits: NDArray[np.float64]
+    """The mean logit of each bin that has rows."""
 
     def list_bins(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Return the logit at the center of each bin that has rows, and its weights by label."""
-        bins = np.flatnonzero(self.counts.any(axis=0))
-        return BIN_CENTERS[bins] + self.offset, self.weights[:, bins].astype(np.float64)
+        """Return the mean logit of each bin that has rows, and its weights by label."""
+        return self.logits, self.weights[:, self.counts.any(axis=0)].astype(np.float64)
 
     def shift_logits(self, offset: float) -> "LogitTotals":
-        """Return the totals if `offset` is added to every logit.
+        """Return the totals if `offset` is added to every logit. The rows stay in their bins.
 
-        The exact sums change by as much as they would if each row were at the center of its bin.
+        The exact sums change by as much as they would if each row had the mean logit of its bin.
         """
-        logits, _ = self.list_bins()
-        changes = (_score_logits(logits + offset) - _score_logits(logits)).astype(object)
+        logits = self.logits + offset
+        changes = (_score_logits(logits) - _score_logits(self.logits)).astype(object)
         weights = self.weights[:, self.counts.any(axis=0)]
         return self._replace(
             scaled_loss_sum=self.scaled_loss_sum + (weights * changes[:2]).sum(),
             scaled_probability_sum=self.scaled_probability_sum + (weights * changes[2]).sum(),
-            offset=self.offset + offset,
+            logits=logits,
         )
 
 
 class LogitSums:
-    """Accumulates rows. Those of `bin_step` bins share their mean bin, which saves space."""
+    """Accumulates rows. Only every `bin_step`-th bin is used, which trades precision for size."""
 
     def __init__(self, bin_step: int = 1) -> None:
         self._bin_step = bin_step
@@ -105,7 +109,7 @@ class LogitSums:
                 histogram = np.zeros((2, self._bin_count, 3), np.int64)
                 self._groups[exponent] = histogram, np.zeros(4, np.int64)
             columns = view_read_only(logits[rows]), view_read_only(labels[rows])
-            _add_rows(*columns, integers, self._bin_step, *self._groups[exponent])
+            _add_rows(*columns, integers, BINS_PER_LOGIT // self._bin_step, *self._groups[exponent])
 
     def encode_sums(self) -> bytes:
         """Return the input of `sum_totals`."""
@@ -113,15 +117,14 @@ class LogitSums:
         groups = []
         for exponent, (histogram, sums) in sorted(self._groups.items()):
             labels, bins = np.nonzero(histogram[:, :, 0])
-            counts, weights, bin_sums = histogram[labels, bins].T.tolist()
-            cells = [
-                label * BIN_COUNT + (2 * bin_sum + count) // (2 * count)
-                for label, bin_sum, count in zip(labels.tolist(), bin_sums, counts, strict=True)
-            ]
+            cells = (labels * BIN_COUNT + bins * self._bin_step).tolist()
+            columns = histogram[labels, bins].T
+            counts, weights = columns[:2].tolist()
+            positions = np.rint(columns[2] / columns[0]).astype(np.uint8).tobytes()
             if exponent == 0 and weights == counts:
-                payload = _Payload(*_join_halves(sums.astype(object)), cells, counts)
+                payload = _Payload(*_join_halves(sums.astype(object)), cells, counts, [], positions)
             else:
-                groups.append(_Group(exponent, sums.tolist(), cells, counts, weights))
+                groups.append(_Group(exponent, sums.tolist(), cells, counts, weights, positions))
         payload.weighted_groups = groups
         payload.bin_step = self._bin_step
         return msgspec.msgpack.encode(payload)
@@ -131,16 +134,18 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
     """Return the totals of all rows behind these results of `LogitSums.encode_sums`."""
     counts = np.zeros(2 * BIN_COUNT, np.int64)
     groups: dict[int, tuple[Integers, NDArray[np.object_]]] = {}
-    bin_step = 1
+    position_sums = np.zeros(2 * BIN_COUNT)
     for data in payloads:
         payload = msgspec.msgpack.decode(data, type=_Payload)
-        bin_step = payload.bin_step
         for group in payload.list_groups():
             if group.exponent not in groups:
                 groups[group.exponent] = np.zeros_like(counts), np.zeros(4, object)
             histogram, sums = groups[group.exponent]
             cells = np.array(group.cells)
-            counts[cells] += group.counts
+            cell_counts = np.array(group.counts)
+            counts[cells] += cell_counts
+            positions = (np.frombuffer(group.positions, np.uint8) + 0.5) * payload.bin_step
+            position_sums[cells] += positions * cell_counts
             histogram[cells] += group.weights
             sums += np.array(group.sums, object)
     weights = np.zeros(2 * BIN_COUNT, object)
@@ -150,9 +155,11 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
         cells = np.flatnonzero(histogram)
         weights[cells] += histogram[cells].astype(object) << shift
         totals += sums << shift
-    return LogitTotals(
-        counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals), bin_step
-    )
+    bin_counts = counts.reshape(2, -1).sum(axis=0)
+    bins = np.flatnonzero(bin_counts)
+    positions = position_sums.reshape(2, -1).sum(axis=0)[bins] / bin_counts[bins]
+    logits = (bins + positions / POSITIONS_PER_BIN) / BINS_PER_LOGIT - MAX_LOGIT
+    return LogitTotals(counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals), logits)
 
 
 def _join_halves(sums: NDArray[np.object_]) -> tuple[int, int]:
@@ -193,7 +200,7 @@ def _add_rows(
     logits: Floats,
     labels: Floats,
     weights: Integers,
-    bin_step: int,
+    bins_per_logit: int,
     histogram: Integers,
     sums: Integers,
 ) -> None:
@@ -215,8 +222,8 @@ def _add_rows(
     for row in range(len(logits)):
         logit = clamp_logit(np.float64(logits[row]))
         label = 1 if labels[row] > 0 else 0
-        bin_index = int((logit + MAX_LOGIT) * BINS_PER_LOGIT)
-        group_index = bin_index // bin_step
-        histogram[label, group_index, 0] += 1
-        histogram[label, group_index, 1] += weights[row]
-        histogram[label, group_index, 2] += bin_index
+        position = int((logit + MAX_LOGIT) * bins_per_logit * POSITIONS_PER_BIN)
+        bin_index = position // POSITIONS_PER_BIN
+        histogram[label, bin_index, 0] += 1
+        histogram[label, bin_index, 1] += weights[row]
+        histogram[label, bin_index, 2] += position % POSITIONS_PER_BIN

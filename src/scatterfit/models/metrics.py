@@ -12,7 +12,6 @@ from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.evaluation import OutputBatches, sum_outputs
 from scatterfit.models.logit_sums import (
-    BIN_CENTERS,
     PROBABILITY_SCALE,
     LogitSums,
     LogitTotals,
@@ -35,11 +34,7 @@ def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
 
 
 def derive_metrics(totals: LogitTotals) -> Metrics:
-    bins = np.flatnonzero(totals.counts.any(axis=0))
-    _, starts = np.unique(bins // totals.bin_step, return_index=True)
-    negative_weights, positive_weights = np.add.reduceat(
-        totals.weights[:, bins], starts, 1
-    ).tolist()
+    negative_weights, positive_weights = totals.weights[:, totals.counts.any(axis=0)].tolist()
     positive_weight = sum(positive_weights)
     weight = positive_weight + sum(negative_weights)
     if weight == 0:
@@ -62,14 +57,15 @@ def compute_reliability(evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, 
 
 def derive_reliability(totals: LogitTotals) -> tuple[ReliabilityBin, ...]:
     """Return the weighted deciles of the predictions. Rows with equal logits stay in one bin."""
-    weights = totals.weights.sum(axis=0)
+    has_rows = totals.counts.any(axis=0)
+    counts, label_weights = totals.counts[:, has_rows], totals.weights[:, has_rows]
+    weights = label_weights.sum(axis=0)
     if not weights.any():
         return ()
     deciles = (weights.cumsum() - weights) * RELIABILITY_BIN_COUNT // weights.sum()
     deciles = np.minimum(deciles.astype(np.int64), deciles[weights > 0].max())
-    centers = BIN_CENTERS + totals.offset
-    predictions = weights * compute_probabilities(centers.astype(np.float32))
-    columns = totals.counts.sum(axis=0), totals.counts[1], weights, totals.weights[1], predictions
+    predictions = weights * compute_probabilities(totals.logits.astype(np.float32))
+    columns = counts.sum(axis=0), counts[1], weights, label_weights[1], predictions
     sums = (np.bincount(deciles, column.astype(np.float64)).tolist() for column in columns)
     return tuple(
         ReliabilityBin(int(count), int(positive_count), prediction / weight, positive / weight)
