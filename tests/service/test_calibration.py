@@ -90,30 +90,40 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
     assert digests[0] == digests[1]
 
 
-def test_gate_passes_weekends_and_refuses_lost_clicks(platform, tmp_path):
-    def train_night(day_index, train_level=0.0, name="weekends"):
-        days = [generate_day(index, level=train_level) for index in range(day_index - 7, day_index)]
-        parquet.write_table(pa.concat_tables(days), tmp_path / "train.parquet")
-        parquet.write_table(generate_day(day_index, 40_000), tmp_path / "holdout.parquet")
-        job = create_job(
-            tmp_path / "train.parquet", tmp_path / "holdout.parquet", shard_count=1, round_count=2
-        )
-        job |= {"name": name, "date": MONDAY + datetime.timedelta(day_index), "registry": {}}
+@pytest.fixture
+def train_night(platform, tmp_path):
+    """Train on the days before `day_index`, which is the holdout. Each test has its own registry."""
+
+    def train(day_index, day_count, train_level=0.0):
+        indices = range(day_index - day_count, day_index)
+        days = [generate_day(index, 70_000 // day_count, train_level) for index in indices]
+        paths = [tmp_path / f"{name}-{day_index}.parquet" for name in ("train", "holdout")]
+        parquet.write_table(pa.concat_tables(days), paths[0])
+        parquet.write_table(generate_day(1400 + day_index, 40_000), paths[1])
+        job = create_job(*paths, shard_count=2, round_count=6)
+        job |= {"name": tmp_path.name, "date": MONDAY + datetime.timedelta(day_index)}
+        job["registry"] = {"warm_start": day_count == 1}
         result = scatterfit.train(job, tmp_path / "model", platform=platform)
         reference = scatterfit.train_reference(job, platform=platform)
-        assert (result.model_digest, result.intercept) == (
-            reference.model_digest,
-            reference.intercept,
-        )
-        assert (
-            scatterfit.load_model(tmp_path / "model").description.model_digest
-            == result.model_digest
-        )
+        exported = scatterfit.load_model(tmp_path / "model").description
+        assert result.model_digest == reference.model_digest == exported.model_digest
+        assert (result.intercept, result.metrics) == (reference.intercept, reference.metrics)
         return result
 
-    saturday, sunday, monday = map(train_night, (12, 13, 14))
-    assert max(saturday.metrics.calibration, sunday.metrics.calibration) < 1 / 1.25
-    assert [night.promotion.model_number for night in (saturday, sunday, monday)] == [1, 2, 3]
+    return train
+
+
+def test_first_model_passes_a_weekend_holdout_but_not_lost_clicks(train_night):
+    (failure,) = (text for text in train_night(11, 7, -0.9).promotion.failures if "calib" in text)
+    assert "registry.max_calibration_ratio" in failure
+    saturday = train_night(12, 7)
+    assert saturday.metrics.calibration < 1 / 1.25
+    assert saturday.promotion.is_promoted
+
+
+def test_warm_chain_passes_a_weekend_but_not_lost_clicks(train_night):
+    sunday, monday = train_night(13, 1), train_night(14, 1)
     assert monday.warm_start_run == sunday.run_id
-    for result in (train_night(15, -0.6), train_night(15, -0.9, "first")):
-        assert any("calibration ratio" in failure for failure in result.promotion.failures)
+    assert monday.metrics.calibration > 1.25
+    assert monday.promotion.model_number == 2
+    assert "calibration ratio" in " ".join(train_night(15, 1, -0.4).promotion.failures)
