@@ -25,7 +25,7 @@ def sum_rows(logits, labels, weights=None, bin_step=1):
     return sum_totals([sums.encode_sums()])
 
 
-def fit_levels(seed, levels, holdout_level=None, is_separate=True):
+def fit_levels(seed, levels, holdout_level=None, is_separate=True, holdout_count=400_000):
     """`levels` and `holdout_level` are added to the true logits."""
     random = np.random.default_rng(seed)
     rows = np.ones(ROW_COUNT, SCORED_ROW)
@@ -35,7 +35,7 @@ def fit_levels(seed, levels, holdout_level=None, is_separate=True):
     rows["stratum_positive_weight"] = random.binomial(STRIDE, apply_sigmoid(logits + levels))
     holdout = sum_totals([])
     if holdout_level is not None:
-        logits = random.normal(-3.8, 0.4, 400_000)
+        logits = random.normal(-3.8, 0.4, holdout_count)
         labels = random.random(len(logits)) < apply_sigmoid(logits + holdout_level)
         holdout = sum_rows(logits + MODEL_ERROR, labels)
     return fit_intercept(rows, int(rows["stratum_positive_weight"].sum()), holdout, is_separate)
@@ -64,6 +64,12 @@ def test_offset_reaches_the_level_of_later_rows(seed, levels, holdout_level, bas
     fit = fit_levels(seed, levels, holdout_level)
     assert fit.offset + MODEL_ERROR == pytest.approx(expected_level, abs=0.05)
     assert basis in (None, fit.basis)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_small_holdout_does_not_override_a_trend(seed):
+    fit = fit_levels(seed, 0.03 * DAYS, 0.42, holdout_count=1000)
+    assert fit.offset + MODEL_ERROR == pytest.approx(0.42, abs=0.05)
 
 
 def test_holdout_that_is_split_from_the_training_rows_is_only_reported():

@@ -34,6 +34,8 @@ MAX_GRADUAL_CHANGE = 0.1
 EXTRAPOLATED_WINDOW_COUNT = 0.25
 MAX_HOLDOUT_FACTOR = 1.5
 """The holdout moves the level by at most this multiple of the change in the last training rows."""
+LAST_ROWS_POSITIVE_COUNT = 625
+"""The last rows miss the later level by about 4%, as does a holdout with this many positives."""
 
 Reals = NDArray[np.float64]
 
@@ -61,6 +63,7 @@ def fit_intercept(
     offset = solve_offset(rows["logit"], rows["weight"], rate)
     basis: InterceptBasis = "all rows"
     calibration_range = (1.0, 1.0)
+    later_rows = holdout if is_holdout_separate and holdout.weights[1].any() else None
     if cells := _sum_cells(rows, positive_count, offset):
         cell_count = _count_mature_cells(cells)
         if cell_count < CELL_COUNT:
@@ -68,12 +71,9 @@ def fit_intercept(
             mature_rows = rows[: len(rows) * cell_count // CELL_COUNT]
             mature_rate = _compute_click_rate(mature_rows)
             offset = solve_offset(mature_rows["logit"], mature_rows["weight"], mature_rate)
-        else:
-            uses_holdout = is_holdout_separate and holdout.weights[1].any()
-            change = _confirm_change(cells, holdout, offset) if uses_holdout else _follow_end(cells)
-            if change:
-                basis = "holdout" if uses_holdout else "last rows"
-                offset = solve_offset(rows["logit"], rows["weight"], rate * (1 + change))
+        elif change := _estimate_lasting_change(cells, later_rows, offset):
+            basis = "last rows" if later_rows is None else "holdout"
+            offset = solve_offset(rows["logit"], rows["weight"], rate * (1 + change))
         cells = _sum_cells(rows, positive_count, offset) or cells
         calibration_range = _measure_range(cells, cell_count)
     return InterceptFit(
@@ -138,32 +138,31 @@ def _count_mature_cells(cells: _Cells) -> int:
     return min(start + WINDOW_CELL_COUNT, CELL_COUNT - 1)
 
 
-def _follow_end(cells: _Cells) -> float:
-    """Return the relative change of the level in the last rows, as far as it is new and gradual."""
+def _estimate_lasting_change(cells: _Cells, holdout: LogitTotals | None, offset: float) -> float:
+    """Return the relative change of the level from all training rows to later ones."""
     changes = _list_changes(cells)
-    change = _estimate_last_change(changes)
-    if not _is_significant(change, _sum_windows(cells.expected)[-1]):
+    slope = changes[-1] - changes[-1 - WINDOW_CELL_COUNT]
+    last_change = float(changes[-1] + EXTRAPOLATED_WINDOW_COUNT * slope)
+    if abs(last_change) * math.sqrt(_sum_windows(cells.expected)[-1]) <= DEVIATION_COUNT:
         return 0.0
+    limit = _measure_novelty(last_change, changes) - 2 * _measure_abrupt_change(cells)
+    change = _limit_change(last_change, limit)
+    if holdout is None or not (calibration := _compute_calibration(holdout, offset)):
+        return change
+    holdout_change = 1 / calibration - 1
+    bound = math.copysign(MAX_HOLDOUT_FACTOR, holdout_change) * last_change
+    limit = min(_measure_novelty(holdout_change, changes), bound)
+    positive_count = int(holdout.counts[1].sum())
+    holdout_share = positive_count / (positive_count + LAST_ROWS_POSITIVE_COUNT)
+    return change + holdout_share * (_limit_change(holdout_change, limit) - change)
+
+
+def _measure_abrupt_change(cells: _Cells) -> float:
+    """Return by how much the click rate of the last third jumps beyond a gradual change."""
     rates = _sum_windows(cells.observed) / _sum_windows(cells.weights)
     jumps = np.abs(rates[WINDOW_CELL_COUNT:] - rates[:-WINDOW_CELL_COUNT])
     mean_rate = _sum_values(cells.observed) / _sum_values(cells.weights)
-    abrupt_change = max(0.0, jumps[-CELL_COUNT // 3 :].max() / mean_rate - MAX_GRADUAL_CHANGE)
-    return _limit_change(change, _measure_novelty(change, changes) - 2 * abrupt_change)
-
-
-def _confirm_change(cells: _Cells, holdout: LogitTotals, offset: float) -> float:
-    """Return the holdout's relative change, as far as it is new and the last rows show it too."""
-    calibration = _compute_calibration(holdout, offset)
-    assert calibration
-    change = 1 / calibration - 1
-    changes = _list_changes(cells)
-    last_change = _estimate_last_change(changes)
-    if change * last_change <= 0 or not _is_significant(
-        change, calibration * holdout.counts[1].sum()
-    ):
-        return 0.0
-    limit = min(_measure_novelty(change, changes), MAX_HOLDOUT_FACTOR * abs(last_change))
-    return _limit_change(change, limit)
+    return max(0.0, float(jumps[-CELL_COUNT // 3 :].max()) / mean_rate - MAX_GRADUAL_CHANGE)
 
 
 def _measure_range(cells: _Cells, cell_count: int) -> tuple[float, float]:
@@ -181,11 +180,6 @@ def _list_changes(cells: _Cells) -> Reals:
     return _sum_windows(cells.observed) / _sum_windows(cells.expected) - 1
 
 
-def _estimate_last_change(changes: Reals) -> float:
-    slope = changes[-1] - changes[-1 - WINDOW_CELL_COUNT]
-    return float(changes[-1] + EXTRAPOLATED_WINDOW_COUNT * slope)
-
-
 def _get_usual_range(changes: Reals) -> tuple[float, float]:
     """A level that the first half of the logs had too belongs to a cycle."""
     first_half = changes[: CELL_COUNT // 2 - WINDOW_CELL_COUNT + 1]
@@ -193,16 +187,13 @@ def _get_usual_range(changes: Reals) -> tuple[float, float]:
 
 
 def _measure_novelty(change: float, changes: Reals) -> float:
+    """Return how far `change` lies beyond the usual range, or a negative number inside it."""
     low, high = _get_usual_range(changes)
     return change - high if change > 0 else low - change
 
 
 def _limit_change(change: float, limit: float) -> float:
     return math.copysign(max(0.0, min(abs(change), limit)), change)
-
-
-def _is_significant(change: float, expected_count: float) -> bool:
-    return abs(change) * math.sqrt(expected_count) > DEVIATION_COUNT
 
 
 def _compute_calibration(holdout: LogitTotals, offset: float) -> float | None:
