@@ -92,7 +92,7 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
 
 @pytest.fixture
 def train_night(platform, tmp_path):
-    """Train on the days before `day_index`, which is the holdout. Each test has its own registry."""
+    """Train on the days before `day_index`, the holdout. Each test has its own registry."""
 
     def train(day_index, day_count, train_level=0.0):
         indices = range(day_index - day_count, day_index)
