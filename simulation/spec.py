@@ -37,7 +37,6 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
             spec,
             submit_time=submit_time,
             max_one_level_shard_count=scenario.max_one_level_shard_count,
-            staging_worker_count=scenario.staging_worker_count if spec.needs_staging else None,
         )
     job = PlannedJob(
         data=DataConfig(train="input"),
@@ -58,6 +57,4 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         round_count=scenario.round_count,
         max_one_level_shard_count=scenario.max_one_level_shard_count,
         inputs=msgspec.Raw(b"null"),
-        needs_staging=scenario.needs_staging,
-        staging_worker_count=scenario.staging_worker_count,
     )

@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 from queue import SimpleQueue
@@ -16,7 +17,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid
-from scatterfit.core.input_files import InputStorage
+from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import (
@@ -32,16 +33,14 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import (
     Interval,
     get_holdout_interval,
-    list_shard_intervals,
     sum_first_epoch,
 )
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.input_index import build_input_index, list_chunks, read_chunk
 from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.reader import RowReader
 from scatterfit.data.set_aside import RowSplitter, SetAsideRows, decode_set_aside
-from scatterfit.data.staging.shards import stage_shard
 from scatterfit.models.composite import apply_intercept
 from scatterfit.models.factory import create_model
 from scatterfit.models.family import load_family
@@ -59,7 +58,9 @@ PARAMETERS_PER_ROW_OF_WORK = 30
 """Merging this many parameters takes about as long as reading and training one row."""
 
 Result = TypeVar("Result")
-Reader = Callable[[Iterable[Interval]], Iterator[RowBatch]]
+RoundReader = Callable[[int, int], Iterator[RowBatch]]
+"""Yields the rows of a round index and a shard index."""
+IntervalReader = Callable[[Interval], Iterator[RowBatch]]
 
 
 @dataclass(frozen=True)
@@ -80,7 +81,7 @@ def run_reference(
     summary: InputSummary,
     train: Dataset,
     holdout: Dataset | None,
-    storage: InputStorage,
+    source: FileSource,
     thread_count: int | None = None,
     base: BaseVersion | None = None,
 ) -> ReferenceResult:
@@ -90,9 +91,8 @@ def run_reference(
     """
     grid = create_grid(training.shard_count)
     thread_count = thread_count or choose_thread_count(model, training, summary.row_count)
-    with ThreadPoolExecutor(thread_count) as executor:
-        read_train = _create_reader(train, storage, grid, executor)
-        read_holdout = _create_reader(holdout, storage, grid, executor) if holdout else None
+    read_train = partial(RowReader(train, grid.shard_count, source).read_round, training)
+    read_holdout = RowReader(holdout, grid.shard_count, source).read_rows if holdout else None
     instance = apply_warm_start(create_model(model, training, summary, grid), base)
     plan = plan_set_aside(train.config, training, summary, train.parsed_row_size, bool(holdout))
     result = run_rounds(
@@ -106,8 +106,8 @@ def run_rounds(
     model: Model,
     training: ResolvedTraining,
     grid: Grid,
-    read_train: Reader,
-    read_holdout: Reader | None,
+    read_train: RoundReader,
+    read_holdout: IntervalReader | None,
     thread_count: int,
     data: DataConfig,
     plan: SetAsidePlan | None = None,
@@ -126,7 +126,7 @@ def run_rounds(
         set_aside = _SetAsideFiles(Path(directory), plan, data)
         try:
             for round_index in range(1, training.round_count + 1):
-                run.run_round(read_train, training, round_index, set_aside)
+                run.run_round(read_train, round_index, set_aside)
                 totals = sum_first_epoch(run.history, training)
                 check_skipped_row_count(totals.skipped_row_count, data)
             evaluator = Evaluator(data, training, plan, run.history)
@@ -158,24 +158,6 @@ def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_coun
         return 1
     thread_size = MEMORY_PER_THREAD + MEMORY_PER_THREAD_AND_PARAMETER * parameter_count
     return max(1, min(get_core_count(), memory_size // 2 // thread_size))
-
-
-def _create_reader(
-    dataset: Dataset, storage: InputStorage, grid: Grid, executor: Executor
-) -> Reader:
-    """Stage `dataset` if necessary and return a function that reads intervals of it."""
-
-    def stage_input(shard_index: int) -> bytes:
-        return stage_shard(dataset, shard_index, grid.shard_count, storage)
-
-    def read_intervals(intervals: Iterable[Interval]) -> Iterator[RowBatch]:
-        for start, end in intervals:
-            for chunk in list_chunks(input_index, start, end):
-                yield read_chunk(input_index, chunk, storage)
-
-    shards = range(grid.shard_count if dataset.needs_staging else 0)
-    input_index = build_input_index(dataset, list(executor.map(stage_input, shards)))
-    return read_intervals
 
 
 @dataclass(frozen=True)
@@ -220,13 +202,10 @@ class _Run:
         self.history: list[Statistics] = []
         self.replicas = list(trainers.map(lambda _: model.create_replica(), range(replica_count)))
 
-    def run_round(
-        self, read: Reader, training: ResolvedTraining, round_index: int, set_aside: _SetAsideFiles
-    ) -> None:
+    def run_round(self, read: RoundReader, round_index: int, set_aside: _SetAsideFiles) -> None:
         def train_shard(replica: Replica, shard_index: int) -> Contribution:
             dropped = DroppedRowCounter()
-            intervals = list_shard_intervals(training, round_index, shard_index)
-            batches = dropped.observe_batches(read(intervals))
+            batches = dropped.observe_batches(read(round_index, shard_index))
             batches = set_aside.split_batches(batches, shard_index, self.history)
             result = replica.train_shard(batches, shard_index, self.history)
             return Contribution(result.sections, dropped.add_counts(result.statistics))
@@ -243,14 +222,14 @@ class _Run:
         self._merge_slices(merge_inputs)
 
     def evaluate_model(
-        self, evaluator: Evaluator, read_holdout: Reader | None, set_aside: _SetAsideFiles
+        self, evaluator: Evaluator, read_holdout: IntervalReader | None, set_aside: _SetAsideFiles
     ) -> tuple[FinalEvaluation, int]:
         """Return the evaluation, and the number of skipped rows in a separate holdout."""
         shard_count = self._grid.shard_count
 
         def evaluate_shard(replica: Replica, shard_index: int) -> Buffer:
             interval = get_holdout_interval(shard_count, shard_index)
-            holdout = read_holdout([interval]) if read_holdout else ()
+            holdout = read_holdout(interval) if read_holdout else ()
             holdout = dropped[shard_index].observe_batches(holdout)
             rows: Iterable[SetAsideRows | RowBatch]
             rows = chain(set_aside.iterate_rows(shard_index), holdout)

@@ -1,108 +1,114 @@
-"""A bounded sample of an input's files, parsed once for each of several sets of features."""
+"""A bounded sample of a run's holdout, decoded once for each of several sets of features."""
 
-from collections.abc import Callable, Sequence
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from fractions import Fraction
+from itertools import pairwise, product
+from operator import methodcaller
+from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.input_files import FileSource
 from scatterfit.core.rows import RowBatch, RowOptions
+from scatterfit.core.schedule import count_rounds
 from scatterfit.data.batches import collect_batches, select_rows
-from scatterfit.data.dataset import Dataset
+from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.features.columns import get_columns, get_features
-from scatterfit.data.files.reading import READ_SIZE, FileReader, create_reader, map_ahead
-from scatterfit.data.files.rereading import retry_damaged_reads
+from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.fingerprints import select_lowest
 from scatterfit.data.holdout_split import SplitHasher
-from scatterfit.data.inspection.detection import read_schema
-from scatterfit.data.stream import iterate_stored_batches
+from scatterfit.data.reader import RowReader
 from scatterfit.errors import InvalidInputError
 
-MAX_PARSED_ROW_COUNT = 8_000_000
-"""A compressed file can only be read from its start, so sampling parses more than it keeps."""
 MAX_SAMPLE_SIZE = 256 << 20
 """The approximate bytes of the kept rows, for one set of features."""
-PARSER_COUNT = 4
+MAX_DECODED_ROW_COUNT = 12_000_000
+PART_COUNT = 24
+READER_COUNT = 4
 
 FeatureSet = tuple[DataConfig, RowOptions]
-Indices = NDArray[np.int64]
-RowChooser = Callable[[RowBatch, int], Indices]
-"""Returns indices into a batch, given the index of its first row in the file."""
+Part = Callable[[RowReader], Iterator[RowBatch]]
 
 
 def sample_same_rows(
-    dataset: Dataset, feature_sets: Sequence[FeatureSet], storage: FileSource
+    dataset: Dataset,
+    training: ResolvedTraining,
+    feature_sets: Sequence[FeatureSet],
+    source: FileSource,
 ) -> list[list[RowBatch]]:
-    """Return evenly spaced rows of evenly spaced files: for each set, one batch per file.
+    """Return the first rows of evenly spaced parts: for each set, one batch per part.
 
-    Only the first `MAX_PARSED_ROW_COUNT` rows of a file take part. Raises `InvalidInputError` if
-    a file lacks a column, or if a row is malformed for only some of the sets. Under
-    `data.holdout_fraction`, only the rows that the first set holds out take part.
+    The first set is that of `dataset`. Under `data.holdout_fraction`, the parts are training
+    tasks, and only the rows that those have held out take part. Raises `InvalidInputError` if a
+    file lacks a column, or if a row is malformed for only some of the sets.
     """
-    row_count = dataset.summary.row_count
-    all_files = [file for file in dataset.files if file.size]
-    files = all_files[:: 1 + row_count // MAX_PARSED_ROW_COUNT]
-    rows_per_byte = row_count / sum(file.size for file in all_files)
-    parsed_row_count = sum(min(file.size * rows_per_byte, MAX_PARSED_ROW_COUNT) for file in files)
-    record_size = max(get_columns(*features).record_size for features in feature_sets)
-    record_size += dataset.parsed_row_size - dataset.columns.record_size  # The list values.
-    fraction = dataset.config.holdout_fraction or 1
-    stride = 1 + int(parsed_row_count * fraction * record_size / MAX_SAMPLE_SIZE)
+    fraction = dataset.config.holdout_fraction
+    requests = [
+        dataset.request._replace(config=config, columns=get_columns(config, options))
+        for config, options in feature_sets
+    ]
+    readers = [RowReader(dataset, training.shard_count, source, request) for request in requests]
+    row_size = dataset.parsed_row_size + max(request.columns.record_size for request in requests)
+    row_size -= dataset.columns.record_size
+    max_row_count = min(MAX_DECODED_ROW_COUNT, int(MAX_SAMPLE_SIZE / row_size / (fraction or 1)))
+    is_whole = dataset.summary.row_count <= max_row_count
+    parts = _list_tasks(training, is_whole) if fraction else _list_intervals(is_whole)
+    part_row_count = 2 * max_row_count if is_whole else max_row_count // len(parts)
 
-    def parse_file(file: InputFile, source: FileSource) -> list[RowBatch]:
-        reader = create_reader(file, source, READ_SIZE)
-        first, indices = _read_rows(reader, feature_sets[0], _create_chooser(dataset, stride))
-        choose_same_rows = partial(_find_indices, indices)
-        others = (_read_rows(reader, other, choose_same_rows)[0] for other in feature_sets[1:])
-        batches = [first, *others]
-        if not all(np.array_equal(batch.labels, batches[0].labels) for batch in batches):
-            raise InvalidInputError(f"{file.name}: rows are malformed for only one of the models")
-        return batches
+    def read_part(part: Part) -> list[RowBatch]:
+        hasher = SplitHasher(get_features(dataset.config)) if fraction else None
+        mask = np.zeros(0, np.bool_)
+        results: list[RowBatch] = []
+        for reader, request in zip(readers, requests, strict=True):
+            selected = []
+            start = 0
+            for batch in _limit_rows(part(reader), part_row_count):
+                if not results:
+                    mask = np.append(mask, _select_held_out(batch, hasher, fraction or 1))
+                indices = np.flatnonzero(mask[start : start + batch.row_count])
+                selected.append(select_rows(batch, indices))
+                start += batch.row_count
+            results.append(collect_batches(selected, request.columns))
+            if start != len(mask) or not np.array_equal(results[-1].labels, results[0].labels):
+                names = describe_files(dataset.files)
+                raise InvalidInputError(f"{names}: rows are malformed for only one of the models")
+        return results
 
-    def sample_file(file: InputFile) -> list[RowBatch]:
-        # No result is stored, and a row that only one set skips is an error.
-        return retry_damaged_reads(partial(parse_file, file), storage, may_skip_rows=False)
-
-    samples = map_ahead(sample_file, files, PARSER_COUNT)
+    samples = map_ahead(read_part, parts, READER_COUNT)
     return [list(batches) for batches in zip(*samples, strict=True)]
 
 
-def _create_chooser(dataset: Dataset, stride: int) -> RowChooser:
-    """Return a function that chooses among the consecutive batches of one file."""
-    fraction = dataset.config.holdout_fraction or 0.0
-    hasher = SplitHasher(get_features(dataset.config)) if fraction else None
-
-    def choose_rows(batch: RowBatch, first_index: int) -> Indices:
-        rows = np.arange(-first_index % stride, batch.row_count, stride)
-        return rows[select_lowest(hasher.hash_rows(batch)[rows], fraction)] if hasher else rows
-
-    return choose_rows
+def _list_tasks(training: ResolvedTraining, is_whole: bool) -> list[Part]:
+    tasks = list(product(range(1, count_rounds(training, 1) + 1), range(training.shard_count)))
+    if not is_whole:
+        tasks = Random(0).sample(tasks, min(PART_COUNT, len(tasks)))
+    return [methodcaller("read_round", training, *task) for task in tasks]
 
 
-def _find_indices(indices: Indices, batch: RowBatch, first_index: int) -> Indices:
-    start, end = np.searchsorted(indices, [first_index, first_index + batch.row_count])
-    return indices[start:end] - first_index
+def _list_intervals(is_whole: bool) -> list[Part]:
+    """Random starts give all times of day, where evenly spaced ones could alias with the files."""
+    generator = Random(0)
+    count = 1 if is_whole else PART_COUNT
+    starts = [
+        Fraction(index + generator.random() * (not is_whole)) / count for index in range(count)
+    ]
+    return [methodcaller("read_rows", interval) for interval in pairwise([*starts, Fraction(1)])]
 
 
-def _read_rows(
-    reader: FileReader, features: FeatureSet, choose_rows: RowChooser
-) -> tuple[RowBatch, Indices]:
-    """Return the chosen rows and their indices in the file, which are the same for all features."""
-    config, options = features
-    columns = get_columns(config, options)
-    schema = read_schema(reader, config)
-    batches = iterate_stored_batches(reader, schema, config, columns, config.max_skipped_row_count)
-    selected = []
-    indices = [np.empty(0, np.int64)]
-    first_index = 0
+def _limit_rows(batches: Iterator[RowBatch], row_count: int) -> Iterator[RowBatch]:
     for batch in batches:
-        rows = choose_rows(batch, first_index)
-        rows = rows[rows < MAX_PARSED_ROW_COUNT - first_index]
-        indices.append(rows + first_index)
-        selected.append(select_rows(batch, rows))
-        first_index += batch.row_count
-        if first_index >= MAX_PARSED_ROW_COUNT:
-            break
-    return collect_batches(selected, columns), np.concatenate(indices)
+        yield select_rows(batch, slice(row_count))
+        row_count -= batch.row_count
+        if row_count <= 0:
+            return
+
+
+def _select_held_out(
+    batch: RowBatch, hasher: SplitHasher | None, fraction: float
+) -> NDArray[np.bool_]:
+    if hasher is None:
+        return np.ones(batch.row_count, np.bool_)
+    return select_lowest(hasher.hash_rows(batch), fraction)

@@ -2,7 +2,8 @@
 
 import os
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -10,16 +11,17 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
-from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowBatch, RowOptions
+from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.files.compression import MAGIC_SIZE, detect_compression, iterate_blocks
+from scatterfit.data.files.content import (
+    FIRST_READ_SIZE,
+    SequentialContent,
+    open_content,
+    read_head,
+)
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
-from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.detection import detect_schema
-from scatterfit.data.inspection.json_keys import check_keys
-from scatterfit.data.schema import list_source_names
-from scatterfit.data.stream import StreamParser
+from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.errors import InvalidInputError
 
 
@@ -49,8 +51,11 @@ def iterate_input_batches(
         return
     paths = _convert_paths(source)
     is_empty = True
-    for file in [file for path in paths for file in _expand_path(path, config)]:
-        for batch in _iterate_file_batches(file, config, columns):
+    table_schemas: dict[str, bytes] = {}
+    files = [file for path in paths for file in _expand_path(path, table_schemas)]
+    request = RowRequest(replace(config, table_schemas=table_schemas), columns, is_prediction=True)
+    for file in files:
+        for batch in _iterate_file_batches(file, request) if file.size else ():
             if batch.row_count:
                 is_empty = False
                 yield batch
@@ -68,38 +73,22 @@ def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
         ) from None
 
 
-def _expand_path(path: Path, config: DataConfig) -> list[InputFile]:
+def _expand_path(path: Path, table_schemas: dict[str, bytes]) -> list[InputFile]:
     """Return files with absolute paths, in which all partition directories are visible."""
     if path.parts[:1] == ("s3:",):
         raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
     name = str(path.absolute())
     if path.exists() and not (path.is_dir() or path.is_file()):  # A pipe.
-        return [InputFile(name, 0)]
-    return list_local_files(name, list_source_names(config, has_label=False))
+        return [InputFile(name, 1)]  # Its one range has all rows.
+    return list_local_files(name, table_schemas)
 
 
-def _iterate_file_batches(
-    file: InputFile, config: DataConfig, columns: Columns
-) -> Iterator[RowBatch]:
-    name = file.name
+def _iterate_file_batches(file: InputFile, request: RowRequest) -> Iterator[RowBatch]:
     path = Path(file.path)
-    with translate_os_errors(name), path.open("rb") as stream:
-        has_random_access = path.is_file() and not detect_compression(stream.peek(MAGIC_SIZE))
-        remaining_blocks = iterate_blocks(stream, name)
-        first_block = next(remaining_blocks, b"")
-        blocks = chain([first_block], remaining_blocks)
-        schema = detect_schema(first_block, name, config, is_prediction=True)
-        if schema.format == "jsonl":
-            check_keys([(name, first_block)], config, has_label=False)
-        if schema.is_text:
-            yield from StreamParser(name, schema, config, columns, 0).parse_blocks(blocks)
-            return
-        from scatterfit.data.arrow import parquet
-
-        if has_random_access:
-            reader = FileReader(file, LocalStorage(""))
+    with translate_os_errors(file.name), ExitStack() as stack:
+        if path.is_file():
+            content = open_content(read_head(file, LocalStorage()))
         else:
-            reader = parquet.load_into_memory(blocks, name)
-        yield from parquet.iterate_parquet_batches(
-            reader, slice(None), config, columns, 0, has_label=False
-        )
+            stream = stack.enter_context(path.open("rb"))
+            content = SequentialContent(file, iter(partial(stream.read, FIRST_READ_SIZE), b""))
+        yield from open_cursor(content, request, 0, file.size).read_rows(0, file.size)

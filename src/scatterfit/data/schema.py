@@ -10,12 +10,10 @@ from scatterfit.config.data import DataConfig, Format, Quoting
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.errors import InvalidInputError
 
-HEADER_READ_SIZE = 4 << 10
-"""Of a large input, inspection first reads this much of every file."""
-OVERLAP_SIZE = 4096
-"""The bytes that are read past a range of text, which usually complete its last row."""
 MAX_ROW_SIZE = 65536
-"""The limit on a text row, in bytes."""
+"""The limit on a row of delimited text, in bytes."""
+MAX_JSON_ROW_SIZE = 16 << 20
+"""The limit on a JSON record, and on a line of several records."""
 MAX_COLUMN_COUNT = 10_000
 MAX_LIST_LENGTH = 1024
 """The limit on the values that one list field, or one cross of lists, has in a row."""
@@ -36,11 +34,13 @@ class HeaderSignature(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What inspection learns about a file. The first two attributes apply to every format."""
+    """What the first bytes of a text file say about it."""
 
     format: Format
-    is_compressed: bool = False
-    """Whether the file as a whole is gzip or zstd data."""
+    is_sequential: bool = False
+    """Whether line feeds do not delimit the rows, so that parsing must begin at the first row."""
+    has_cr_line_ends: bool = False
+    """Whether the lines of delimited text end with CR alone."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
     header_size: int = 0
@@ -48,17 +48,13 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     label: Source | None = None
     """None if the rows have no label."""
     fields: tuple[Source, ...] = ()
-    row_group_sizes: tuple[int, ...] = ()
-    """The row count of each row group of a Parquet file that is not compressed as a whole."""
     header_signature: HeaderSignature | None = None
     """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
-    """The columns of delimited text. Empty in what release 0.1.0 stored."""
-
-    @property
-    def is_text(self) -> bool:
-        """Whether the file has lines, which are located by byte offset instead of row index."""
-        return self.format != "parquet"
+    """The columns of delimited text."""
+    absent_keys: tuple[str, ...] = ()
+    """The optional columns that a job with a filter reads in expressions, and that no row at the
+    start of these JSON lines has."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:
@@ -130,7 +126,7 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
 
 def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str]:
     """Return the values that directories give to `names`, which match as in `ColumnFinder`."""
-    partitions = _parse_partitions(file_name)
+    partitions = parse_partitions(file_name)
     folded_partitions = {fold_name(key): value for key, value in partitions.items()}
     return {
         name: partitions.get(name, folded_partitions[fold_name(name)])
@@ -139,7 +135,7 @@ def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str
     }
 
 
-def _parse_partitions(file_name: str) -> dict[str, str]:
+def parse_partitions(file_name: str) -> dict[str, str]:
     """Return the values of directories such as `site=a.com` by key. A missing value is ""."""
     pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
     return {unquote(key): "" if value == _HIVE_NULL else unquote(value) for key, value in pairs}

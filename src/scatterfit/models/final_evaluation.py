@@ -21,7 +21,7 @@ from scatterfit.core.model import (
     Statistics,
 )
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import list_shard_intervals, sum_first_epoch
+from scatterfit.core.schedule import get_shard_interval, sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.data.batches import concatenate_batches
@@ -150,7 +150,7 @@ class Evaluator:
     def _order_scored_rows(self, shards: Sequence[ShardEvaluation]) -> NDArray[Any]:
         """Return the rows of all tasks in input order, which differs from that of the rounds."""
         parts = sorted(
-            (list_shard_intervals(self.training, round_index, shard_index), rows)
+            (get_shard_interval(self.training, round_index, shard_index), rows)
             for shard_index, shard in enumerate(shards)
             for round_index, rows in shard.scored_rows.items()
         )

@@ -12,6 +12,7 @@ from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.evaluation import OutputBatches, sum_outputs
 from scatterfit.models.logit_sums import (
+    BINS_PER_LOGIT,
     PROBABILITY_SCALE,
     LogitSums,
     LogitTotals,
@@ -64,7 +65,8 @@ def derive_reliability(totals: LogitTotals) -> tuple[ReliabilityBin, ...]:
         return ()
     deciles = (weights.cumsum() - weights) * RELIABILITY_BIN_COUNT // weights.sum()
     deciles = np.minimum(deciles.astype(np.int64), deciles[weights > 0].max())
-    predictions = weights * compute_probabilities(totals.logits.astype(np.float32))
+    centers = (np.floor(totals.logits * BINS_PER_LOGIT) + 0.5) / BINS_PER_LOGIT
+    predictions = weights * compute_probabilities(centers.astype(np.float32))
     columns = counts.sum(axis=0), counts[1], weights, label_weights[1], predictions
     sums = (np.bincount(deciles, column.astype(np.float64)).tolist() for column in columns)
     return tuple(

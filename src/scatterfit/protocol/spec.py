@@ -24,9 +24,6 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The frozen listing of the input files, which only the row source decodes."""
     set_aside: SetAsidePlan | None = None
     """None if training sets no rows aside, as in kernel version 3 and earlier."""
-    needs_staging: bool
-    staging_worker_count: int | None = None
-    """If set, staging is long, and only this many workers run until version 0 is committed."""
 
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:

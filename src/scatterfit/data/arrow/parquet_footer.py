@@ -11,9 +11,9 @@ import pyarrow.parquet as pq
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.arrow.selection import ColumnSelector, FieldPath
+from scatterfit.data.arrow.parquet_projection import ColumnPaths
+from scatterfit.data.arrow.selection import FieldPath
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.files.rereading import cache_invalidators
 from scatterfit.errors import InvalidInputError
 
 MAX_FOOTER_SIZE = 32 << 20
@@ -49,7 +49,6 @@ class Leaf(NamedTuple):
 
 
 _footers: dict[InputFile, Footer] = {}
-cache_invalidators.append(_footers.clear)
 
 
 def read_footer(reader: FileReader) -> Footer:
@@ -65,8 +64,8 @@ def read_footer(reader: FileReader) -> Footer:
     return footer
 
 
-def locate_leaves(reader: FileReader, footer: Footer, selector: ColumnSelector) -> list[Leaf]:
-    """Return the leaves that `selector` needs, in the order of the file.
+def locate_leaves(reader: FileReader, footer: Footer, paths: ColumnPaths) -> list[Leaf]:
+    """Return the leaves under `paths`, in the order of the file.
 
     Raises `InvalidInputError` if one of them is encrypted.
     """
@@ -77,7 +76,7 @@ def locate_leaves(reader: FileReader, footer: Footer, selector: ColumnSelector) 
             [Leaf(next(indices), field.name, *leaf) for leaf in _iterate_leaf_types(field.type)]
         )
     selected = {}
-    for index, path in selector.list_field_paths(footer.schema):
+    for index, path in paths:
         # If an optional field is missing, any leaf stands in for its column.
         for leaf in columns[index][: 1 if path is None else None]:
             if path is None or leaf.path[: len(path)] == path:
@@ -134,8 +133,7 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
 
 def _decode_footer(reader: FileReader) -> Footer:
     file = reader.file
-    tail_reader = FileReader(file, reader)
-    tail_reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
+    tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
     trailer = bytes(tail_reader.read_range(max(0, file.size - 8), file.size))
     size = int.from_bytes(trailer[:4], "little")
     if trailer[4:] == b"PARE":

@@ -77,7 +77,7 @@ async def list_incomplete_uploads(
 async def _upload_datasets(
     client: StoreClient, uploader: FileUploader, keys: KeyLayout, inputs: Inputs
 ) -> Inputs:
-    storage = LocalStorage("")
+    storage = LocalStorage()
 
     async def upload_file(item: tuple[str, InputFile]) -> InputFile:
         name, file = item

@@ -19,7 +19,7 @@ from scatterfit.protocol.coverage import (
 from scatterfit.protocol.outputs import join_digests, predict_payload_sizes, split_digests
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes, Section
 from scatterfit.protocol.set_aside import write_set_aside
-from scatterfit.protocol.topology import RoundKind, Step, Task
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import open_version
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
@@ -117,7 +117,7 @@ class TrainingRound(Round):
     async def _take_parent_state(self, slice_index: int) -> SliceState | None:
         """Remove the state from the cache, which must never hold a half-merged one."""
         parent = self._parent
-        if parent is None or self._topology.get_round_kind(parent.round_index) is RoundKind.STAGING:
+        if parent is None or parent.round_index == 0:
             return None  # The model creates the slices of version 0.
         digest, state = self._worker.slice_states.pop(slice_index, (None, None))
         if digest == parent.slice_digests[slice_index]:

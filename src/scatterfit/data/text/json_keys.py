@@ -1,0 +1,76 @@
+"""Checks that a file of JSON records has the job's columns, since one row may lack any key."""
+
+import json
+import re
+from collections.abc import Iterator
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.sql.program import list_input_names
+from scatterfit.data.schema import (
+    find_partition_values,
+    format_names,
+    is_optional,
+    list_job_steps,
+    list_source_names,
+)
+from scatterfit.errors import InvalidInputError
+
+_DECODER = json.JSONDecoder(parse_int=str)
+_NEXT_RECORD = re.compile(r"\n|\}(?=(?:\s|\\n)*\{)")
+
+
+def find_absent_keys(
+    head: bytes, name: str, config: DataConfig, has_label: bool
+) -> tuple[str, ...]:
+    """Return `Schema.absent_keys` of the file that starts with `head`.
+
+    Raises `InvalidInputError` if no row of `head` has a required column. A parent that is null or
+    empty in every row says nothing about its members.
+    """
+    names = [key for key in list_source_names(config, has_label) if not is_optional(key, config)]
+    if has_label and config.filter is not None:
+        names += list_input_names(list_job_steps(config, has_label))
+    expected_names = set(names).difference(find_partition_values(name, names))
+    has_content: dict[str, bool] = {}
+    for row in _iterate_rows(head.decode(errors="replace")):
+        _add_paths(row, has_content)
+        if expected_names <= has_content.keys():
+            return ()
+    empty_parents = tuple(f"{path}." for path, is_filled in has_content.items() if not is_filled)
+    absent_names = sorted(
+        key for key in expected_names - has_content.keys() if not key.startswith(empty_parents)
+    )
+    missing_names = [key for key in absent_names if not is_optional(key, config)]
+    if missing_names and has_content:
+        raise InvalidInputError(
+            f"{name}: no row in the first {len(head)} bytes has the key "
+            f"{format_names(missing_names)}. The keys are {format_names(list(has_content))}. If "
+            "the key is rare, or only some files have it, list it in data.optional_columns"
+        )
+    return tuple(absent_names)
+
+
+def _iterate_rows(text: str) -> Iterator[object]:
+    """Yield the valid records. The decoder reports the others."""
+    end = 0
+    while (start := text.find("{", end)) >= 0:
+        try:
+            row, end = _DECODER.raw_decode(text, start)
+        except (ValueError, RecursionError):
+            separator = _NEXT_RECORD.search(text, start)
+            end = separator.end() if separator else len(text)
+        else:
+            yield row
+
+
+def _add_paths(row: object, has_content: dict[str, bool]) -> None:
+    """Record each dotted path of `row`, and whether its value has ever been other than empty."""
+    pending = [("", row)]
+    for prefix, value in pending:
+        if isinstance(value, list):
+            pending += ((prefix, item) for item in value)
+        elif isinstance(value, dict):
+            for key, member in value.items():
+                path = prefix + key
+                has_content[path] = has_content.get(path, False) or bool(member)
+                pending.append((f"{path}.", member))
