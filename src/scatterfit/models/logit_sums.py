@@ -20,6 +20,7 @@ from scatterfit.kernels.decorators import kernel
 PROBABILITY_SCALE = 2**30
 BINS_PER_LOGIT = 1024
 BIN_COUNT = int(2 * MAX_LOGIT * BINS_PER_LOGIT) + 1
+POSITIONS_PER_BIN = 256
 MANTISSA_BIT_COUNT = 24
 EXPONENT_STEP = 8
 """The integer of a weight is below 2**31, so its product with a scaled loss fits 64 bits."""
@@ -37,6 +38,8 @@ class _Group(msgspec.Struct, array_like=True):
     """The non-empty cells of the logit histogram, each as `label * BIN_COUNT + bin`."""
     counts: list[int]
     weights: list[int]
+    positions: bytes
+    """The mean position of each cell's logits within its bin."""
 
 
 class _Payload(msgspec.Struct, array_like=True):
@@ -47,10 +50,16 @@ class _Payload(msgspec.Struct, array_like=True):
     cells: list[int]
     counts: list[int]
     weighted_groups: list[_Group] = []
+    positions: bytes = b""
+    bin_step: int = 1
 
     def list_groups(self) -> list[_Group]:
+        positions = self.positions or bytes(len(self.cells))
         sums = [0, self.scaled_loss_sum, 0, self.scaled_probability_sum]
-        groups = [_Group(0, sums, self.cells, self.counts, self.counts), *self.weighted_groups]
+        groups = [
+            _Group(0, sums, self.cells, self.counts, self.counts, positions),
+            *self.weighted_groups,
+        ]
         return [group for group in groups if group.cells]
 
 
@@ -63,6 +72,26 @@ class LogitTotals(NamedTuple):
     """The same shape: the weights of those rows."""
     scaled_loss_sum: int
     scaled_probability_sum: int
+    logits: NDArray[np.float64]
+    """The mean logit of each bin that has rows."""
+
+    def list_bins(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return the mean logit of each bin that has rows, and its weights by label."""
+        return self.logits, self.weights[:, self.counts.any(axis=0)].astype(np.float64)
+
+    def shift_logits(self, offset: float) -> "LogitTotals":
+        """Return the totals if `offset` is added to every logit. The rows stay in their bins.
+
+        The exact sums change by as much as they would if each row had the mean logit of its bin.
+        """
+        logits = self.logits + offset
+        changes = (_score_logits(logits) - _score_logits(self.logits)).astype(object)
+        weights = self.weights[:, self.counts.any(axis=0)]
+        return self._replace(
+            scaled_loss_sum=self.scaled_loss_sum + (weights * changes[:2]).sum(),
+            scaled_probability_sum=self.scaled_probability_sum + (weights * changes[2]).sum(),
+            logits=logits,
+        )
 
 
 class LogitSums:
@@ -77,7 +106,7 @@ class LogitSums:
         """Add finite `logits`. Without `weights`, each row has the weight 1."""
         for exponent, rows, integers in _split_weights(weights, len(labels)):
             if exponent not in self._groups:
-                histogram = np.zeros((2, self._bin_count, 2), np.int64)
+                histogram = np.zeros((2, self._bin_count, 3), np.int64)
                 self._groups[exponent] = histogram, np.zeros(4, np.int64)
             columns = view_read_only(logits[rows]), view_read_only(labels[rows])
             _add_rows(*columns, integers, BINS_PER_LOGIT // self._bin_step, *self._groups[exponent])
@@ -89,12 +118,15 @@ class LogitSums:
         for exponent, (histogram, sums) in sorted(self._groups.items()):
             labels, bins = np.nonzero(histogram[:, :, 0])
             cells = (labels * BIN_COUNT + bins * self._bin_step).tolist()
-            counts, weights = histogram[labels, bins].T.tolist()
+            columns = histogram[labels, bins].T
+            counts, weights = columns[:2].tolist()
+            positions = np.rint(columns[2] / columns[0]).astype(np.uint8).tobytes()
             if exponent == 0 and weights == counts:
-                payload = _Payload(*_join_halves(sums.astype(object)), cells, counts)
+                payload = _Payload(*_join_halves(sums.astype(object)), cells, counts, [], positions)
             else:
-                groups.append(_Group(exponent, sums.tolist(), cells, counts, weights))
+                groups.append(_Group(exponent, sums.tolist(), cells, counts, weights, positions))
         payload.weighted_groups = groups
+        payload.bin_step = self._bin_step
         return msgspec.msgpack.encode(payload)
 
 
@@ -102,13 +134,18 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
     """Return the totals of all rows behind these results of `LogitSums.encode_sums`."""
     counts = np.zeros(2 * BIN_COUNT, np.int64)
     groups: dict[int, tuple[Integers, NDArray[np.object_]]] = {}
-    for payload in payloads:
-        for group in msgspec.msgpack.decode(payload, type=_Payload).list_groups():
+    position_sums = np.zeros(2 * BIN_COUNT)
+    for data in payloads:
+        payload = msgspec.msgpack.decode(data, type=_Payload)
+        for group in payload.list_groups():
             if group.exponent not in groups:
                 groups[group.exponent] = np.zeros_like(counts), np.zeros(4, object)
             histogram, sums = groups[group.exponent]
             cells = np.array(group.cells)
-            counts[cells] += group.counts
+            cell_counts = np.array(group.counts)
+            counts[cells] += cell_counts
+            positions = (np.frombuffer(group.positions, np.uint8) + 0.5) * payload.bin_step
+            position_sums[cells] += positions * cell_counts
             histogram[cells] += group.weights
             sums += np.array(group.sums, object)
     weights = np.zeros(2 * BIN_COUNT, object)
@@ -118,7 +155,11 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
         cells = np.flatnonzero(histogram)
         weights[cells] += histogram[cells].astype(object) << shift
         totals += sums << shift
-    return LogitTotals(counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals))
+    bin_counts = counts.reshape(2, -1).sum(axis=0)
+    bins = np.flatnonzero(bin_counts)
+    positions = position_sums.reshape(2, -1).sum(axis=0)[bins] / bin_counts[bins]
+    logits = (bins + positions / POSITIONS_PER_BIN) / BINS_PER_LOGIT - MAX_LOGIT
+    return LogitTotals(counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals), logits)
 
 
 def _join_halves(sums: NDArray[np.object_]) -> tuple[int, int]:
@@ -140,6 +181,18 @@ def _split_weights(
     for exponent in np.unique(exponents).tolist():
         rows = exponents == exponent
         yield exponent, rows, integers[rows]
+
+
+@kernel
+def _score_logits(logits: NDArray[np.float64]) -> Integers:
+    """Return each logit's scaled loss for both labels, and its scaled probability."""
+    scores = np.empty((3, len(logits)), np.int64)
+    for index in range(len(logits)):
+        probability = compute_probability(logits[index])
+        for label in range(2):
+            scores[label, index] = int(compute_loss(probability, label) * LOSS_SCALE + 0.5)
+        scores[2, index] = int(probability * PROBABILITY_SCALE + 0.5)
+    return scores
 
 
 @kernel
@@ -169,6 +222,8 @@ def _add_rows(
     for row in range(len(logits)):
         logit = clamp_logit(np.float64(logits[row]))
         label = 1 if labels[row] > 0 else 0
-        bin_index = int((logit + MAX_LOGIT) * bins_per_logit)
+        position = int((logit + MAX_LOGIT) * bins_per_logit * POSITIONS_PER_BIN)
+        bin_index = position // POSITIONS_PER_BIN
         histogram[label, bin_index, 0] += 1
         histogram[label, bin_index, 1] += weights[row]
+        histogram[label, bin_index, 2] += position % POSITIONS_PER_BIN

@@ -7,15 +7,15 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import LOSS_SCALE, Metrics, ReliabilityBin
-from scatterfit.kernels.arithmetic import MAX_LOGIT, compute_log, compute_probability
+from scatterfit.kernels.arithmetic import compute_log, compute_probability
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.evaluation import OutputBatches, sum_outputs
 from scatterfit.models.logit_sums import (
-    BIN_COUNT,
     BINS_PER_LOGIT,
     PROBABILITY_SCALE,
     LogitSums,
+    LogitTotals,
     sum_totals,
 )
 
@@ -31,7 +31,10 @@ def evaluate_logits(batches: OutputBatches) -> Buffer:
 
 def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
     """Return the metrics over all rows behind these results of `evaluate_logits`."""
-    totals = sum_totals(evaluations)
+    return derive_metrics(sum_totals(evaluations))
+
+
+def derive_metrics(totals: LogitTotals) -> Metrics:
     negative_weights, positive_weights = totals.weights[:, totals.counts.any(axis=0)].tolist()
     positive_weight = sum(positive_weights)
     weight = positive_weight + sum(negative_weights)
@@ -50,16 +53,21 @@ def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:
 
 
 def compute_reliability(evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
+    return derive_reliability(sum_totals(evaluations))
+
+
+def derive_reliability(totals: LogitTotals) -> tuple[ReliabilityBin, ...]:
     """Return the weighted deciles of the predictions. Rows with equal logits stay in one bin."""
-    totals = sum_totals(evaluations)
-    weights = totals.weights.sum(axis=0)
+    has_rows = totals.counts.any(axis=0)
+    counts, label_weights = totals.counts[:, has_rows], totals.weights[:, has_rows]
+    weights = label_weights.sum(axis=0)
     if not weights.any():
         return ()
     deciles = (weights.cumsum() - weights) * RELIABILITY_BIN_COUNT // weights.sum()
     deciles = np.minimum(deciles.astype(np.int64), deciles[weights > 0].max())
-    centers = (np.arange(BIN_COUNT) + 0.5) / BINS_PER_LOGIT - MAX_LOGIT
+    centers = (np.floor(totals.logits * BINS_PER_LOGIT) + 0.5) / BINS_PER_LOGIT
     predictions = weights * compute_probabilities(centers.astype(np.float32))
-    columns = totals.counts.sum(axis=0), totals.counts[1], weights, totals.weights[1], predictions
+    columns = counts.sum(axis=0), counts[1], weights, label_weights[1], predictions
     sums = (np.bincount(deciles, column.astype(np.float64)).tolist() for column in columns)
     return tuple(
         ReliabilityBin(int(count), int(positive_count), prediction / weight, positive / weight)

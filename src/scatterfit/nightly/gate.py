@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics, sum_statistics
+from scatterfit.protocol.manifest import Evaluation
 
 
 class Comparison(NamedTuple):
@@ -13,36 +14,63 @@ class Comparison(NamedTuple):
 
     candidate: Metrics
     incumbent: Metrics
+    refitted_loss_ratio: float | None = None
+    """The ratio of their log losses if each model has the best intercept for these rows."""
 
 
 def list_gate_failures(
     config: RegistryConfig,
-    metrics: Metrics,
+    evaluation: Evaluation,
     history: Sequence[Statistics],
     comparison: Comparison | None,
 ) -> list[str]:
     """Return why the candidate must not be promoted. An empty list means that it passes."""
+    metrics = evaluation.metrics
     totals = sum_statistics(history)
     rate = totals.positive_weight_sum / totals.weight_sum if totals.weight_sum else 0.0
     checks = [
         ("holdout normalized entropy", metrics.normalized_entropy, "max_normalized_entropy"),
         ("training normalized entropy", _compute_late_entropy(history), "max_normalized_entropy"),
-        ("holdout calibration ratio", _get_ratio(metrics.calibration), "max_calibration_ratio"),
+        (
+            "holdout calibration ratio",
+            _compute_calibration_ratio(evaluation, comparison),
+            "max_calibration_ratio",
+        ),
     ]
     if comparison is None:
         checks.append(("training positive rate", rate, "max_first_positive_rate"))
     else:
-        checks += _list_comparison_checks(comparison)
+        checks += _list_comparison_checks(config, comparison)
     return list(filter(None, (_describe_failure(config, *check) for check in checks)))
 
 
-def _list_comparison_checks(comparison: Comparison) -> Iterator[tuple[str, float | None, str]]:
+def _compute_calibration_ratio(
+    evaluation: Evaluation, comparison: Comparison | None
+) -> float | None:
+    """Return the candidate's calibration ratio beyond what the holdout's own level explains.
+
+    A weekend holdout shifts the incumbent's calibration alike. Without an incumbent, periods of the
+    training rows show which shifts are usual.
+    """
+    calibration = evaluation.metrics.calibration
+    if comparison is not None:
+        usual = [1.0, comparison.incumbent.calibration or 1.0]
+    else:
+        usual = [1.0, *(evaluation.intercept.calibration_range if evaluation.intercept else ())]
+    return _get_ratio(calibration and calibration / min(max(calibration, min(usual)), max(usual)))
+
+
+def _list_comparison_checks(
+    config: RegistryConfig, comparison: Comparison
+) -> Iterator[tuple[str, float | None, str]]:
     """A candidate fits labels that are wrong in both inputs. Only the incumbent shows that."""
-    candidate, incumbent = comparison
+    candidate, incumbent, refitted_loss_ratio = comparison
     loss_ratio = None
     if candidate.log_loss is not None and incumbent.log_loss:
         loss_ratio = candidate.log_loss / incumbent.log_loss
-    yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
+    # The intercept alone favors the model that has trained on more days like the holdout's.
+    if refitted_loss_ratio is None or refitted_loss_ratio > config.max_log_loss_ratio:
+        yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
     yield "incumbent's AUC on this holdout", incumbent.auc, "min_incumbent_auc"
     yield (
         "incumbent's calibration ratio on this holdout",

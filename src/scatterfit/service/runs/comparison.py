@@ -11,9 +11,14 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.comparison_config import combine_configs, get_feature_keys
 from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.errors import ObjectMissingError
+from scatterfit.models.composite import get_intercept_learner
 from scatterfit.models.family import get_row_options
+from scatterfit.models.intercept import solve_holdout_offset
+from scatterfit.models.logit_sums import sum_totals
+from scatterfit.models.metrics import derive_metrics
 from scatterfit.nightly.gate import Comparison
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.replicas import create_run_model
@@ -36,9 +41,10 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         samples = await asyncio.to_thread(
             sample_same_rows, holdout, job.training, feature_sets, source
         )
-    return Comparison(
-        await _evaluate_run(candidate, samples[0]), await _evaluate_run(incumbent, samples[-1])
-    )
+    candidate_metrics, candidate_loss = await _evaluate_run(candidate, samples[0])
+    incumbent_metrics, incumbent_loss = await _evaluate_run(incumbent, samples[-1])
+    loss_ratio = candidate_loss / incumbent_loss if candidate_loss and incumbent_loss else None
+    return Comparison(candidate_metrics, incumbent_metrics, loss_ratio)
 
 
 def _has_same_features(job: Job, other: Job) -> bool:
@@ -46,6 +52,13 @@ def _has_same_features(job: Job, other: Job) -> bool:
     return has_same_options and get_feature_keys(job.data) == get_feature_keys(other.data)
 
 
-async def _evaluate_run(run: Run, batches: list[RowBatch]) -> Metrics:
+async def _evaluate_run(run: Run, batches: list[RowBatch]) -> tuple[Metrics, float | None]:
+    """Return the final model's metrics, and its log loss at the best intercept if it has one."""
     replica = await load_final_replica(run)
-    return create_run_model(run).compute_metrics([replica.evaluate_shard(batches)])
+    sums = [replica.evaluate_shard(batches)]
+    if get_intercept_learner(replica) is None:
+        return create_run_model(run).compute_metrics(sums), None
+    totals = sum_totals(sums)
+    intercept = (await read_evaluation(run)).intercept
+    metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
+    return metrics, derive_metrics(totals.shift_logits(solve_holdout_offset(totals))).log_loss
