@@ -7,7 +7,7 @@ from random import Random
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_GET, USD_PER_PUT
 from simulation.faults import Fault
-from simulation.scenario import Scenario, Workload
+from simulation.scenario import HeldBucket, Scenario, Workload
 
 _BASE = Scenario(model="sized", round_count=1000, workload=Workload(train_seconds=2))
 SHAPES = {
@@ -24,7 +24,8 @@ SHAPES = {
         _BASE, shard_count=300, bucket_count=8, workload=Workload(train_seconds=8)
     ),
 }
-FAULT_PROFILES = ("none", "kills", "kill_all", "outages", "full_disk", "cancels")
+FAULT_PROFILES = ("none", "kills", "kill_all", "outages", "full_disk", "held_bucket", "cancels")
+HOLD_SECONDS = 30.0
 
 
 def create_cost_scenario(shape: str, fault_profile: str, seed: int, seconds: float) -> Scenario:
@@ -33,9 +34,12 @@ def create_cost_scenario(shape: str, fault_profile: str, seed: int, seconds: flo
     scenario = SHAPES[shape]
     event_times = [random.uniform(1, 4 * seconds) for _ in range(6)]
     event_times[0] = random.uniform(1, seconds / 2)
+    bucket = f"bucket-{seed % scenario.bucket_count}"
+    held_bucket = HeldBucket(bucket, event_times[0], event_times[0] + HOLD_SECONDS)
     return replace(
         scenario,
         seed=seed,
+        held_bucket=held_bucket if fault_profile == "held_bucket" else None,
         limits=LimitsConfig(max_cost_usd=seconds * _estimate_usd_per_second(scenario)),
         faults=_draw_faults(fault_profile, event_times, random),
         fault_end_seconds=math.inf,

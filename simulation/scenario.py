@@ -1,7 +1,7 @@
 """Everything that determines a history."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
@@ -40,6 +40,14 @@ class Workload:
     """Applying the deltas of all slices, or loading all slices."""
 
 
+class HeldBucket(NamedTuple):
+    """A bucket that executes the requests of a time interval only at its end."""
+
+    bucket: str
+    start_seconds: float
+    end_seconds: float
+
+
 @dataclass(frozen=True, kw_only=True)
 class Scenario:
     seed: int = 0
@@ -67,6 +75,7 @@ class Scenario:
     cold_start_seconds: tuple[float, float] = (0.3, 0.9)
     """The bounds of the time from an event to the handler's first line."""
     faults: tuple[Fault, ...] = ()
+    held_bucket: HeldBucket | None = None
     fault_end_seconds: float = 300.0
     """No fault starts after this time."""
     is_client_attached: bool = True

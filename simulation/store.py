@@ -131,6 +131,12 @@ class SimulatedStore:
 
     def _serve_request(self, call: Call, response: asyncio.Future[Any], delay: float) -> None:
         agent, method, location, argument, fault = call
+        held = self._world.scenario.held_bucket
+        now = self._loop.now
+        if held and held.bucket == location.bucket and held.start_seconds <= now < held.end_seconds:
+            remaining_seconds = held.end_seconds - now + delay
+            self._loop.schedule(remaining_seconds, self._serve_request, call, response, delay)
+            return
         result: object = None
         if method in WRITES:  # An abandoned upload may read its buffers as late as this.
             argument = b"".join(list_body_parts(argument))

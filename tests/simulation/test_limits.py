@@ -10,7 +10,7 @@ from scatterfit.config.job import LimitsConfig
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
 from simulation.limit_scenarios import create_cost_scenario
-from simulation.scenario import Scenario, Workload
+from simulation.scenario import HeldBucket, Scenario, Workload
 from simulation.world import simulate
 
 LONG_RUN = Scenario(model="sized", round_count=1000, workload=Workload(train_seconds=2))
@@ -81,6 +81,29 @@ def test_a_run_far_below_its_cost_limit_sends_no_request_for_metering():
     world = simulate(Scenario())
     assert world.history.final_state == "succeeded"
     assert not [request for request in world.history.requests if "/usage/" in request.key]
+
+
+@pytest.mark.parametrize("start_seconds", [1, 5])
+@pytest.mark.parametrize("bucket", ["bucket-0", "bucket-1"])
+def test_a_held_bucket_ends_no_worker_far_from_the_cost_limit(bucket, start_seconds):
+    """Each worker has the share of the limit that 300 workers have of the default."""
+    scenario = Scenario(
+        shard_count=10,
+        workload=Workload(train_seconds=2),
+        limits=LimitsConfig(max_cost_usd=LimitsConfig().max_cost_usd * 10 / 300),
+        held_bucket=HeldBucket(bucket, start_seconds, start_seconds + 30),
+    )
+    world = simulate(scenario)
+    assert check_history(world.history) == []
+    assert not [r.report.error for r in world.functions.started if r.report and r.report.error]
+
+
+@pytest.mark.parametrize("fault_profile", ["outages", "held_bucket"])
+def test_the_cost_limit_holds_although_workers_continue_without_the_meter(fault_profile):
+    scenario = create_cost_scenario("long tasks", fault_profile, seed=0, seconds=400)
+    limits = simulate(scenario).limits
+    assert limits.is_stopped_for_cost()
+    assert 0.8 <= limits.compute_bill() / scenario.limits.max_cost_usd <= 1.2
 
 
 @pytest.mark.parametrize("is_attached", [True, False])

@@ -7,6 +7,7 @@ of the budget. No decision depends on a wall clock.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -34,7 +35,10 @@ UNREAD_FRACTION = 0.6
 MIN_ALLOWANCE_USD = 4 * USD_PER_PUT
 MIN_OUTAGE_SECONDS = 1.5
 OUTAGE_GRACE_FRACTION = 0.125
-"""A worker exits once an entry is overdue by both this time and this fraction of an allowance."""
+"""Near the limit, a worker exits once an entry is overdue by that time and this allowance share."""
+FAR_FROM_LIMIT_SECONDS = 120.0
+"""A worker whose share of the remaining budget pays for more function time is far from the limit.
+It may spend `ALLOWANCE_FRACTION` of the surplus without the store."""
 UNRECORDED_SECONDS = 1.5
 """The function time that an open entry adds, because an outage takes that long to notice."""
 START_DELAY_SECONDS = 0.5
@@ -60,7 +64,7 @@ class UsageMeter:
         share_count: int,
         memory_mb: int = 0,
     ) -> None:
-        self._unrecorded_usd = UNRECORDED_SECONDS * memory_mb / 1024 * USD_PER_GB_SECOND
+        self._usd_per_second = memory_mb / 1024 * USD_PER_GB_SECOND
         self._client = client
         self._keys = keys
         self._agent_id = launcher_id
@@ -69,6 +73,7 @@ class UsageMeter:
         self._share_count = share_count
         self._max_allowance_usd = ALLOWANCE_FRACTION * budget_usd / share_count
         self._allowance_usd = self._max_allowance_usd
+        self._grace_usd = self._compute_grace(budget_usd, scale=1.0)
         # The next write and the next listing are due when the metered cost reaches these values.
         self._write_due_usd = FIRST_ENTRY_FRACTION * budget_usd / share_count
         self._early_write_due_usd = self._write_due_usd
@@ -87,24 +92,16 @@ class UsageMeter:
             self._read_due_usd = 0.0
         await asyncio.sleep(START_DELAY_SECONDS)
         while True:
-            if self._get_cost_usd() >= self._read_due_usd and await self._check_limit():
-                return
-            cost_usd = self._get_cost_usd()
-            if self._client.get_retried_error():
-                # In an outage, exit near the cost that the last entry states.
-                self._write_due_usd = min(self._write_due_usd, self._early_write_due_usd)
-            if cost_usd >= self._write_due_usd:
-                # If this process is killed, it has on average spent half of its next allowance.
-                expected_usd = cost_usd + self._allowance_usd / 2 + self._unrecorded_usd
-                await self._write_entry(expected_usd, is_final=False)
-                self._write_due_usd = cost_usd + self._allowance_usd
-                self._early_write_due_usd = cost_usd + self._allowance_usd / 4
-            self._update_seconds = 0.0
-            slack_usd = self._get_due_usd() - cost_usd
+            with suppress(StoreUnavailableError):  # `raise_on_unrecorded_usage` bounds an outage.
+                if self._get_cost_usd() >= self._read_due_usd and await self._check_limit():
+                    return
+                await self._write_due_entry()
+                self._update_seconds = 0.0
+            slack_usd = self._get_due_usd() - self._get_cost_usd()
             await asyncio.sleep(min(max(slack_usd / MAX_USD_PER_SECOND, MIN_TICK_SECONDS), 1.0))
 
     async def raise_on_unrecorded_usage(self) -> NoReturn:
-        """Raise `StoreUnavailableError` if an outage lets this process overspend its allowance.
+        """Raise `StoreUnavailableError` once an overdue entry or listing endangers the limit.
 
         It counts ticks, not clock time, so that a pause of this process is not an outage.
         """
@@ -113,8 +110,7 @@ class UsageMeter:
             self._update_seconds += OUTAGE_TICK_SECONDS
             if self._update_seconds <= MIN_OUTAGE_SECONDS:
                 continue
-            excess_usd = self._get_cost_usd() - self._get_due_usd()
-            if excess_usd > OUTAGE_GRACE_FRACTION * self._max_allowance_usd:
+            if self._get_cost_usd() - self._get_due_usd() > self._grace_usd:
                 cause = self._client.get_retried_error() or "the store does not respond"
                 raise StoreUnavailableError(f"cannot record usage for limits.max_cost_usd: {cause}")
 
@@ -123,6 +119,25 @@ class UsageMeter:
 
     def _get_due_usd(self) -> float:
         return min(self._write_due_usd, self._read_due_usd)
+
+    def _compute_grace(self, remaining_usd: float, scale: float) -> float:
+        """Return the USD that this process may spend while an entry or a listing is overdue."""
+        share_usd = remaining_usd / self._share_count
+        surplus_usd = share_usd - FAR_FROM_LIMIT_SECONDS * self._usd_per_second
+        min_grace_usd = OUTAGE_GRACE_FRACTION * self._max_allowance_usd
+        return max(min_grace_usd, scale * ALLOWANCE_FRACTION * surplus_usd)
+
+    async def _write_due_entry(self) -> None:
+        cost_usd = self._get_cost_usd()
+        if self._client.get_retried_error():
+            # In an outage, exit near the cost that the last entry states.
+            self._write_due_usd = min(self._write_due_usd, self._early_write_due_usd)
+        if cost_usd >= self._write_due_usd:
+            # If this process is killed, it has on average spent half of its next allowance.
+            margin_usd = self._allowance_usd / 2 + UNRECORDED_SECONDS * self._usd_per_second
+            await self._write_entry(cost_usd + margin_usd, is_final=False)
+            self._write_due_usd = cost_usd + self._allowance_usd
+            self._early_write_due_usd = cost_usd + self._allowance_usd / 4
 
     async def _check_limit(self) -> bool:
         """Return whether the budget is spent. Otherwise adapt the allowance to what remains."""
@@ -138,6 +153,7 @@ class UsageMeter:
         unread_usd = max(unread_usd, self._max_allowance_usd / 4, MIN_ALLOWANCE_USD)
         allowance_usd = min(scale * self._max_allowance_usd, unread_usd)
         self._allowance_usd = max(allowance_usd, MIN_ALLOWANCE_USD)
+        self._grace_usd = self._compute_grace(remaining_usd, scale)
         self._read_due_usd = cost_usd + unread_usd
         return remaining_usd <= 0
 
