@@ -78,6 +78,22 @@ The last limit is the price of 60 writes, so the requests of one restart exceed 
 Charging the unclaimed indices on `resume` too was rejected on paper: after a cancellation they are
 still queued and will record their own cost.
 
+## Cost: a slow store
+
+At 300 workers, 204 of 585 invocations of a run without faults exited with "cannot record usage", with
+about a tenth of the limit spent. The exit rule was tuned on limits worth 90 s, where every unrecorded
+second counts, and allowed 1.5% of the budget at any limit: 10 s at the default.
+
+| Option | Verdict |
+| --- | --- |
+| Stripe the entries over the buckets | Rejected on paper: a listing then needs every bucket, so any slow one blocks it |
+| Continue until the worker's whole share is spent | Rejected on paper: a worker that then exits has recorded nothing, the watchdog cannot tell it from one that was killed early, and the next fleet spends the same share again |
+| Continue for 12% of the share beyond 120 s, shrinking with the open entries like an allowance | Chosen. Limits worth less than about 137 s behave as before |
+
+Simulated: 300 workers at the default limit lose no worker when a bucket is held for 30 s. With six
+outages, full disks or a held bucket, 135 runs of 1 to 12 workers ended at 0.92 to 1.09 times a limit
+worth 90 s, 0.95 to 1.19 at 200 s, and 0.92 to 1.13 at 400 s.
+
 ## Stalls
 
 Progress is now read from the store, on the store's clock: the commit, the round's outputs, and the
@@ -138,3 +154,12 @@ single seeds does not show that a kind is closed. No history has a wrong model.
 | 6064, 8346, 1206, 3596, 3019 | A stall under mild faults | The first four have lifetimes of 10 s. In 6064, the workers hand over for 300 s and never take over the index whose slice is missing. Each successor may restart a takeover timeout |
 | 8418 | A late report | A PUT of the submission is held for 64 s, so the timeout expires before any worker is invoked |
 | 683, 2622, 7805 | A late report, after 54 to 84 s | Not examined |
+
+They had three causes, and a later sweep found a fourth.
+
+| Cause | Fix |
+| --- | --- |
+| A successor's repetition of a blocked task counted as a first attempt, and any retry postponed the stall by a whole timeout after its last advance. With real processes and the defaults, the stall came after 367 s | A handover within a round is a retry, and a retry postpones the stall only while it advances. Simulated with the defaults: 130 to 136 s |
+| A claim whose clock was ahead counted as new at first sight, for each successor again | The store's clock dates a record that states a future time. Using the time since the launch was rejected on paper, because it loses each invocation's start delay |
+| The simulated submitter retried for 3,600 s | It has the real client's timeout, and follows no run after a failed submission |
+| An outage while the client attached: two nested retry loops doubled its timeout, and its stall timer then began at zero | The outer loop adds no attempt, and a client that attaches late reads the round's age |

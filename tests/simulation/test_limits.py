@@ -124,12 +124,54 @@ def test_a_stall_is_reported_in_time_and_with_its_cause(case, is_attached):
     assert world.limits.max_running_idle_seconds < 90 + 30
 
 
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize("kind", ["internal_error", "drop"])
+@pytest.mark.parametrize("lifetime_seconds", [45, 70, 100])
+def test_a_successor_that_repeats_a_blocked_task_does_not_postpone_the_stall(
+    lifetime_seconds, kind, is_attached
+):
+    scenario = Scenario(
+        shard_count=2,
+        lifetime_seconds=lifetime_seconds,
+        limits=LimitsConfig(stall_timeout_seconds=90),
+        faults=(create_persistent_fault(kind, "0003/*/slice-0001"),),
+        is_client_attached=is_attached,
+        max_resume_count=0,
+    )
+    history = simulate(scenario).history
+    assert (history.final_state, history.limit_violations) == ("stalled", [])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_short_lived_workers_take_over_a_claim_whose_clock_was_ahead(seed):
+    skew = create_persistent_fault("clock_skew", "*", ("start",), seconds=500, probability=0.5)
+    scenario = Scenario(
+        seed=seed,
+        shard_count=2,
+        round_count=1,
+        lifetime_seconds=10,
+        faults=(Fault("kill", "contribution-0000"), skew),
+        fault_end_seconds=3,
+        max_resume_count=0,
+    )
+    assert simulate(scenario).history.final_state == "succeeded"
+
+
 def test_an_attached_client_reports_a_store_that_refuses_all_writes():
     fault = create_persistent_fault("internal_error", "*", WRITES, skip_count=30)
     limits = LimitsConfig(stall_timeout_seconds=60)
     world = simulate(Scenario(faults=(fault,), limits=limits, max_resume_count=0))
     assert "status 500" in world.history.final_reason
     assert world.limits.max_running_idle_seconds < 60 + 30
+
+
+@pytest.mark.parametrize("outage_seconds", [25, 36, 55])
+def test_an_outage_while_the_client_attaches_does_not_delay_its_report(outage_seconds):
+    outage = Fault("outage", "control/", ("list",), seconds=outage_seconds)
+    faults = (create_persistent_fault("drop", "*", ("invoke",)), outage)
+    limits = LimitsConfig(stall_timeout_seconds=20)
+    history = simulate(Scenario(faults=faults, limits=limits, max_resume_count=0)).history
+    assert (history.final_state, history.limit_violations) == ("stalled", [])
 
 
 def test_an_outage_that_begins_during_a_stall_does_not_delay_its_report():

@@ -65,6 +65,8 @@ async def wait_for_stall(
 
 async def read_round_age(run: Run, control: Control) -> float:
     """Return a lower bound on the seconds since the open round began. This costs a write."""
+    first_index = run.get_open_round_index()
+    first_time = get_monotonic_time()
     with suppress(TimeoutError, StoreError):
         async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
             now = await read_store_time(run)
@@ -73,7 +75,7 @@ async def read_round_age(run: Run, control: Control) -> float:
             start_time = await read_round_start_time(run, control)
             if run.get_open_round_index() == round_index:
                 return max(0.0, now - start_time)
-    return 0.0
+    return get_monotonic_time() - first_time if run.get_open_round_index() == first_index else 0.0
 
 
 def describe_timeout(control: Control) -> str:

@@ -36,7 +36,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     idle_seconds: float | None = 0.0
     """The time since the writer's work last advanced. None if it has not, or keeps failing."""
     is_retry: bool = False
-    """Whether the writer repeats a task whose first attempt failed."""
+    """Whether the writer repeats a task that another invocation has begun."""
     is_computing: bool = False
     """Whether the writer is in a computation, which shows no progress until it ends."""
     claim_attempt: int | None = None

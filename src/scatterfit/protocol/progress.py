@@ -1,9 +1,9 @@
 """When a run last made progress. All times are on the store's clock.
 
 Progress is a commit, a stored task output, or work in a task's first attempt. Claims, restarts and
-retried requests are signs of life, but not progress. A retry of a task that advances postpones a
-stall only while its worker is alive. So does a computation that has nothing to show yet, for up to
-`MAX_COMPUTATION_GRACE_SECONDS` after the timeout.
+retried requests are signs of life, but not progress. A retry of a task, also by a successor,
+postpones a stall only while it advances. So does a computation that has nothing to show yet, for up
+to `MAX_COMPUTATION_GRACE_SECONDS` after the timeout.
 """
 
 import math
@@ -37,8 +37,10 @@ class _TimedHeartbeat(NamedTuple):
         """Return the time until which the writer's own work rules out a stall."""
         if self.heartbeat.idle_seconds is None:
             return -math.inf
-        stall_time = self.send_time - self.heartbeat.idle_seconds + timeout_seconds
-        return min(stall_time, self.get_alive_time()) if self.heartbeat.is_retry else stall_time
+        end_time = self.send_time + timeout_seconds
+        if self.heartbeat.is_retry:
+            end_time = min(end_time, self.get_alive_time())
+        return end_time - self.heartbeat.idle_seconds
 
 
 async def read_store_time(run: Run) -> float:
@@ -47,6 +49,13 @@ async def read_store_time(run: Run) -> float:
     await run.client.put(location, b"")
     info = await wait_until_visible(run.client, lambda: run.client.head(location), location.key)
     return info.modified_time
+
+
+async def read_object_age(run: Run, location: Location) -> float:
+    """Return a lower bound on the seconds since an object was written. This costs a write."""
+    now = await read_store_time(run)
+    info = await run.client.head(location)
+    return 0.0 if info is None else max(0.0, now - info.modified_time - 1)  # S3 keeps seconds.
 
 
 async def read_round_start_time(run: Run, control: Control) -> float:

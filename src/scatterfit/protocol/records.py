@@ -69,24 +69,18 @@ async def wait_until_visible(
             raise ObjectMissingError(f"{key} was written, but the store does not return it")
         return result
 
-    return await client.retry(read_once)
-
-
-async def read_record_with_digest(
-    client: StoreClient, location: Location, record_type: type[Record]
-) -> tuple[Record, str] | None:
-    async def read_once() -> tuple[Record, str] | None:
-        data = await client.get(location)
-        return None if data is None else decode_record(data, record_type, location.key)
-
-    return await retry_corrupt_read(read_once)
+    # `read` has retries of its own, whose timeout a second attempt would double.
+    return await client.retry(read_once, min_attempt_count=1)
 
 
 async def read_record(
     client: StoreClient, location: Location, record_type: type[Record]
 ) -> Record | None:
-    result = await read_record_with_digest(client, location, record_type)
-    return None if result is None else result[0]
+    async def read_once() -> Record | None:
+        data = await client.get(location)
+        return None if data is None else decode_record(data, record_type, location.key)[0]
+
+    return await retry_corrupt_read(read_once)
 
 
 async def create_record(client: StoreClient, location: Location, record: Record) -> Record:

@@ -60,12 +60,17 @@ class HeartbeatWriter:
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         claim_manager = self._claim_manager
         progress = self._progress
-        restart_count = self._supervisor.control.get_restart_count(self._run.get_open_round_index())
+        round_index = self._run.get_open_round_index()
+        restart_count = self._supervisor.control.get_restart_count(round_index)
         attempt_count = max(
             map(claim_manager.get_attempt_count, claim_manager.held.values()), default=0
         )
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
-        is_retry = attempt_count > 1 or restart_count > 0
+        is_successor = any(
+            claim.kind == "handover" and claim.round_index == round_index
+            for claim in claim_manager.held.values()
+        )
+        is_retry = attempt_count > 1 or restart_count > 0 or is_successor
         is_advancing = not is_failing and (progress.has_started_task or not is_retry)
         is_blocked = self._run.client.get_retried_error() is not None
         heartbeat = Heartbeat(

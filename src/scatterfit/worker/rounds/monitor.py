@@ -9,7 +9,9 @@ from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time, m
 from scatterfit.fleet.launch import has_descendants
 from scatterfit.protocol.claims import Claim, Heartbeat
 from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.progress import read_object_age
 from scatterfit.protocol.topology import Task
+from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.liveness.takeover import Holder, MissingTask, Observer, compute_takeover_time
 from scatterfit.worker.rounds.waiting import Wait, Waiter
@@ -37,16 +39,19 @@ class TakeoverMonitor:
         self._waiter = waiter
         self._check_for_changes = check_for_changes
         self._start_time = get_monotonic_time()
-        if not worker.claim_manager.has_joined and (parent := worker.run.latest) is not None:
-            # A successor that restarted every deadline could be too short-lived to reach one.
-            open_seconds = worker.runtime.get_wall_time() - parent.manifest.commit_time
-            self._start_time -= max(0.0, open_seconds)
+        self._is_late_joiner = not worker.claim_manager.has_joined
         self._first_seen_times: dict[Task | Claim | Heartbeat, float] = {}
 
     async def watch_waits(self) -> None:
         """Look for the cause of each overdue wait, until the round ends."""
         worker = self._worker
         random = worker.runtime.random
+        if self._is_late_joiner and self._outputs.round_index > 0:
+            # A successor that restarted every deadline could be too short-lived to reach one.
+            parent = await worker.run.get_commit(self._outputs.round_index - 1)
+            location = worker.run.get_manifest_location(parent.round_index)
+            commit_time = await self._read_write_time(location, parent.manifest.commit_time)
+            self._start_time = min(self._start_time, commit_time)
         # A search reads many keys, so in a large fleet only a few workers per group search often.
         stride = max(1, math.isqrt(worker.supervisor.control.launched_count) // 4)
         delay_seconds = LATE_SEARCH_SECONDS if worker.claim_manager.own_index % stride else 0.0
@@ -153,9 +158,12 @@ class TakeoverMonitor:
             heartbeat = await heartbeat_read
         if claim is None:
             return None, Holder()
+        keys = worker.run.keys
+        launch_epoch = worker.invocation.launch_epoch
+        claim_location = keys.get_claim(launch_epoch, worker_index, claim.attempt)
         holder = Holder(
             claim_kind=claim.kind,
-            claim_time=self._get_write_time(claim),
+            claim_time=await self._date_record(claim, claim_location),
             claim_age_rounds=self._outputs.round_index - claim.round_index,
             attempt_count=worker.claim_manager.get_attempt_count(claim),
         )
@@ -164,12 +172,20 @@ class TakeoverMonitor:
         # A busy worker's idle time is about its own task.
         if heartbeat not in self._first_seen_times and not worker.progress.busy_count:
             worker.progress.reset_idle_time()
+        heartbeat_location = keys.get_heartbeat(launch_epoch, worker_index)
         return claim, holder._replace(
-            heartbeat_time=self._get_write_time(heartbeat),
+            heartbeat_time=await self._date_record(heartbeat, heartbeat_location),
             heartbeat_interval_seconds=heartbeat.interval_seconds,
         )
 
-    def _get_write_time(self, record: Claim | Heartbeat) -> float:
-        """Return the monotonic time of a record. A clock that runs ahead cannot prolong it."""
-        age_seconds = max(0.0, self._worker.runtime.get_wall_time() - record.time)
-        return self._first_seen_times.setdefault(record, get_monotonic_time() - age_seconds)
+    async def _date_record(self, record: Claim | Heartbeat, location: Location) -> float:
+        if record not in self._first_seen_times:
+            self._first_seen_times[record] = await self._read_write_time(location, record.time)
+        return self._first_seen_times[record]
+
+    async def _read_write_time(self, location: Location, stated_time: float) -> float:
+        """Return the monotonic time of a write. The store dates one that states a future time."""
+        age_seconds = self._worker.runtime.get_wall_time() - stated_time
+        if age_seconds < 0:
+            age_seconds = await read_object_age(self._worker.run, location)
+        return get_monotonic_time() - age_seconds
