@@ -15,11 +15,11 @@ import msgspec
 import pyarrow as pa
 import pyarrow.json
 from isal import igzip
+from scatterfit.data.inspection.detection import detect_schema
 
 from benchmarks.text_parsers import print_row_times
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.inspection.detection import detect_schema
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.factory import create_parser

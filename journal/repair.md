@@ -1,5 +1,7 @@
 # Repairing damaged runs
 
+[one-truth.md](one-truth.md) replaced the substitute manifests and the read rule of this entry.
+
 ## The problem
 
 Behind a fault-injecting proxy, one 404 of a log, one flipped bit in a committed slice or a worker

@@ -51,6 +51,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
         candidates += _list_severe_faults(random) + _list_damage(random, scenario)
     faults = [fault for fault in candidates if random.random() < FAULT_PROBABILITY]
     faults = faults or [random.choice(candidates)]
+    faults += _draw_orphaned_writes(Random(f"{seed}/orphaned writes"))
 
     def draw_times(probability: float) -> tuple[float, ...]:
         return tuple(
@@ -171,6 +172,15 @@ def _list_mild_faults(random: Random) -> list[Fault]:
         Fault("clock_skew", "*", ("start",), random.uniform(-600, 600), 0.4, max_count=math.inf),
         create_event(random.choice(OUTAGES), 30),
         create_event("kill_all"),
+    ]
+
+
+def _draw_orphaned_writes(random: Random) -> list[Fault]:
+    """Return late writes of dead workers, which find their record deleted. They are mild faults."""
+    return [
+        Fault("orphaned_write", key, seconds=random.uniform(0, 20), probability=0.5, max_count=2)
+        for key in ("manifests/*", random.choice(["result.json", "control/*", "backups/*"]))
+        if random.random() < FAULT_PROBABILITY
     ]
 
 

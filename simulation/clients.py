@@ -12,17 +12,20 @@ from typing import TYPE_CHECKING, TypeVar
 import xxhash
 
 from scatterfit.errors import (
+    CorruptObjectError,
     DamagedVersionError,
     RunEndedError,
     StoreUnavailableError,
     VersionPrunedError,
 )
+from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.service.preparation.submission import start_run
+from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
-from scatterfit.service.runs.reader import wait_for_version
+from scatterfit.service.runs.reader import read_version, wait_for_version
 from scatterfit.service.runs.status import RunResult, read_status
 from scatterfit.service.runs.verification import verify_run
 from simulation.faults import OBJECT_FAULTS
@@ -37,7 +40,6 @@ Result = TypeVar("Result")
 Operation = Callable[[SimulatedRuntime, Run], Awaitable[Result]]
 
 DETACHED_POLL_SECONDS = 10.0
-SUBMISSION_TIMEOUT_SECONDS = 3600.0
 
 
 class Clients:
@@ -81,13 +83,12 @@ class Clients:
     async def _submit_and_follow(self) -> None:
         scenario = self._scenario
         history = self._history
-        agent = self.agents[0]
-        client = agent.create_client()
-        client.retry_timeout_seconds = SUBMISSION_TIMEOUT_SECONDS
-        await start_run(agent, client, create_spec(self._world, agent.get_wall_time()))
+        is_submitted = await self._submit_run()
         self._start_concurrent_clients()
         for remaining_count in reversed(range(scenario.max_resume_count + 1)):
-            status = await self._run_operation(partial(self._wait_for_end, self._loop.now))
+            launch_time = self._loop.now if is_submitted else None
+            is_submitted = True
+            status = await self._run_operation(partial(self._wait_for_end, launch_time))
             history.final_reason = status.reason
             is_final = status.state in ("succeeded", "failed")
             if is_final or not remaining_count or self._world.limits.is_stopped_for_cost():
@@ -101,17 +102,43 @@ class Clients:
         if status.state == "succeeded" and scenario.model != "sized":
             await self._check_final_version()
 
+    async def _submit_run(self) -> bool:
+        """Return whether the first attempt succeeded. A command that fails follows no run."""
+        agent = self.agents[0]
+        spec = create_spec(self._world, agent.get_wall_time())
+        attempt_count = 0
+        while True:
+            attempt_count += 1
+            with suppress(StoreUnavailableError):
+                await start_run(agent, agent.create_client(), spec)
+                return attempt_count == 1
+
     def _get_seconds_to_fault_end(self) -> float:
         end_time = self._scenario.fault_end_seconds + self._scenario.get_max_fault_seconds()
         return max(0.0, end_time - self._loop.now)
 
     async def _check_final_version(self) -> None:
         """Damage may come at any time, so `resume` gets to repair it after the last fault."""
-        if any(fault.kind in OBJECT_FAULTS for fault in self._scenario.faults):
+        if any(fault.kind in (*OBJECT_FAULTS, "orphaned_write") for fault in self._scenario.faults):
             await asyncio.sleep(self._get_seconds_to_fault_end())
         if self._history.damage:
+            if (await self._run_operation(lambda _, run: verify_run(run))).is_valid:
+                await self._run_operation(self._export_run)
             await self._run_operation(self._repair_run)
         await self._run_operation(self._verify_run, self._history.visibility_delay_seconds)
+        await self._run_operation(self._export_run)
+
+    async def _export_run(self, _: SimulatedRuntime, run: Run) -> None:
+        """Send the requests of `export`. Only a real job has a model that it could write."""
+        try:
+            if not await read_success(run):
+                self._history.export_errors.append("it has not succeeded")
+            elif self._world.real_job is not None:
+                await load_final_replica(run)
+            else:
+                await read_version(run, run.spec.round_count)
+        except CorruptObjectError as error:
+            self._history.export_errors.append(str(error))
 
     async def _repair_run(self, agent: SimulatedRuntime, run: Run) -> None:
         await follow_replay(agent, run, await resume_run(agent, run))
@@ -130,7 +157,7 @@ class Clients:
             self._start_client(self._poll_status())
 
     async def _wait_for_end(
-        self, launch_time: float, agent: SimulatedRuntime, run: Run
+        self, launch_time: float | None, agent: SimulatedRuntime, run: Run
     ) -> RunResult:
         # A command that cannot open its run exits with the store's error. No command attaches
         # again without `resume`, so its user polls `status`.

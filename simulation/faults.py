@@ -18,9 +18,11 @@ WRITES = ("create", "put")
 READS = ("get", "head", "list")
 STORE_METHODS = (*WRITES, *READS, "delete")
 
-FAULT_KINDS = (*FAULT_METHODS, "kill_all")
-"""The emulator's faults, and the death of all invocations. See docs/design/fault-testing.md."""
+FAULT_KINDS = (*FAULT_METHODS, "kill_all", "orphaned_write")
+"""The emulator's faults, the death of all invocations, and a dead worker's late write whose key is
+deleted just before it arrives. See docs/design/fault-testing.md."""
 PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew"}
+WORKER_FAULTS = {*PROCESS_FAULTS, "kill_all", "orphaned_write"}
 PLATFORM_FAULTS = {
     "kill_all",
     "slow_down",
@@ -31,6 +33,7 @@ PLATFORM_FAULTS = {
 }
 """A fault that is in neither set changes only the request that triggers it."""
 OBJECT_FAULTS = {"corrupt_object", "deleted_object", "not_found"}
+LATE_FAULTS = {"late_write", "orphaned_write"}
 ERROR_FAULTS = {"internal_error", "reset"}
 
 
@@ -91,7 +94,7 @@ class FaultInjector:
         for index, fault in self._rules[method]:
             if fault.probability < 1 and self._random.random() >= fault.probability:
                 continue
-            if fault.kind in (*PROCESS_FAULTS, "kill_all") and not agent.is_function:
+            if fault.kind in WORKER_FAULTS and not agent.is_function:
                 continue
             if self._trigger_counts[index] >= fault.max_count:
                 continue

@@ -82,6 +82,8 @@ class History(msgspec.Struct, kw_only=True):
     """False if the faults were too mild to justify a stall."""
     verify_problems: list[str] = []
     """What `verify` reported after the run had succeeded, and after `resume` had repaired it."""
+    export_errors: list[str] = []
+    """Why the model could not be read, although `verify` had passed or `resume` had repaired it."""
     running_agents: list[str] = []
     """Workers that were still billed long after the run ended."""
     limit_violations: list[str] = []

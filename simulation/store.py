@@ -23,7 +23,7 @@ from scatterfit.errors import (
 from scatterfit.protocol.sections import HEADER_SIZE, MAGIC
 from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
 from simulation.damage import flip_bit
-from simulation.faults import ERROR_FAULTS, READS, WRITES, Fault
+from simulation.faults import ERROR_FAULTS, LATE_FAULTS, READS, WRITES, Fault
 from simulation.history import Method, Request
 from simulation.resources import RateLimit
 
@@ -120,12 +120,12 @@ class SimulatedStore:
         one_way_seconds = interpolate_quantile(quantiles[profile], self._random.random()) / 2000
         response = self._loop.create_future()
         if kind != "drop" and self._loop.now >= agent.cut_off_end_time:
-            delay = one_way_seconds + (fault.seconds if fault and kind == "late_write" else 0)
+            delay = one_way_seconds + (fault.seconds if fault and kind in LATE_FAULTS else 0)
             call = Call(agent, method, location, argument, fault)
             self._loop.schedule(delay, self._serve_request, call, response, one_way_seconds)
         else:  # The HTTP client's own timeout.
             self._loop.schedule(900, self._respond, response, StoreUnavailableError("timeout"))
-        if kind == "kill":
+        if kind in ("kill", "orphaned_write"):
             agent.kill()
         return await response
 
@@ -144,6 +144,8 @@ class SimulatedStore:
         if status is None:
             if fault and fault.kind == "not_found":
                 self._world.damage.damage_object(location, fault)
+            if fault and fault.kind == "orphaned_write":
+                self._world.damage.damage_object(location, Fault("deleted_object"))
             status, result = self._execute_request(method, location, argument, fault)
             if fault and fault.kind in ("corrupt_object", "deleted_object") and status == 200:
                 self._world.damage.damage_object(location, fault)

@@ -12,7 +12,7 @@ from scatterfit.core.billing import RequestCounts, Usage
 from scatterfit.storage.interface import Location
 from simulation.clients import Clients
 from simulation.damage import ObjectDamage
-from simulation.faults import FaultInjector
+from simulation.faults import LATE_FAULTS, FaultInjector
 from simulation.functions import FunctionPlatform
 from simulation.history import History, Request
 from simulation.inputs import InputFiles
@@ -121,7 +121,8 @@ class World:
         loop.run_until(functions.is_idle, loop.now + fault_seconds + EXIT_TIMEOUT_SECONDS)
         self.history.running_agents = [worker.name for worker in functions.list_running_workers()]
         late_seconds = max(
-            (f.seconds for f in scenario.faults if f.kind == "late_write"), default=0
+            (f.seconds for f in scenario.faults if f.kind in LATE_FAULTS),
+            default=0,
         )
         loop.run_until(lambda: False, loop.now + late_seconds)
         functions.is_stopped = True

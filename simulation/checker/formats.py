@@ -45,8 +45,9 @@ class TraceEntry(NamedTuple):
 
 def decode_record(data: bytes) -> Record:
     envelope = msgspec.json.decode(data, type=Envelope)
-    digest = xxhash.xxh3_128_hexdigest(bytes(envelope.body), envelope.format_version)
-    return Record(msgspec.json.decode(envelope.body), digest)
+    checksum = xxhash.xxh3_128_hexdigest(bytes(envelope.body), envelope.format_version)
+    fields = msgspec.json.decode(envelope.body)
+    return Record(fields, fields.get("original_digest", checksum))
 
 
 def decode_output(data: bytes) -> Output:

@@ -59,7 +59,12 @@ def check_version_reads(ledger: Ledger) -> None:
 
 
 def check_verification(ledger: Ledger) -> None:
-    """After a repair, only the damaged slices of versions before the last may be reported."""
+    """After a repair, only the damaged slices of versions before the last may be reported.
+
+    A run that has succeeded and passes `verify`, or that was repaired, can be exported.
+    """
+    for error in ledger.history.export_errors:
+        ledger.require(False, 2, f"a valid run cannot be exported: {error}")
     for problem in ledger.history.verify_problems:
         match = re.match(r"version (\d+), slice (\d+): ", problem)
         is_justified = (

@@ -8,9 +8,27 @@ from simulation.checker.ledger import Ledger
 
 def check_replay_start(ledger: Ledger, replay: dict[str, Any], time: float) -> None:
     """`replay` is the field of a control record."""
-    ledger.require(ledger.is_damaged("versions/", time), 2, "a replay started with no damage")
-    for round_index in range(replay["first_round_index"], replay["last_round_index"] + 1):
+    first_index = replay["first_round_index"]
+    last_index = replay["last_round_index"]
+    name = f"a replay of rounds {first_index} to {last_index}"
+    ledger.require(_is_damaged(ledger, last_index, time), 2, f"{name} started with no damage")
+    lacks_parent = any(
+        _is_damaged(ledger, index, time) or index in ledger.prune_times
+        for index in range(first_index, last_index)
+    )
+    is_minimal = first_index == last_index
+    ledger.require(is_minimal or lacks_parent, 2, f"{name} repeats only intact earlier versions")
+    for round_index in range(first_index, last_index + 1):
         ledger.first_replay_generations.setdefault(round_index, replay["generation"])
+
+
+def _is_damaged(ledger: Ledger, round_index: int, time: float) -> bool:
+    """Return whether a round has lost a slice, or both copies of its manifest."""
+    is_result = round_index > ledger.round_count
+    manifest = "result.json" if is_result else f"manifests/{round_index:04}"
+    copies = (manifest, f"backups/commit-{round_index:04}")
+    has_lost_manifest = all(ledger.is_damaged(key, time) for key in copies)
+    return has_lost_manifest or ledger.is_damaged(f"versions/{round_index:04}/", time)
 
 
 def check_replay_commit(ledger: Ledger, fields: dict[str, Any]) -> None:

@@ -31,11 +31,13 @@ def replay_writes(ledger: Ledger) -> None:
 
 def _check_write(ledger: Ledger, key: str, request: Request, first_request_time: float) -> None:
     body = request.body or b""
+    is_conditional = request.method == "create" or not request.agent
+    ledger.require(is_conditional, 4, f"{request.agent} wrote {key} unconditionally")
     if key in ledger.objects:
         is_reopened = request.method == "create" and ledger.is_damaged(re.escape(key), request.time)
         if is_reopened and PERMANENT_KEY.fullmatch(key):
             # No store can refuse a late writer after a deletion. The first record still counts,
-            # so reads are checked against it, and only its bytes may be put back.
+            # so reads are checked against it.
             return
         is_same = ledger.objects[key] == body
         ledger.require(is_same, 4, f"{request.agent} overwrote {key}")
@@ -74,7 +76,11 @@ def _check_control(ledger: Ledger, fields: dict[str, Any], time: float) -> None:
     if fields["state"] == "succeeded":
         previous_state = _get_last_state(ledger)
         message = f"the run succeeded in the state {previous_state}"
-        ledger.require(previous_state in ("running", "stalled"), 5, message)
+        has_succeeded = ledger.success_time <= time
+        ledger.require(has_succeeded or previous_state in ("running", "stalled"), 5, message)
+        if replay := fields.get("replay"):
+            key = f"replays/{replay['last_round_index']:04}/{replay['generation']:04}.json"
+            ledger.require(key in ledger.objects, 4, "a success record ended an open replay")
         ledger.success_time = min(ledger.success_time, time)
 
 

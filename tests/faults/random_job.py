@@ -104,7 +104,7 @@ def _draw_damage(random, round_count):
     record, backup = random.choice(
         [
             ("spec.json", "backups/run"),
-            ("control/0000.json", "backups/epoch-0000"),
+            ("backups/epoch-0000", "backups/epoch-0000"),
             (f"manifests/{version:04}.json", commit_backup),
         ]
     )

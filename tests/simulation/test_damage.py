@@ -1,15 +1,18 @@
 """Corruption and damage: the product's history is clean, and the checker catches a planted bug."""
 
+import asyncio
 import math
 from contextlib import suppress
 from dataclasses import replace
 
 from scatterfit.data import reader
 from scatterfit.data.synthetic.workload import Workload
-from scatterfit.errors import StoreUnavailableError
-from scatterfit.protocol import inputs, outputs, replay, run, sections
+from scatterfit.errors import CorruptObjectError, StoreUnavailableError
+from scatterfit.protocol import inputs, outputs, records, replay, run, sections
+from scatterfit.protocol.manifest import Manifest
 from scatterfit.service.runs import lifecycle
 from scatterfit.storage.client import StoreClient
+from simulation import clients
 from simulation.chaos import SECTION_READ_SIZE, SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
@@ -73,7 +76,7 @@ def test_deleted_manifest_is_not_read_from_its_backup(expect_violation):
 def test_replay_of_other_rows_is_not_compared(expect_violation):
     """The trace model writes other bytes in each attempt, so its replay must be refused."""
     scenario = add_faults(*LOST_SLICE, model="trace", may_stall=True, expected_states=("stalled",))
-    patch = (replay, "_check_same_result", lambda *_: None)
+    patch = (replay, "confirm_recomputed_manifest", lambda *_: asyncio.sleep(0))
     expect_violation(scenario, [patch], 4, "than was committed")
 
 
@@ -83,6 +86,29 @@ def test_resume_does_not_repair_the_last_version(expect_violation):
 
     scenario = add_faults(Fault("corrupt_object", "versions/0003/*", at_seconds=15))
     expect_violation(scenario, [(lifecycle, "prepare_repair", skip_repair)], 2, "verify reported")
+
+
+def test_replay_of_an_intact_version(expect_violation):
+    async def plan_needless_replay(_, control):
+        return replay.Replay(first_round_index=3, last_round_index=3, generation=1)
+
+    scenario = add_faults(Fault("corrupt_object", "versions/0001/*", at_seconds=15))
+    patch = (lifecycle, "prepare_repair", plan_needless_replay)
+    expect_violation(scenario, [patch], 2, "started with no damage")
+
+
+def test_export_reads_another_manifest_than_verify(expect_violation):
+    """`verify` and the workers read the backup, and the planted `export` the late primary."""
+
+    async def read_primary_version(opened, number):
+        location = opened.keys.get_manifest(number)
+        late = await records.read_record(opened.client, location, Manifest)
+        if late != (await opened.get_commit(number)).manifest:
+            raise CorruptObjectError(f"{location.key} breaks the chain")
+
+    scenario = add_faults(Fault("orphaned_write", "manifests/0003.json", seconds=15))
+    patch = (clients, "read_version", read_primary_version)
+    expect_violation(scenario, [patch], 2, "cannot be exported")
 
 
 def test_brief_404_of_a_log_is_final(expect_violation):

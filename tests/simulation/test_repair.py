@@ -1,5 +1,6 @@
 """Objects that are damaged or deleted at rest, and other failures that can be repaired."""
 
+import re
 from dataclasses import replace
 
 import msgspec
@@ -33,6 +34,7 @@ from simulation.world import RUN_ID, World
 ONE_LEVEL = Scenario(model="sum", shard_count=3, round_count=8, workload=Workload(train_seconds=1))
 TWO_LEVELS = replace(ONE_LEVEL, shard_count=4, max_one_level_shard_count=1)
 STAGED = replace(ONE_LEVEL, needs_staging=True, staging_worker_count=1)
+RECORD_KEY = re.compile(r"/(spec|result|manifests|control|backups|replays)\b")
 with_each_topology = pytest.mark.parametrize(
     "scenario", [ONE_LEVEL, TWO_LEVELS, STAGED], ids=["one level", "two levels", "staged"]
 )
@@ -129,6 +131,8 @@ class SimulatedRun:
         expected = ("succeeded", self.world.history.reference_digest)
         assert (status.state, status.model_digest) == expected, status.reason
         assert self.read_slices(status.version)
+        overwritten_keys = [r.key for r in self.world.history.requests if r.method == "put"]
+        assert not list(filter(RECORD_KEY.search, overwritten_keys))
 
 
 @with_each_topology
@@ -199,7 +203,7 @@ def test_replay_with_other_digests_stalls_until_the_slice_is_restored():
     originals = run.damage("corrupt", "versions/0004/0/slice-0001")
     status = run.resume()
     assert (status.state, status.version) == ("stalled", 4)
-    assert "slice_digests differs" in status.reason
+    assert "differs from the committed one" in status.reason
     assert run.list_locations("replays/") == []
     run.objects.update(originals)
     assert run.resume().state == "succeeded"
@@ -288,7 +292,8 @@ def test_backup_stands_in_for_a_record_until_resume_restores_it(damage, key):
     (problem,) = run.list_problems()
     assert key in problem
     run.assert_reference_result(run.resume())
-    assert run.objects[location].data == original.data
+    assert run.objects[location].data == original.data or damage == "corrupt"
+    assert [stored.data for stored in run.objects.values()].count(original.data) == 2
     assert run.list_problems() == run.list_locations("replays/") == []
 
 
@@ -316,7 +321,9 @@ def test_stale_writer_does_not_replace_a_deleted_manifest():
     run.wait_for_key("backups/commit-0004")
     ((location, original),) = run.damage("delete", "manifests/0002").items()
     run.assert_reference_result(run.follow())
-    assert run.objects[location].data == original.data
+    assert run.objects[location].data != original.data
+    commit = run.operate(lambda _, opened: opened.get_commit(2))
+    assert encode_record(commit.manifest) == original.data
 
 
 @with_each_topology
@@ -386,28 +393,6 @@ def test_only_a_failure_that_follows_from_the_spec_is_final(monkeypatch, error, 
     assert status.state == state
     assert str(error) in status.reason
     assert run.resume().state == ("failed" if state == "failed" else "succeeded")
-
-
-@pytest.mark.parametrize(
-    ("reason", "state"),
-    [
-        ("s3://logs/a.tsv: the file was deleted during the run", "succeeded"),
-        ("version 4 is damaged: slice 1 of round 4 does not match its manifest", "succeeded"),
-        ("runs/run/manifests/0004.json does not match its checksum", "succeeded"),
-        ("the run needs kernel version 3, and the worker has 2", "succeeded"),
-        ("importing model.builder 'a:b' raised ModuleNotFoundError\nTraceback", "succeeded"),
-        ("abandoned while stalled: a.tsv: the file was deleted during the run", "failed"),
-        ("training diverged to a non-finite logit; lower the learning rates", "failed"),
-    ],
-)
-def test_failure_that_the_first_release_recorded_resumes_if_it_is_repairable(reason, state):
-    run = SimulatedRun(ONE_LEVEL)
-    run.cancel_at_version(4)
-    run.damage("delete", "backups/")
-    control = run.operate(lambda _, run: find_latest_control(run))
-    control = msgspec.structs.replace(control, state="failed", reason=reason, decides_outcome=False)
-    run.world.store.write_object(run.list_locations("control/0001")[0], encode_record(control))
-    assert run.resume().state == state
 
 
 def test_record_of_a_late_writer_in_a_deleted_key_does_not_count():

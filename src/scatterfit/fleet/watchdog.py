@@ -57,9 +57,7 @@ async def read_write_time(run: Run, location: Location, stated_time: float) -> f
 
 async def read_activity(run: Run) -> Activity:
     control = await find_latest_control(run)
-    await run.find_latest_commit()
-    if control.replay is not None:
-        run = await read_replay_view(run, control.replay)
+    run = await read_replay_view(run, control.replay)
     commit = run.latest
     objects = await run.client.list_objects(run.keys.liveness_prefix)
     times = [info.modified_time for info in objects]
@@ -84,7 +82,7 @@ async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False
         run, activity.control, launcher.launcher_id, launcher.get_wall_time()
     )
     if has_succeeded(run, control):
-        await sweep_finished_run(run)
+        await sweep_finished_run(run, control)
         return
     if control.state != "running":
         await remove_active_markers(run, control)

@@ -27,6 +27,7 @@ from scatterfit.nightly.input_checks import (
     list_input_failures,
 )
 from scatterfit.nightly.registry import Registry, RegistryEntry
+from scatterfit.protocol.backups import read_either_copy, recreate_record
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.model_copies import copy_model, open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
@@ -70,10 +71,14 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def read_promotion(run: Run) -> Promotion | None:
-    """Return the outcome, or None while it is open or if the job has no registry."""
+    """Return the outcome, or None while it is open or lost, or if the job has no registry."""
     if run.spec.job.registry is None or not run.is_finished():
         return None
-    return await read_record(run.client, run.keys.promotion, Promotion)
+    try:
+        stored = await read_either_copy(run.client, run.keys.promotion_copies, Promotion)
+    except CorruptObjectError:
+        return None  # `promote_run` derives it again from the verdicts.
+    return None if stored is None else stored.record
 
 
 async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
@@ -83,7 +88,7 @@ async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promot
     outcome = await read_promotion(run)
     if outcome is None:
         verdict = await _find_last_verdict(run, compare_runs, now)
-        outcome = await create_record(run.client, run.keys.promotion, verdict)
+        outcome = (await recreate_record(run.client, run.keys.promotion_copies, verdict)).record
     await sweep_finished_run(run)
     return outcome
 

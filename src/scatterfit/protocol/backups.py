@@ -1,7 +1,10 @@
-"""Records with a second copy, which stands in for a record that is damaged or deleted at rest.
+"""Records with further copies, which stand in for one that is damaged or deleted at rest.
 
-The backup is created after the record and has the same bytes. It never decides a race between
-writers. If the two differ, the record's key was reopened by a deletion, and the backup counts.
+Every copy is written once. The primary decides a race between writers, and the backup is created
+after it with the same bytes. The spare is created only in place of a corrupt copy.
+
+Everybody reads by one rule: the backup counts, and without an intact backup the spare or else the
+primary. So a late writer that finds the primary deleted changes nothing.
 """
 
 import asyncio
@@ -59,21 +62,24 @@ async def read_intact_copy(
 async def read_either_copy(
     client: StoreClient, copies: RecordCopies, record_type: type[Record], is_poll: bool = False
 ) -> StoredRecord[Record] | None:
-    """Return the record or its backup, or None if neither exists.
+    """Return the copy that counts, or None if the record does not exist.
 
     Raises `CorruptObjectError` if a copy exists and none is intact. With `is_poll`, a 404 of the
-    record is final, which saves a request and does not detect a deletion.
+    primary is final, which saves a request and does not detect a deletion.
     """
+    if is_poll and await client.get(copies.primary) is None:
+        return None
     try:
-        stored = await read_copy(client, copies.primary, record_type)
+        if backup := await read_copy(client, copies.backup, record_type):
+            return backup
+        primary = await read_copy(client, copies.primary, record_type)
+        # The first request may have preceded the backup, a deletion and a late write.
+        return primary and (await read_copy(client, copies.backup, record_type) or primary)
     except CorruptObjectError:
         # The writer may be between its two requests.
-        if stored := await wait_briefly(lambda: read_copy(client, copies.backup, record_type)):
+        if stored := await wait_briefly(lambda: _find_intact_copy(client, copies, record_type)):
             return stored
         raise
-    if stored is not None or is_poll:
-        return stored
-    return await read_copy(client, copies.backup, record_type)
 
 
 async def create_both_copies(
@@ -91,17 +97,7 @@ async def create_both_copies(
         )
     if await client.create(copies.backup, stored.data):
         return stored
-    backup = await prefer_backup(client, copies, stored)
-    if backup.checksum != stored.checksum:
-        await client.put(copies.primary, backup.data)
-    return backup
-
-
-async def prefer_backup(
-    client: StoreClient, copies: RecordCopies, stored: StoredRecord[Record]
-) -> StoredRecord[Record]:
-    """Return the backup of `stored`, if any. It differs if a late writer reused a deleted key."""
-    return await read_intact_copy(client, copies.backup, type(stored.record)) or stored
+    return await _find_intact_copy(client, copies, record_type) or stored
 
 
 async def complete_backup(client: StoreClient, copies: RecordCopies, data: bytes) -> None:
@@ -115,18 +111,37 @@ async def complete_backup(client: StoreClient, copies: RecordCopies, data: bytes
 async def restore_copies(
     client: StoreClient, copies: RecordCopies, record_type: type[Record]
 ) -> StoredRecord[Record] | None:
-    """Make both copies equal to the one that counts, and return it. None if neither is intact."""
-    backup = await read_intact_copy(client, copies.backup, record_type)
-    primary = await read_intact_copy(client, copies.primary, record_type)
-    if backup is not None and backup != primary:
-        await client.put(copies.primary, backup.data)
-    elif backup is None and primary is not None:
-        await client.put(copies.backup, primary.data)
-    return backup or primary
+    """Give the record two intact copies again, and return it. None if no copy is intact."""
+    if stored := await _find_intact_copy(client, copies, record_type):
+        await _create_missing_copies(client, copies, record_type, stored.data)
+    return stored
 
 
-async def replace_copies(client: StoreClient, copies: RecordCopies, record: Record) -> None:
-    """Store `record` as the substitute for a record of which no copy is intact."""
-    data = encode_record(record)
-    await client.put(copies.backup, data)
-    await client.put(copies.primary, data)
+async def recreate_record(
+    client: StoreClient, copies: RecordCopies, record: Record
+) -> StoredRecord[Record]:
+    """Store `record` in place of one that has no intact copy, and return the record that counts."""
+    await _create_missing_copies(client, copies, type(record), encode_record(record))
+    return await wait_until_visible(
+        client, lambda: read_either_copy(client, copies, type(record)), copies.primary.key
+    )
+
+
+async def _find_intact_copy(
+    client: StoreClient, copies: RecordCopies, record_type: type[Record]
+) -> StoredRecord[Record] | None:
+    for location in (copies.backup, copies.spare, copies.primary):
+        if stored := await read_intact_copy(client, location, record_type):
+            return stored
+    return None
+
+
+async def _create_missing_copies(
+    client: StoreClient, copies: RecordCopies, record_type: type[Record], data: bytes
+) -> None:
+    for location in (copies.backup, copies.primary):
+        try:
+            if await read_copy(client, location, record_type) is None:
+                await client.create(location, data)
+        except CorruptObjectError:
+            await client.create(copies.spare, data)

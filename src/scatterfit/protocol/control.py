@@ -3,7 +3,6 @@
 Every change creates the next epoch, so only one of several rivals acts.
 """
 
-import re
 from typing import Literal
 
 import msgspec
@@ -11,19 +10,11 @@ import msgspec
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GB_SECOND
 from scatterfit.errors import CorruptObjectError
-from scatterfit.protocol.backups import create_both_copies, prefer_backup, read_either_copy
+from scatterfit.protocol.backups import create_both_copies, read_either_copy
 from scatterfit.protocol.records import find_last_record, wait_until_visible
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run, list_last_index
 
-REPAIRABLE_FAILURE = re.compile(
-    r"(?!abandoned while )("
-    r".*: the file (changed|was deleted) during the run$"
-    r"|the run needs kernel version |cannot invoke |.* raised (ModuleNotFound|Import)Error\n"
-    r"|version \d+ is damaged: |staged part |the manifest of round \d+ breaks the chain"
-    r"|runs/\S+ (does not match its checksum|is not a valid record))"
-)
-"""The reasons for which release 0.1.0 recorded `failed`, although a repair lets the run go on."""
 FAILED_START_SECONDS = 3.0
 """The billed time of an invocation that can store nothing, as when it starts during an outage."""
 MAX_FAILED_LAUNCH_FRACTION = 0.15
@@ -69,6 +60,11 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     spent_usd: float = 0.0
     """The part of the bill that no usage entry covers, such as the submission."""
 
+    @property
+    def follows_success(self) -> bool:
+        """Whether this record belongs to the repair of a run that had succeeded."""
+        return self.replay is not None and self.replay.follows_success
+
     def get_budget_usd(self) -> float:
         """Return the limit on the sum of the run's usage entries."""
         return self.limits.max_cost_usd - self.spent_usd
@@ -92,15 +88,7 @@ async def read_control(run: Run, epoch: int, is_poll: bool = False) -> Control |
         stored = await read_either_copy(run.client, copies, Control, is_poll)
     except CorruptObjectError as error:
         return await _derive_lost_control(run, epoch, str(error))
-    if stored is None:
-        return None
-    if not run.is_worker:
-        stored = await prefer_backup(run.client, copies, stored)
-    control = stored.record
-    is_released_failure = control.state == "failed" and not control.decides_outcome
-    if is_released_failure and REPAIRABLE_FAILURE.match(control.reason):
-        return msgspec.structs.replace(control, state="stalled", is_invalid_input=False)
-    return control
+    return None if stored is None else stored.record
 
 
 async def _derive_lost_control(run: Run, epoch: int, reason: str) -> Control:
@@ -148,7 +136,20 @@ def get_launched_count(run: Run, fleet: Fleet, remaining_usd: float) -> int:
 async def find_latest_control(
     run: Run, known: Control | None = None, min_epoch: int = 0
 ) -> Control:
-    """Return the newest record, given one that was read earlier or an epoch that exists."""
+    """Return the newest record, given one that was read earlier or an epoch that exists.
+
+    If it says `succeeded`, `run` has seen the result, or `CorruptObjectError` is raised.
+    """
+    control = await find_last_control_record(run, known, min_epoch)
+    if control.state == "succeeded":  # The store may show this record before the result.
+        await run.get_commit(run.topology.result_round_index)
+    return control
+
+
+async def find_last_control_record(
+    run: Run, known: Control | None = None, min_epoch: int = 0
+) -> Control:
+    """Like `find_latest_control`, for a run whose result may be lost."""
     first_epoch = min_epoch if known is None else known.epoch + 1
     if known is None and not run.is_worker:
         first_epoch = max(first_epoch, await list_last_index(run.client, run.keys.control_prefix))
@@ -161,10 +162,7 @@ async def find_latest_control(
     async def find_record() -> Control | None:
         return await find_last_record(read_epoch, first_epoch) or known
 
-    control = await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
-    if control.state == "succeeded":  # The store may show this record before the result.
-        await run.get_commit(run.topology.result_round_index)
-    return control
+    return await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
 
 
 async def append_control(

@@ -2,15 +2,19 @@
 
 Deleting a key reopens it to stale writers. That is safe only for a round whose manifest exists:
 whatever is built on the reopened key then loses its commit.
+
+A deletion can arrive at any time, so it follows from one control record, and spares the generations
+and epochs after it. Those belong to a replay or a resume that the caller has not seen.
 """
 
-import math
 from functools import partial
+from itertools import filterfalse
 
 from scatterfit.core.concurrency import gather
-from scatterfit.protocol.control import Control
+from scatterfit.protocol.control import Control, find_latest_control
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind, Step
 from scatterfit.storage.interface import Location
@@ -46,30 +50,38 @@ async def list_directory(run: Run, directory: str) -> list[Location]:
     ]
 
 
-async def sweep_finished_run(run: Run) -> None:
-    """Delete all that a run that has succeeded no longer needs."""
+async def list_round_objects(run: Run, control: Control) -> list[Location]:
+    """Return the keys under `rounds/`, except those of the generations after `control`."""
+
+    def is_later(location: Location) -> bool:
+        names = location.key.removeprefix(run.keys.prefix).split("/")
+        return len(names) == 4 and int(names[2]) > control.generation
+
+    return list(filterfalse(is_later, await list_directory(run, "rounds")))
+
+
+async def sweep_finished_run(run: Run, control: Control | None = None) -> None:
+    """Delete all that a run that has succeeded no longer needs, unless it is being repaired."""
     if not run.is_finished():
         raise ValueError(f"run {run.spec.run_id} has no committed result")
-    if run.spec.job.registry is not None and not await run.client.head(run.keys.promotion):
-        return  # The gate reads the holdout, and the active marker lets the watchdog retry it.
-    listings = await gather(list_directory(run, name) for name in ("rounds", "inputs"))
-    await run.client.delete(location for listing in listings for location in listing)
-    await remove_active_markers(run)
-
-
-async def remove_active_markers(run: Run, control: Control | None = None) -> None:
-    """Remove a run from the watchdog's list if `control` ended it. None stands for the result.
-
-    A resume creates the marker of a later epoch, so this never removes one that is needed.
-    """
-    if control is not None and control.state == "running":
+    control = control or await find_latest_control(run)
+    if control.state == "running" and await is_replay_open(run, control.replay):
         return
-    last_epoch = math.inf if control is None or control.state == "failed" else control.epoch
+    has_gate = run.spec.job.registry is not None
+    if has_gate and not any(await gather(map(run.client.head, run.keys.promotion_copies))):
+        return  # The gate reads the holdout, and the active marker lets the watchdog retry it.
+    listings = await gather([list_round_objects(run, control), list_directory(run, "inputs")])
+    await run.client.delete(location for listing in listings for location in listing)
+    await remove_active_markers(run, control)
+
+
+async def remove_active_markers(run: Run, control: Control) -> None:
+    """Remove a run that has ended by the record `control` from the watchdog's list."""
     prefix = run.keys.active_prefix
     await run.client.delete(
         Location(prefix.bucket, info.key)
         for info in await run.client.list_objects(prefix)
-        if int(info.key.removeprefix(prefix.key)) <= last_epoch
+        if int(info.key.removeprefix(prefix.key)) <= control.epoch
     )
 
 

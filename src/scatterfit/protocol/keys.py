@@ -21,6 +21,11 @@ class RecordCopies(NamedTuple):
     primary: Location
     backup: Location
 
+    @property
+    def spare(self) -> Location:
+        """The key that takes the place of a corrupt copy, which is never overwritten."""
+        return Location(self.backup.bucket, f"{self.backup.key}.spare")
+
 
 class KeyLayout:
     """The keys of one run. Records are in the first bucket, and task outputs are striped."""
@@ -45,6 +50,7 @@ class KeyLayout:
         self.failure_prefix = self._get_record("failures/")
         self.clock = self._get_record("clock")
         self.promotion = self._get_record("promotion/outcome.json")
+        self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")
         self.index_marker = Location(buckets[0], RUN_INDEX_PREFIX + run_id)
         self.active_prefix = Location(buckets[0], f"{ACTIVE_RUN_PREFIX}{run_id}/")

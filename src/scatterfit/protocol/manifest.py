@@ -3,6 +3,8 @@
 from typing import NamedTuple
 
 import msgspec
+import xxhash
+from msgspec.structs import replace
 
 from scatterfit.core.model import Metrics, ReliabilityBin, Statistics
 from scatterfit.core.segments import SegmentMetrics
@@ -38,8 +40,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Only in version 0 of a run with a `kernel_version` below 4. Its digest covers this."""
     evaluation: Evaluation | None = None
     """Only in the final manifest, the run's result."""
-    original_digest: str | None = None
-    """Only if the round was computed again: the digest by which the chain knows this manifest."""
+    digest: str | None = msgspec.field(default=None, name="original_digest")
+    """See `add_digest`. Without it, as in earlier releases, the record's checksum is the digest."""
 
 
 class Commit(NamedTuple):
@@ -53,6 +55,16 @@ class Commit(NamedTuple):
         return self.manifest.round_index
 
 
+def add_digest(manifest: Manifest) -> Manifest:
+    """Return `manifest` with the digest by which the chain knows it.
+
+    The digest covers what the round computed, and neither when nor in which generation. A late
+    writer and a replay thus produce the digest that the next round has built on.
+    """
+    content = replace(manifest, commit_time=0.0, generation=0, digest=None)
+    return replace(manifest, digest=xxhash.xxh3_128_hexdigest(msgspec.json.encode(content)))
+
+
 def create_commit(manifest: Manifest, checksum: str) -> Commit:
     """Return the commit of a stored manifest whose record has `checksum`."""
-    return Commit(manifest, manifest.original_digest or checksum)
+    return Commit(manifest, manifest.digest or checksum)

@@ -7,6 +7,7 @@ control log decides instead: `succeeded` and `cancelled` compete for the same ep
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
 
 
@@ -17,8 +18,7 @@ def has_succeeded(run: Run, control: Control) -> bool:
 
 def accepts_result(control: Control) -> bool:
     """Return whether a committed result counts, if `control` is the last record."""
-    is_repair = control.replay is not None and control.replay.follows_success
-    return control.state == "succeeded" or not control.decides_outcome or is_repair
+    return control.state == "succeeded" or not control.decides_outcome or control.follows_success
 
 
 async def read_success(run: Run) -> bool:
@@ -38,9 +38,12 @@ async def read_evaluation(run: Run) -> Evaluation:
 async def record_success(run: Run, control: Control, author: str, time: float) -> Control:
     """Accept the result, if `run` has seen one, and return the last record.
 
-    A run that is cancelled or failed stays so, also if that record is newer than `control`.
+    A run that is cancelled or failed stays so, also if that record is newer than `control`. An
+    open replay goes on: a worker of an earlier launch sees the result, but not the damage.
     """
     while run.is_finished() and control.decides_outcome and control.state in ("running", "stalled"):
+        if await is_replay_open(run, control.replay):
+            break
         control = await append_control(
             run, control, author, time, state="succeeded", reason="the result is committed"
         )
@@ -49,5 +52,6 @@ async def record_success(run: Run, control: Control, author: str, time: float) -
 
 async def conclude_run(run: Run, control: Control, author: str, time: float) -> None:
     """Accept the committed result and delete the intermediate objects, unless cancelled."""
-    if has_succeeded(run, await record_success(run, control, author, time)):
-        await sweep_finished_run(run)
+    control = await record_success(run, control, author, time)
+    if has_succeeded(run, control):
+        await sweep_finished_run(run, control)

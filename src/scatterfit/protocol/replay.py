@@ -1,7 +1,7 @@
 """Replays: committed rounds that a fleet computes again, to repair a damaged version.
 
 A replay writes under a new generation, so it replaces no task output. It commits each round with a
-replay record instead of a manifest, and only if the result has the committed digests. Readers do
+replay record instead of a manifest, and only if the result has the committed digest. Readers do
 not see a replay: to them the latest version stays what it was.
 """
 
@@ -9,9 +9,9 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.errors import ReplayMismatchError
-from scatterfit.protocol.backups import read_intact_copy, replace_copies
+from scatterfit.protocol.backups import recreate_record, restore_copies
 from scatterfit.protocol.keys import RecordCopies
-from scatterfit.protocol.manifest import Commit, Manifest, create_commit
+from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.run import Run
 
 
@@ -36,6 +36,7 @@ class ReplayRun(Run):
     def __init__(self, run: Run, replay: Replay) -> None:
         super().__init__(run.client, run.spec, run.spec_digest)
         self.is_worker = run.is_worker
+        self._original = Run(run.client, run.spec, run.spec_digest)
         self._replay = replay
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
@@ -60,36 +61,30 @@ class ReplayRun(Run):
 
     async def commit(self, manifest: Manifest) -> Commit:
         """Raises `ReplayMismatchError` if a replayed round has another result than at first."""
-        round_index = manifest.round_index
-        if round_index not in self._replay.round_indices:
-            return await super().commit(manifest)
-        original = await self._read_original(round_index)
-        if original is not None:
-            _check_same_result(original.manifest, manifest)
-        if child := await self._read_original(round_index + 1):
-            manifest = replace(manifest, original_digest=child.manifest.parent_digest)
-        elif original is not None:
-            manifest = replace(manifest, original_digest=original.digest)
-        commit = await super().commit(manifest)
-        if round_index == self._replay.last_round_index:
-            # Only the rounds after a lost manifest can confirm its substitute.
-            for index in self._replay.round_indices:
-                await self._replace_lost_manifest(await self.get_commit(index))
-        return commit
+        if manifest.round_index in self._replay.round_indices:
+            await confirm_recomputed_manifest(self._original, manifest)
+        return await super().commit(manifest)
 
-    async def _read_original(self, round_index: int) -> Commit | None:
-        if round_index > self.topology.result_round_index:
-            return None
-        for location in reversed(super().get_manifest_copies(round_index)):
-            if stored := await read_intact_copy(self.client, location, Manifest):
-                return create_commit(stored.record, stored.checksum)
-        return None
 
-    async def _replace_lost_manifest(self, commit: Commit) -> None:
-        original = await self._read_original(commit.round_index)
-        if original is None or _get_chain_links(original) != _get_chain_links(commit):
-            copies = super().get_manifest_copies(commit.round_index)
-            await replace_copies(self.client, copies, commit.manifest)
+async def confirm_recomputed_manifest(run: Run, manifest: Manifest) -> None:
+    """Raise `ReplayMismatchError` unless `manifest` has the digest by which `run` knows its round.
+
+    If the committed manifest has no intact copy, `manifest` takes its place.
+    """
+    manifest = add_digest(manifest)
+    round_index = manifest.round_index
+    copies = run.get_manifest_copies(round_index)
+    stored = await restore_copies(run.client, copies, Manifest)
+    if stored is None:
+        child = await restore_copies(run.client, run.get_manifest_copies(round_index + 1), Manifest)
+        if child is None or child.record.parent_digest == manifest.digest:
+            stored = await recreate_record(run.client, copies, manifest)
+    if stored is None or create_commit(stored.record, stored.checksum).digest != manifest.digest:
+        raise ReplayMismatchError(
+            f"round {round_index} was computed again to repair a damaged version, and its result "
+            "differs from the committed one: restore the damaged object, or resume on the CPU "
+            "type that trained the run"
+        )
 
 
 def apply_replay(run: Run, replay: Replay | None) -> Run:
@@ -139,17 +134,3 @@ async def plan_next_replay(
     elif previous is not None:
         replay = replace(replay, follows_success=previous.follows_success)
     return await plan_replay(run, replay)
-
-
-def _get_chain_links(commit: Commit) -> tuple[str, str]:
-    return commit.manifest.parent_digest, commit.digest
-
-
-def _check_same_result(original: Manifest, replayed: Manifest) -> None:
-    for name in ("staged", "slice_digests", "update_digests", "history", "evaluation"):
-        if getattr(original, name) != getattr(replayed, name):
-            raise ReplayMismatchError(
-                f"round {original.round_index} was computed again to repair a damaged version, "
-                f"and its field {name} differs from the committed one: restore the damaged "
-                "object, or resume on the CPU type that trained the run"
-            )

@@ -8,11 +8,11 @@ from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.protocol.backups import (
     complete_backup,
     create_both_copies,
-    prefer_backup,
     read_either_copy,
+    read_intact_copy,
 )
 from scatterfit.protocol.keys import MODEL_ROOT, RUN_ROOT, KeyLayout, RecordCopies
-from scatterfit.protocol.manifest import Commit, Manifest, create_commit
+from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.records import (
     encode_record,
     find_last_record,
@@ -21,6 +21,7 @@ from scatterfit.protocol.records import (
 )
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import RoundKind, Topology
+from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -45,7 +46,7 @@ class Run:
         """Whether searches save the requests that only find a deleted record sooner."""
         self._commits: dict[int, Commit] = {}
         self._has_listed_manifests = False
-        self._written_round_index: int | None = None
+        self._unconfirmed_indices: set[int] = set()
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
         is_result = round_index == self.topology.result_round_index
@@ -63,9 +64,6 @@ class Run:
         if round_index not in self._commits and round_index <= self.topology.result_round_index:
             copies = self.get_manifest_copies(round_index)
             if stored := await read_either_copy(self.client, copies, Manifest, is_poll):
-                # A worker that is late may be reading the manifest that it has just written.
-                if not self.is_worker or round_index == self._written_round_index:
-                    stored = await prefer_backup(self.client, copies, stored)
                 if not self.is_worker and round_index >= self.get_open_round_index():
                     # Its writer may have exited first. A version that was reported must stay.
                     await complete_backup(self.client, copies, stored.data)
@@ -74,8 +72,34 @@ class Run:
 
     async def get_commit(self, round_index: int) -> Commit:
         """Return the commit of a round that is known to be committed."""
-        key = self.get_manifest_location(round_index).key
-        return await wait_until_visible(self.client, lambda: self.read_commit(round_index), key)
+        if commit := await wait_briefly(lambda: self.read_commit(round_index)):
+            return commit
+        raise CorruptObjectError(f"{self.get_manifest_location(round_index).key} is missing")
+
+    async def poll_commit(self, round_index: int) -> Commit | None:
+        """Return what the round's primary key holds, in one request.
+
+        A worker may compute on it, but stores no result before `confirm_commit` has returned.
+        """
+        if round_index not in self._commits:
+            location = self.get_manifest_location(round_index)
+            stored = await read_intact_copy(self.client, location, Manifest)
+            if stored is not None and round_index not in self._commits:
+                self._add_commit(round_index, create_commit(stored.record, stored.checksum))
+                self._unconfirmed_indices.add(round_index)
+        return self._commits.get(round_index)
+
+    async def confirm_commit(self, round_index: int) -> bool:
+        """Return whether the known commit of a round has the digest of the copy that counts."""
+        if round_index in self._unconfirmed_indices:
+            copies = self.get_manifest_copies(round_index)
+            if stored := await read_intact_copy(self.client, copies.backup, Manifest):
+                commit = create_commit(stored.record, stored.checksum)
+                if commit.digest != self._commits[round_index].digest:
+                    return False
+                self._commits[round_index] = commit
+            self._unconfirmed_indices.discard(round_index)
+        return True
 
     async def find_latest_commit(self) -> Commit | None:
         """Return the newest commit, or raise `CorruptObjectError` if no copy of it is intact."""
@@ -83,9 +107,9 @@ class Run:
             if (round_index := await self.list_last_round_index()) >= 0:
                 await self.get_commit(round_index)
             self._has_listed_manifests = True
-        poll_commit = partial(self.read_commit, is_poll=True)
+        probe_commit = partial(self.read_commit, is_poll=True)
         while await self.read_commit(self.get_open_round_index()):
-            await find_last_record(poll_commit, self.get_open_round_index())
+            await find_last_record(probe_commit, self.get_open_round_index())
         return self.latest
 
     async def list_last_round_index(self) -> int:
@@ -111,8 +135,7 @@ class Run:
     async def commit(self, manifest: Manifest) -> Commit:
         """Commit `manifest` unless its round is committed, and return the commit that counts."""
         copies = self.get_manifest_copies(manifest.round_index)
-        self._written_round_index = manifest.round_index
-        stored = await create_both_copies(self.client, copies, manifest)
+        stored = await create_both_copies(self.client, copies, add_digest(manifest))
         commit = create_commit(stored.record, stored.checksum)
         self._add_commit(manifest.round_index, commit)
         return commit
@@ -142,7 +165,9 @@ async def read_run(
     client: StoreClient, buckets: Sequence[str], run_id: str, root: str = RUN_ROOT
 ) -> Run | None:
     copies = KeyLayout(run_id, buckets, root=root).spec_copies
-    stored = await read_either_copy(client, copies, RunSpec)
+    # A spec has a single writer, so its copies cannot differ.
+    stored = await read_intact_copy(client, copies.primary, RunSpec)
+    stored = stored or await read_either_copy(client, copies, RunSpec)
     return None if stored is None else Run(client, stored.record, stored.checksum, root)
 
 

@@ -12,7 +12,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.errors import ScatterfitError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
-from scatterfit.nightly.promotion import promote_run, read_promotion
+from scatterfit.nightly.promotion import read_promotion
 from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
 from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import read_run
@@ -55,11 +55,11 @@ async def handle_action(connection: Connection, action: Promote | Submit | None)
         run_id = await submit_scheduled_job(connection, action.name, action.date)
         return f"the run of {action.name} for {action.date} is {run_id}"
     if isinstance(action, Promote):
-        from scatterfit.service.runs.comparison import compare_runs
+        from scatterfit.service.runs.promotion import repair_and_promote
 
         run = await connection.open_run(action.run_id)
         run.client = connection.create_billed_client(action.run_id)
-        return repr(await promote_run(run, compare_runs, time.time()))
+        return repr(await repair_and_promote(connection.platform.create_launcher(), run))
     await check_store(connection, time.time())
     return "the watchdog checked all schedules and active runs"
 

@@ -13,12 +13,11 @@ from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.models.export import check_export_directory
-from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.base_version import open_base_version
-from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
@@ -36,11 +35,11 @@ from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
 from scatterfit.service.preparation.uploads import upload_inputs
-from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.export import export_run, write_export
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
+from scatterfit.service.runs.promotion import repair_and_promote
 from scatterfit.service.runs.status import (
     RunResult,
     add_bill,
@@ -114,7 +113,7 @@ def resume(
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
         launcher = connection.platform.create_launcher()
-        control = await find_latest_control(run)
+        control = await find_last_control_record(run)
         requested, _ = changes.apply_to(control, run.spec.shard_count)
         log_unused_workers(changes.worker_count, run.spec.shard_count)
         function = connection.platform.function
@@ -182,7 +181,8 @@ async def finish_run(
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
     on_progress = on_progress or (lambda _: None)
-    result = await follow_run(connection.platform.create_launcher(), run, on_progress)
+    launcher = connection.platform.create_launcher()
+    result = await follow_run(launcher, run, on_progress)
     if result.state == "stalled":
         with suppress(StoreUnavailableError, EmulatorError):
             fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
@@ -191,7 +191,7 @@ async def finish_run(
     await wait_for_workers(connection.platform, run.spec.run_id)
     run.client = connection.client
     if result.state == "succeeded" and run.spec.job.registry is not None:
-        result = replace(result, promotion=await promote_run(run, compare_runs, time.time()))
+        result = replace(result, promotion=await repair_and_promote(launcher, run))
     with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
         usage = await connection.platform.read_usage(run)
         result = add_bill(result, usage, connection.platform.prices)

@@ -7,10 +7,10 @@ from itertools import chain, cycle
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
+from scatterfit.data.inspection.detection import detect_schema, read_schema
 
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.inspection.detection import detect_schema, read_schema
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.schema import MAX_JSON_ROW_SIZE
 from scatterfit.data.text.factory import create_parser

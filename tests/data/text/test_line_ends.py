@@ -4,8 +4,8 @@ import csv
 
 import pytest
 from msgspec.structs import replace
-
 from scatterfit.data.inspection.detection import detect_schema
+
 from scatterfit.data.prediction import iterate_input_batches
 from tests.data.formats import CONFIG, compute_expected_rows, encode_csv, generate_rows
 from tests.data.helpers import MemoryStorage, list_rows

@@ -128,7 +128,7 @@ def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_nig
         await damage_object(run.client, run.keys.get_output(Task(2, Step.SLICE, 0), 0), "corrupt")
         copy = await open_model(run.client, run.spec.buckets, run_id)
         await run.client.delete(
-            [run.keys.promotion, run.keys.get_verdict(0), *copy.keys.spec_copies]
+            [*run.keys.promotion_copies, run.keys.get_verdict(0), *copy.keys.spec_copies]
         )
         return await promote_run(run, report_equal_metrics, 0.0)
 

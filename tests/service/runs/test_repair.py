@@ -15,7 +15,8 @@ from tests.service.damage import damage_object
 
 @pytest.fixture
 def platform(tmp_path):
-    with open_local_emulator(tmp_path / ".scatterfit", EmulatorConfig(**INSTANT_EMULATOR)) as found:
+    config = EmulatorConfig(**INSTANT_EMULATOR | {"watchdog_interval_seconds": 3600})
+    with open_local_emulator(tmp_path / ".scatterfit", config) as found:
         yield found
 
 
@@ -24,6 +25,31 @@ def test_workers_with_another_kernel_version_stall_the_run(tmp_path, platform, m
     result = scatterfit.train(write_job(tmp_path), platform=platform)
     assert (result.state, result.exit_status) == ("stalled", 3)
     assert "needs kernel version 1000" in result.reason
+
+
+def test_damaged_candidate_and_lost_outcome_end_in_one_promotion(tmp_path, platform):
+    async def damage_slice(_, run):
+        task = Task(run.spec.round_count, Step.SLICE, 1)
+        await damage_object(run.client, run.keys.get_output(task, 0), "corrupt")
+
+    def damage_before_gate(status):
+        if status.state == "succeeded":
+            operate_on_run(status.run_id, platform, damage_slice)
+
+    async def damage_outcome(_, run):
+        for location in run.keys.promotion_copies:
+            await damage_object(run.client, location, "corrupt")
+
+    registry = {"max_normalized_entropy": 2.0, "max_calibration_ratio": 10.0}
+    job = write_job(tmp_path, training={"shard_count": 2, "round_count": 2}, registry=registry)
+    result = scatterfit.train(job, platform=platform, on_progress=damage_before_gate)
+    assert result.promotion.model_number == 1
+    assert scatterfit.verify(result.run_id, platform=platform).is_valid
+    operate_on_run(result.run_id, platform, damage_outcome)
+    (problem,) = scatterfit.verify(result.run_id, platform=platform).problems
+    assert "promotion" in problem
+    assert scatterfit.resume(result.run_id, platform=platform).promotion == result.promotion
+    assert scatterfit.verify(result.run_id, platform=platform).is_valid
 
 
 def test_final_version_is_repaired_only_while_the_input_exists(tmp_path, platform):

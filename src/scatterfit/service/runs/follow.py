@@ -37,6 +37,7 @@ POLL_DELAY_FRACTION = 0.03
 WATCHDOG_INTERVAL_SECONDS = 5.0
 MIN_REFRESH_SECONDS = 15.0
 RECORD_TIMEOUT_SECONDS = 5.0
+MAX_ATTACH_DELAY_SECONDS = 2.0
 CLIENTS_PER_WORKER_SHARE = 4
 """A client spends less than a worker, so its usage entries must be less uncertain too."""
 
@@ -111,8 +112,7 @@ async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) ->
     async with TaskScope() as scope:
         scope.start(_act_as_watchdog(launcher, apply_replay(run, control.replay)))
         await scope.wait_for(scope.start(poll_until_end()))
-    replay = control.replay
-    if replay is not None and replay.follows_success and await is_replay_open(run, replay):
+    if control.follows_success and await is_replay_open(run, control.replay):
         raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
 
 
@@ -124,10 +124,11 @@ async def _record_stalls(
     try:
         control = get_control()
         while True:
-            # After a restart, the round is older than this wait. The restart may also have taken
-            # the epoch of the previous iteration's record.
+            # The round is older than this wait after a restart or a slow submission. A restart may
+            # also have taken the epoch of the previous iteration's record.
             is_restarted = control.epoch > control.start_epoch
-            age_seconds = await read_round_age(run, control) if is_restarted else 0.0
+            is_late = launcher.get_wall_time() > control.time + MAX_ATTACH_DELAY_SECONDS
+            age_seconds = await read_round_age(run, control) if is_restarted or is_late else 0.0
             control = await wait_for_stall(
                 run, get_control, OBSERVER_MARGIN_SECONDS, refresh_seconds, age_seconds
             )

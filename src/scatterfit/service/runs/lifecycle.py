@@ -12,7 +12,13 @@ from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
-from scatterfit.protocol.control import Control, Fleet, append_control, find_latest_control
+from scatterfit.protocol.control import (
+    Control,
+    Fleet,
+    append_control,
+    find_last_control_record,
+    find_latest_control,
+)
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.progress import read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
@@ -79,36 +85,41 @@ async def resume_run(
     `changes` alters a setting, provided that it needs no repair. `is_fleet_alive` is what the
     platform reports. With None, the store is observed for up to the inactivity timeout.
     """
-    control = await find_latest_control(run)
-    replay = None if control.state == "failed" else await prepare_repair(run, control)
-    run = await read_replay_view(run, replay)
-    if replay is not None and not await is_replay_open(run, control.replay):
-        fleet, limits = changes.apply_to(control, run.spec.shard_count)
-        return await _relaunch_run(launcher, run, control, fleet, limits, replay)
-    while control.state not in ("failed", "succeeded") and not has_succeeded(run, control):
-        if run.is_finished():  # The result arrived after a cancellation, or its worker died.
-            control = await _accept_result(launcher, run, control)
-            break
-        fleet, limits = changes.apply_to(control, run.spec.shard_count)
-        if control.state == "running" and (fleet, limits) == (control.fleet, control.limits):
-            if is_fleet_alive is None:
-                is_fleet_alive = await _observe_fleet(launcher, run)
-            if is_fleet_alive or run.is_finished():
-                break
-        control = await _relaunch_run(launcher, run, control, fleet, limits, replay)
-        if control.author == launcher.launcher_id or control.state == "cancelled":
-            break
-        is_fleet_alive = True  # If the rival's record says running, it has workers.
-    return control
+    control = await find_last_control_record(run)
+    if control.state == "failed" and not control.follows_success:
+        return control
+    replay = await prepare_repair(run, control)
+    view = await read_replay_view(run, replay)
+    if view.is_finished():
+        return await _accept_result(launcher, view, control)
+    fleet, limits = changes.apply_to(control, run.spec.shard_count)
+    is_served = replay is None or await is_replay_open(run, control.replay)
+    is_unchanged = (fleet, limits) == (control.fleet, control.limits)
+    if control.state == "running" and is_served and is_unchanged:
+        if is_fleet_alive is None:
+            is_fleet_alive = await _observe_fleet(launcher, view)
+        if is_fleet_alive or view.is_finished():
+            return control
+    control = await _relaunch_run(launcher, view, control, fleet, limits, replay)
+    if control.author == launcher.launcher_id or control.state == "cancelled":
+        return control
+    # A rival took the epoch. If its record says running, it has workers.
+    return await resume_run(launcher, run, changes, is_fleet_alive=True)
 
 
 async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -> Control:
-    """Finish a run that needs no workers. The watchdog completes what this leaves undone."""
+    """Finish a run whose result and final version are intact. The watchdog sweeps it.
+
+    The result may have followed a cancellation. A replay is dropped, since its damage is gone.
+    """
+    if has_succeeded(run, control) and not await is_replay_open(run, control.replay):
+        return control
     now = launcher.get_wall_time()
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
-    if control.state == "cancelled":
+    state = "succeeded" if has_succeeded(run, control) else "running"
+    if control.state == "cancelled" or control.replay is not None:
         control = await append_control(
-            run, control, launcher.launcher_id, now, state="running", reason="resumed"
+            run, control, launcher.launcher_id, now, state=state, reason="resumed", replay=None
         )
     return await record_success(run, control, launcher.launcher_id, now)
 
@@ -163,5 +174,5 @@ async def _relaunch_run(
             generation=control.generation + (replay is not None),
         )
     except FunctionError as error:
-        latest = await find_latest_control(run, control)
+        latest = await find_last_control_record(run, control)
         return await stall_run(latest, str(error)) if latest.state == "running" else latest

@@ -10,6 +10,7 @@ from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import (
     list_directory,
+    list_round_objects,
     prune_versions,
     remove_active_markers,
     sweep_finished_run,
@@ -97,10 +98,11 @@ async def _delete_intermediate_objects(
     launcher: WorkerLauncher, run: Run, control: Control
 ) -> None:
     if has_succeeded(run, control):
-        await sweep_finished_run(run)
+        await sweep_finished_run(run, control)
     else:
         await run.client.delete(await _list_garbage(launcher, run, control))
-        await remove_active_markers(run, control)
+        if control.state != "running":
+            await remove_active_markers(run, control)
 
 
 async def _list_garbage(launcher: WorkerLauncher, run: Run, control: Control) -> list[Location]:
@@ -110,7 +112,7 @@ async def _list_garbage(launcher: WorkerLauncher, run: Run, control: Control) ->
         directory = location.key.removeprefix(run.keys.prefix).split("/")[1]
         return directory.isdigit() and int(directory) < open_round_index
 
-    garbage = await list_directory(run, "rounds")
+    garbage = await list_round_objects(run, control)
     if control.state != "failed":
         return list(filter(is_committed, garbage))
     garbage += await list_directory(run, "staged") + await list_directory(run, "inputs")

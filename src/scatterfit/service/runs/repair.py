@@ -1,11 +1,14 @@
 """What `resume` checks before it starts workers: the records, and the final version."""
 
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.protocol.backups import replace_copies, restore_copies
+from scatterfit.core.model import KERNEL_VERSION
+from scatterfit.errors import RepairError
+from scatterfit.nightly.promotion import Promotion
+from scatterfit.protocol.backups import restore_copies
 from scatterfit.protocol.control import Control
-from scatterfit.protocol.manifest import Commit, Manifest, create_commit
+from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.outcome import accepts_result
-from scatterfit.protocol.replay import Replay, plan_replay
+from scatterfit.protocol.replay import Replay, confirm_recomputed_manifest, plan_replay
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.versions import open_version
@@ -17,63 +20,56 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
 
     Of the versions, this reads only the final one. The workers repair any other that they need.
     """
-    await restore_copies(run.client, run.keys.spec_copies, RunSpec)
-    await map_concurrently(
-        lambda epoch: restore_copies(run.client, run.keys.get_control_copies(epoch), Control),
-        range(control.epoch + 1),
-    )
-    last_index = await find_last_round_index(run)
-    lost_indices = await _restore_manifests(run, last_index)
+    last_index = await find_last_round_index(run, control)
+    damaged_indices = await _restore_records(run, control, last_index)
     final_version = run.spec.round_count
-    if lost_indices:
-        first_replayed_index = min(lost_indices)
-        # The next round has committed digests, which confirm the recomputed manifest.
-        last_replayed_index = min(max(lost_indices) + 1, last_index)
-    elif last_index >= final_version and await _is_version_damaged(run, final_version):
-        first_replayed_index = last_replayed_index = final_version
-    else:
+    if last_index >= final_version and not {final_version - 1, final_version} & damaged_indices:
+        problems = await verify_version(run, await open_version(run, final_version))
+        damaged_indices |= {final_version} if problems else set()
+    if damaged_indices and run.spec.kernel_version != KERNEL_VERSION:
+        raise RepairError(
+            f"cannot repair round {min(damaged_indices)} of run {run.spec.run_id}: it was computed "
+            f"with kernel version {run.spec.kernel_version}, and this release has "
+            f"{KERNEL_VERSION}. Restore the objects that `verify` names, or train again"
+        )
+    if 0 in damaged_indices:
+        damaged_indices.remove(0)
+        await _recreate_first_manifest(run)
+    if not damaged_indices:
         return None
     follows_success = last_index == run.topology.result_round_index and accepts_result(control)
     replay = Replay(
-        first_round_index=first_replayed_index,
-        last_round_index=last_replayed_index,
+        first_round_index=min(damaged_indices),
+        last_round_index=max(damaged_indices),
         generation=control.generation + 1,
         follows_success=follows_success,
     )
     return await plan_replay(run, replay)
 
 
-async def _is_version_damaged(run: Run, version: int) -> bool:
-    return bool(await verify_version(run, await open_version(run, version)))
+async def _restore_records(run: Run, control: Control, last_index: int) -> set[int]:
+    """Return the rounds whose manifest has no intact copy."""
+    client = run.client
+    await restore_copies(client, run.keys.spec_copies, RunSpec)
+    if run.spec.job.registry is not None:
+        await restore_copies(client, run.keys.promotion_copies, Promotion)
+    await map_concurrently(
+        lambda epoch: restore_copies(client, run.keys.get_control_copies(epoch), Control),
+        range(control.epoch + 1),
+    )
+    manifests = await map_concurrently(
+        lambda index: restore_copies(client, run.get_manifest_copies(index), Manifest),
+        range(last_index + 1),
+    )
+    return {index for index, manifest in enumerate(manifests) if manifest is None}
 
 
-async def _restore_manifests(run: Run, last_index: int) -> list[int]:
-    """Return the rounds whose manifest has no intact copy, or is not the parent of the next."""
-
-    async def restore_manifest(round_index: int) -> Commit | None:
-        stored = await restore_copies(run.client, run.get_manifest_copies(round_index), Manifest)
-        return None if stored is None else create_commit(stored.record, stored.checksum)
-
-    commits = await map_concurrently(restore_manifest, range(last_index + 1))
-    children = [*commits[1:], None]
-    lost_indices = [
-        index
-        for index, (commit, child) in enumerate(zip(commits, children, strict=False))
-        if commit is None or (child is not None and child.manifest.parent_digest != commit.digest)
-    ]
-    if 0 in lost_indices:
-        await _replace_first_manifest(run, children[0])
-        lost_indices.remove(0)
-    return lost_indices
-
-
-async def _replace_first_manifest(run: Run, child: Commit | None) -> None:
+async def _recreate_first_manifest(run: Run) -> None:
     """No worker computes round 0: its manifest follows from the spec."""
     manifest = Manifest(
         run_id=run.spec.run_id,
         round_index=0,
         parent_digest=run.spec_digest,
         commit_time=run.spec.submit_time,
-        original_digest=None if child is None else child.manifest.parent_digest,
     )
-    await replace_copies(run.client, run.get_manifest_copies(0), manifest)
+    await confirm_recomputed_manifest(run, manifest)

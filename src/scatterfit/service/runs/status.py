@@ -13,6 +13,7 @@ from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
+from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.fleet.watchdog import read_activity, read_write_time
@@ -20,6 +21,7 @@ from scatterfit.nightly.promotion import Promotion, read_promotion
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.progress import read_stall_time
+from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
@@ -189,6 +191,15 @@ async def read_status(
     """
     activity = await read_activity(run)
     control = activity.control
+    if control.replay is not None:  # `activity` has the view of its workers.
+        try:
+            await run.find_latest_commit()
+        except CorruptObjectError:
+            if control.state != "running":
+                raise
+            # The replay has yet to recreate the newest manifest.
+            result = describe_run(await read_replay_view(run, control.replay), control, now)
+            return msgspec.structs.replace(result, is_version_lower_bound=True)
     idle_seconds = now - activity.last_time
     if control.state == "running" and not has_succeeded(run, control):
         cause = None

@@ -6,13 +6,19 @@ import msgspec
 
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
-from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
-from scatterfit.protocol.control import Control
+from scatterfit.nightly.promotion import Promotion
+from scatterfit.protocol.backups import (
+    StoredRecord,
+    read_copy,
+    read_either_copy,
+    read_intact_copy,
+)
+from scatterfit.protocol.control import Control, find_last_control_record
 from scatterfit.protocol.coverage import check_complete
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.records import Record
-from scatterfit.protocol.run import Run, list_last_index
+from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Payloads, Section
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import RoundKind
@@ -39,7 +45,8 @@ async def verify_run(run: Run) -> Verification:
     """
     result = Verification(run_id=run.spec.run_id)
     parent: Commit | None = None
-    for round_index in range(await find_last_round_index(run) + 1):
+    control = await find_last_control_record(run)
+    for round_index in range(await find_last_round_index(run, control) + 1):
         commit = None
         kind = run.topology.get_round_kind(round_index)
         try:
@@ -56,13 +63,15 @@ async def verify_run(run: Run) -> Verification:
         except CorruptObjectError as error:
             result.problems.append(f"round {round_index}: {error}")
         parent = commit
-    result.problems += await _verify_other_records(run)
+    result.problems += await _verify_other_records(run, control)
     result.is_valid = not result.problems
     return result
 
 
-async def find_last_round_index(run: Run) -> int:
-    """Return the last round that has a manifest or its backup, intact or not, or -1."""
+async def find_last_round_index(run: Run, control: Control) -> int:
+    """Return the last round that is committed, whether or not its manifest is intact, or -1."""
+    if control.state == "succeeded" or control.follows_success:
+        return run.topology.result_round_index
     round_index = await run.list_last_round_index()
     while await run.client.head(run.keys.get_commit_backup(round_index + 1)):
         round_index += 1
@@ -74,32 +83,38 @@ async def _read_commit(run: Run, round_index: int, problems: list[str]) -> Commi
     return create_commit(stored.record, stored.checksum)
 
 
-async def _verify_other_records(run: Run) -> list[str]:
-    """Return a problem for the spec and for each control record that only its backup holds."""
+async def _verify_other_records(run: Run, control: Control) -> list[str]:
+    """Return the problems of the spec, the control records and the promotion outcome."""
     problems: list[str] = []
     await _read_record(run, run.keys.spec_copies, RunSpec, problems)
-    last_epoch = await list_last_index(run.client, run.keys.control_prefix)
-    for epoch in range(last_epoch + 2):  # The newest record may be deleted.
+    for epoch in range(control.epoch + 1):
         with suppress(CorruptObjectError):  # No version depends on a control record.
             await _read_record(run, run.keys.get_control_copies(epoch), Control, problems)
+    copies = run.keys.promotion_copies
+    if any(await map_concurrently(run.client.head, copies)):
+        try:
+            await _read_record(run, copies, Promotion, problems)
+        except CorruptObjectError as error:
+            problems.append(f"{error}; `resume` derives it from the gate's verdicts")
     return problems
 
 
 async def _read_record(
     run: Run, copies: RecordCopies, record_type: type[Record], problems: list[str]
 ) -> StoredRecord[Record]:
-    """Add to `problems` if the record is damaged, or raise if its backup is not intact either."""
-    # The backup is read first, because a live run writes it last.
-    backup = await read_intact_copy(run.client, copies.backup, record_type)
+    """Return the copy that counts, as every reader does. Report a primary that is not restored."""
+    stored = await read_either_copy(run.client, copies, record_type)
+    problem = f"{copies.primary.key} is missing"
+    if stored is None:
+        raise CorruptObjectError(problem)
     try:
-        if stored := await read_copy(run.client, copies.primary, record_type):
+        if await read_copy(run.client, copies.primary, record_type):
             return stored
-        raise CorruptObjectError(f"{copies.primary.key} is missing")
     except CorruptObjectError as error:
-        if backup is None:
-            raise
-        problems.append(f"{error}; `resume` restores it from its backup")
-        return backup
+        problem = str(error)
+    if await read_intact_copy(run.client, copies.spare, record_type) is None:
+        problems.append(f"{problem}; `resume` restores it from its backup")
+    return stored
 
 
 def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest: Manifest) -> None:

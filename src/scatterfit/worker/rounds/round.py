@@ -51,6 +51,7 @@ class Round(ABC):
         """Return when the round is committed, or raise `RoundInterrupted` if others are ahead."""
         monitor = TakeoverMonitor(self._worker, self.outputs, self._waiter, self._check_for_changes)
         async with self._scope as scope:
+            scope.start(self._operations.confirm_parent())
             scope.start(monitor.watch_waits())
             scope.start(self._watch_for_changes())
             try:
@@ -87,7 +88,7 @@ class Round(ABC):
             await self._waiter.read_all(
                 f"read manifest after {self._topology.get_first_step(self._index)}",
                 [self._topology.get_commit_task(self._index)],
-                lambda task: worker.run.read_commit(task.round_index, is_poll=True),
+                lambda task: worker.run.poll_commit(task.round_index),
             )
 
     async def _watch_for_changes(self) -> None:

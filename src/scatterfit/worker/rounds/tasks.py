@@ -25,7 +25,7 @@ from scatterfit.protocol.sections import (
 )
 from scatterfit.protocol.topology import Task
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.exceptions import RoundCorrupted
+from scatterfit.worker.exceptions import RoundCorrupted, WorkerExit
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.waiting import Waiter
 
@@ -53,6 +53,14 @@ class TaskOperations:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
+        self._parent_confirmation = asyncio.Event()
+
+    async def confirm_parent(self) -> None:
+        """Allow writes once the parent manifest is known to count. This overlaps the first task."""
+        parent_index = self._outputs.round_index - 1
+        if not await self._worker.run.confirm_commit(parent_index):
+            raise WorkerExit(f"the manifest of round {parent_index} was that of a late writer")
+        self._parent_confirmation.set()
 
     async def consume_rows(
         self,
@@ -125,6 +133,7 @@ class TaskOperations:
     ) -> None:
         """Create the output. If another attempt was first, this result is simply not used."""
         outputs = self._outputs
+        await self._parent_confirmation.wait()
         with self.record_work(f"write {task.step}"):
             identity = outputs.get_identity(task)
             slot_sizes = outputs.get_slot_sizes(task)
@@ -147,6 +156,7 @@ class TaskOperations:
             generation=self._outputs.generation,
             **fields,
         )
+        await self._parent_confirmation.wait()
         with self.record_work("write manifest"):
             # Seeing the manifest interrupts the round, which must not cancel the backup.
             commit = await asyncio.shield(worker.scope.start(worker.run.commit(manifest)))
