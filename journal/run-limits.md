@@ -92,7 +92,8 @@ second counts, and allowed 1.5% of the budget at any limit: 10 s at the default.
 
 Simulated: 300 workers at the default limit lose no worker when a bucket is held for 30 s. With six
 outages, full disks or a held bucket, 135 runs of 1 to 12 workers ended at 0.92 to 1.09 times a limit
-worth 90 s, 0.95 to 1.19 at 200 s, and 0.92 to 1.13 at 400 s.
+worth 90 s, 0.95 to 1.19 at 200 s, and 0.92 to 1.13 at 400 s. The 1.19 came from lifetimes of 12 s:
+each successor spent its whole lifetime unrecorded. A cap of a quarter of the lifetime gave 1.00 to 1.06.
 
 ## Stalls
 

@@ -63,8 +63,11 @@ class UsageMeter:
         budget_usd: float,
         share_count: int,
         memory_mb: int = 0,
+        lifetime_seconds: int = 0,
     ) -> None:
         self._usd_per_second = memory_mb / 1024 * USD_PER_GB_SECOND
+        # What a worker has not recorded by the end of its lifetime is never counted.
+        self._max_grace_usd = lifetime_seconds / 4 * self._usd_per_second
         self._client = client
         self._keys = keys
         self._agent_id = launcher_id
@@ -124,8 +127,8 @@ class UsageMeter:
         """Return the USD that this process may spend while an entry or a listing is overdue."""
         share_usd = remaining_usd / self._share_count
         surplus_usd = share_usd - FAR_FROM_LIMIT_SECONDS * self._usd_per_second
-        min_grace_usd = OUTAGE_GRACE_FRACTION * self._max_allowance_usd
-        return max(min_grace_usd, scale * ALLOWANCE_FRACTION * surplus_usd)
+        grace_usd = min(scale * ALLOWANCE_FRACTION * surplus_usd, self._max_grace_usd)
+        return max(grace_usd, OUTAGE_GRACE_FRACTION * self._max_allowance_usd)
 
     async def _write_due_entry(self) -> None:
         cost_usd = self._get_cost_usd()

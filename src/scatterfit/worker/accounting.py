@@ -49,6 +49,7 @@ class InvocationAccount:
             invocation.budget_usd,
             invocation.fleet.worker_count,
             invocation.fleet.memory_mb,
+            invocation.fleet.lifetime_seconds,
         )
 
     def get_usage(self, startup_seconds: float = 0.0) -> Usage:
