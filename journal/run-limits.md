@@ -156,7 +156,7 @@ single seeds does not show that a kind is closed. No history has a wrong model.
 | 8418 | A late report | A PUT of the submission is held for 64 s, so the timeout expires before any worker is invoked |
 | 683, 2622, 7805 | A late report, after 54 to 84 s | Not examined |
 
-They had three causes, and a later sweep found a fourth.
+They had three causes, and later sweeps found two more.
 
 | Cause | Fix |
 | --- | --- |
@@ -164,3 +164,4 @@ They had three causes, and a later sweep found a fourth.
 | A claim whose clock was ahead counted as new at first sight, for each successor again | The store's clock dates a record that states a future time. Using the time since the launch was rejected on paper, because it loses each invocation's start delay |
 | The simulated submitter retried for 3,600 s | It has the real client's timeout, and follows no run after a failed submission |
 | An outage while the client attached: two nested retry loops doubled its timeout, and its stall timer then began at zero | The outer loop adds no attempt, and a client that attaches late reads the round's age |
+| A worker that a restart had replaced woke from a pause, and its heartbeat counted as progress | A worker reads the control log before each heartbeat |

@@ -6,6 +6,7 @@ import datetime
 import pytest
 
 import scatterfit
+from scatterfit.errors import InvalidJobError
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.submission import submit_scheduled_job
 from tests.released.archive import EXPECTED, extract_export, open_released_store
@@ -57,12 +58,24 @@ def test_every_run_is_listed_verified_reported_and_pruned(tmp_path, platform):
 
 
 @pytest.mark.parametrize("name", CANCELLED_RUN_NAMES)
-def test_cancelled_run_resumes_to_the_released_digest(platform, name):
+def test_cancelled_run_does_not_resume_and_serves_as_a_warm_start(tmp_path, platform, name):
     run_id = RUNS[name]["run_id"]
     status = scatterfit.get_status(run_id, platform=platform)
     assert 0 < status.version < status.round_count
-    result = scatterfit.resume(run_id, platform=platform)
-    assert (result.state, result.model_digest) == ("succeeded", RUNS[name]["model_digest"])
+    with pytest.raises(InvalidJobError, match=f"kernel version.*version = {status.version}"):
+        scatterfit.resume(run_id, platform=platform)
+    assert scatterfit.get_status(run_id, platform=platform).state == "cancelled"
+    assert next(scatterfit.iterate_versions(run_id, status.version, platform=platform)).slices
+    data = status.settings["data"]
+    extract_export(tmp_path, "fm")
+    data = {key: data[key] for key in ("format", "numeric", "categorical")}
+    job = {"data": data | {"train": str(tmp_path / "holdout.tsv")}, "warm_start_run": run_id}
+    with pytest.raises(InvalidJobError, match=f"its last is {status.version}"):
+        scatterfit.train(job | {"warm_start_version": status.version + 1}, platform=platform)
+    job["warm_start_version"] = status.version
+    result = scatterfit.train(job, platform=platform)
+    assert result.state == "succeeded"
+    assert result.model_digest == scatterfit.train_reference(job, platform=platform).model_digest
 
 
 @pin_feature_version_1()

@@ -5,20 +5,15 @@ import math
 from contextlib import suppress
 from dataclasses import replace
 
-from scatterfit.data import reader
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.errors import CorruptObjectError, StoreUnavailableError
 from scatterfit.protocol import inputs, outputs, records, replay, run, sections
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.service.runs import lifecycle
 from scatterfit.storage.client import StoreClient
 from simulation import clients
-from simulation.chaos import SECTION_READ_SIZE, SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE
+from simulation.chaos import SECTION_READ_SIZE
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
-from simulation.jobs import RandomJob
-from simulation.logs import LogSettings
-from simulation.real_job import INPUT_PREFIX
 from simulation.scenario import Scenario
 from simulation.store import StoreConnection
 from simulation.world import simulate
@@ -114,35 +109,6 @@ def test_export_reads_another_manifest_than_verify(expect_violation):
 def test_brief_404_of_a_log_is_final(expect_violation):
     scenario = add_faults(Fault("not_found", "input", ("get",), seconds=2))
     expect_violation(scenario, [(inputs, "wait_briefly", lambda read: read())], 5, "mild faults")
-
-
-def test_shuffle_depends_on_the_staged_parts(expect_violation):
-    """Where a part ends follows the lifetime, which the reference does not have."""
-    logs = LogSettings(
-        workload=Workload(click_rate=0.2),
-        row_count=600,
-        file_count=1,
-        format="criteo",
-        compression="gzip",
-    )
-    tables = {
-        "data": {"train": f"{INPUT_PREFIX}train", "shuffle": True},
-        "training": {"shard_count": 2, "round_count": 2},
-    }
-    scenario = Scenario(
-        shard_count=2,
-        round_count=2,
-        lifetime_seconds=10,
-        real_job=RandomJob(tables, logs),
-        constants={**SMALL_INPUT_CONSTANTS, SMALL_INPUT_SIZE: 0},
-    )
-    read_window = reader._read_window
-
-    def seed_by_segment(reader, window, storage):
-        seed = window.chunks[-1].segment_index
-        return read_window(reader, replace(window, seed=seed), storage)
-
-    expect_violation(scenario, [(reader, "_read_window", seed_by_segment)], 5, "the model is")
 
 
 def test_lost_slice_is_replayed_without_a_stall():

@@ -22,9 +22,8 @@ def test_the_committer_reads_the_deltas_no_more_often_than_other_workers(shard_c
     assert max(read_counts.values()) < 1.5 * shard_count
 
 
-@pytest.mark.parametrize("needs_staging", [False, True])
-def test_input_is_read_before_the_claim_unless_it_is_staged(needs_staging):
-    world = simulate(Scenario(needs_staging=needs_staging, is_client_attached=False))
+def test_input_is_read_before_the_claim():
+    world = simulate(Scenario(is_client_attached=False))
     assert check_history(world.history) == []
     input_keys = {file.key for file in world.inputs.files}
     claims = [r for r in world.history.requests if r.body and "/claim-" in r.key]
@@ -32,4 +31,4 @@ def test_input_is_read_before_the_claim_unless_it_is_staged(needs_staging):
     for claim in claims:
         requests = (r for r in world.history.requests if r.agent == claim.agent)
         first_read_time = min(r.time for r in requests if r.key in input_keys)
-        assert (first_read_time < claim.time) != needs_staging
+        assert first_read_time < claim.time

@@ -52,6 +52,7 @@ def test_random_faults_violate_no_promise(seed):
     [
         pytest.param(8989, id="resume while live workers make no progress"),
         pytest.param(1122, id="a restart takes the epoch of the stall record"),
+        pytest.param(10490, id="a replaced worker wakes between two pauses"),
         pytest.param(486, id="a late heartbeat whose claim is deleted"),
         pytest.param(8407, id="the spec is deleted during the submission"),
     ],

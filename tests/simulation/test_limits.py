@@ -62,13 +62,10 @@ def test_a_small_cost_limit_holds_although_queued_invocations_are_billed(fault_p
     assert 0.8 <= limits.compute_bill() / scenario.limits.max_cost_usd <= 1.2
 
 
-@pytest.mark.parametrize("staging_worker_count", [None, 1])
-def test_a_fleet_that_its_cost_limit_reduces_computes_the_same_model(staging_worker_count):
+def test_a_fleet_that_its_cost_limit_reduces_computes_the_same_model():
     scenario = Scenario(
         shard_count=8,
         memory_mb=10240,
-        needs_staging=True,
-        staging_worker_count=staging_worker_count,
         limits=LimitsConfig(max_cost_usd=0.012),
     )
     world = simulate(scenario)

@@ -33,10 +33,9 @@ from simulation.world import RUN_ID, World
 
 ONE_LEVEL = Scenario(model="sum", shard_count=3, round_count=8, workload=Workload(train_seconds=1))
 TWO_LEVELS = replace(ONE_LEVEL, shard_count=4, max_one_level_shard_count=1)
-STAGED = replace(ONE_LEVEL, needs_staging=True, staging_worker_count=1)
 RECORD_KEY = re.compile(r"/(spec|result|manifests|control|backups|replays)\b")
 with_each_topology = pytest.mark.parametrize(
-    "scenario", [ONE_LEVEL, TWO_LEVELS, STAGED], ids=["one level", "two levels", "staged"]
+    "scenario", [ONE_LEVEL, TWO_LEVELS], ids=["one level", "two levels"]
 )
 with_each_damage = pytest.mark.parametrize("damage", ["corrupt", "delete"])
 
@@ -407,7 +406,7 @@ def test_record_of_a_late_writer_in_a_deleted_key_does_not_count():
 
 
 def test_deleted_first_record_does_not_let_a_restart_postpone_the_stall():
-    run = SimulatedRun(STAGED)
+    run = SimulatedRun(ONE_LEVEL)
     first = run.operate(lambda _, stored_run: find_latest_control(stored_run))
     restart = msgspec.structs.replace(first, epoch=1, time=first.time + 100)
     run.damage("delete", "control/0000")

@@ -33,7 +33,7 @@ def list_writes(world, key_part=""):
 @pytest.mark.parametrize("timing", ["before", "after"])
 @pytest.mark.parametrize("scenario", [ONE_LEVEL, TWO_LEVELS], ids=["one level", "two levels"])
 def test_a_kill_at_every_write_of_a_run(scenario, timing):
-    scenario = replace(scenario, round_count=2, needs_staging=True)
+    scenario = replace(scenario, round_count=2)
     writes = list_writes(simulate_and_check(scenario), "runs/")
     keys = {w.key for w in writes if w.agent.startswith("worker") and "/reports/" not in w.key}
     assert len(keys) > 7 * scenario.shard_count

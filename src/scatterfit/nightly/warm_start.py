@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 from scatterfit.config.features import Field
 from scatterfit.config.job import Job
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidJobError
@@ -46,14 +47,30 @@ async def find_base_run(client: StoreClient, buckets: Sequence[str], job: Job) -
     train on its rows twice.
     """
     run_id = job.warm_start_run
+    if run_id is None and job.warm_start_version is not None:
+        raise InvalidJobError("warm_start_version needs warm_start_run")
     if run_id is None and may_warm_start(job) and job.date is not None:
         run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
     if run_id is None:
         return None
     base = await open_model(client, buckets, run_id)
-    if job.warm_start_run is not None and not (base.is_copy or await read_success(base)):
+    if job.warm_start_version is not None:
+        await _check_unfinished_base(job, base)
+    elif job.warm_start_run is not None and not (base.is_copy or await read_success(base)):
         raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
     return base
+
+
+async def _check_unfinished_base(job: Job, base: Run) -> None:
+    """Only the last version of a run that cannot resume is safe from `prune`."""
+    version = await base.find_latest_version()
+    prefix = f"cannot warm start from run {base.spec.run_id}"
+    if base.spec.kernel_version == KERNEL_VERSION:
+        raise InvalidJobError(f"{prefix}: remove warm_start_version, and let that run succeed")
+    if job.warm_start_version != version:
+        raise InvalidJobError(
+            f"{prefix}: warm_start_version = {job.warm_start_version}, and its last is {version}"
+        )
 
 
 def compute_repeated_share(files: Sequence[InputFile], base: Run) -> float:

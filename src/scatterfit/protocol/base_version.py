@@ -19,9 +19,10 @@ Result = TypeVar("Result")
 class StoredBaseVersion:
     """A `BaseVersion` whose calls, made from threads, run on the event loop of `bridge`."""
 
-    def __init__(self, model: Run, bridge: ThreadBridge) -> None:
+    def __init__(self, model: Run, version: int, bridge: ThreadBridge) -> None:
         self.slice_count = model.spec.shard_count
         self._model = model
+        self._version = version
         self._bridge = bridge
 
     def read_parameters(self, slice_index: int) -> Buffer:
@@ -32,7 +33,7 @@ class StoredBaseVersion:
 
     def _read(self, read: Callable[[Version], Awaitable[Result]]) -> Result:
         async def read_last_version(run: Run) -> Result:
-            return await read(await _open_last_version(run))
+            return await read(await open_version(run, self._version))
 
         return self._bridge.run(read_model(self._model, read_last_version))
 
@@ -44,9 +45,7 @@ async def open_base_version(
     if job.warm_start_run is None:
         return None
     model = await open_model(client, buckets, job.warm_start_run)
-    await read_model(model, _open_last_version)  # Caches the manifests before the threads start.
-    return StoredBaseVersion(model, bridge)
-
-
-async def _open_last_version(run: Run) -> Version:
-    return await open_version(run, run.spec.round_count)
+    version = job.warm_start_version or model.spec.round_count
+    # This caches the manifests before the threads start.
+    await read_model(model, lambda run: open_version(run, version))
+    return StoredBaseVersion(model, version, bridge)

@@ -91,8 +91,7 @@ async def prune_versions(run: Run, control: Control, kept_count: int) -> list[in
     Returns the versions that this call pruned. The latest version is never pruned, and neither is
     what a replay writes that starts after the record `control`.
     """
-    await run.find_latest_commit()
-    latest_version = min(run.get_open_round_index() - 1, run.spec.round_count)
+    latest_version = await run.find_latest_version()
     first_kept_version = max(1, latest_version - max(1, kept_count) + 1)
     pruned_versions = [
         version

@@ -112,6 +112,10 @@ class Run:
             await find_last_record(probe_commit, self.get_open_round_index())
         return self.latest
 
+    async def find_latest_version(self) -> int:
+        await self.find_latest_commit()
+        return min(max(0, self.get_open_round_index() - 1), self.spec.round_count)
+
     async def list_last_round_index(self) -> int:
         """Return the last round that has a manifest, or -1. A listing sees past a gap."""
         if await self.client.head(self.keys.result):

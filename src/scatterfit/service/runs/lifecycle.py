@@ -6,7 +6,8 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.section import ConfigSection
-from scatterfit.errors import FunctionError, RepairError
+from scatterfit.core.model import KERNEL_VERSION
+from scatterfit.errors import FunctionError, InvalidJobError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
@@ -92,6 +93,7 @@ async def resume_run(
     view = await read_replay_view(run, replay)
     if view.is_finished():
         return await _accept_result(launcher, view, control)
+    await _check_kernel_version(run)
     fleet, limits = changes.apply_to(control, run.spec.shard_count)
     is_served = replay is None or await is_replay_open(run, control.replay)
     is_unchanged = (fleet, limits) == (control.fleet, control.limits)
@@ -105,6 +107,19 @@ async def resume_run(
         return control
     # A rival took the epoch. If its record says running, it has workers.
     return await resume_run(launcher, run, changes, is_fleet_alive=True)
+
+
+async def _check_kernel_version(run: Run) -> None:
+    spec = run.spec
+    if spec.kernel_version == KERNEL_VERSION:
+        return
+    remedy = "Train its job again"
+    if version := await run.find_latest_version():
+        remedy += f' with warm_start_run = "{spec.run_id}" and warm_start_version = {version}'
+    raise InvalidJobError(
+        f"cannot resume run {spec.run_id}: it has kernel version {spec.kernel_version}, and this "
+        f"release has {KERNEL_VERSION}. {remedy}, or resume it with the release that started it"
+    )
 
 
 async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -> Control:

@@ -58,6 +58,8 @@ class HeartbeatWriter:
                 await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
+        # A worker that was replaced during a pause exits, and postpones no stall of its successors.
+        await self._supervisor.refresh()
         claim_manager = self._claim_manager
         progress = self._progress
         round_index = self._run.get_open_round_index()

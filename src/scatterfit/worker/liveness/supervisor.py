@@ -112,7 +112,12 @@ class Supervisor:
         progress = self._progress
         usage = self._run.client.usage
         stall_timeout_seconds = self.control.limits.stall_timeout_seconds
+        cause = None
         while True:
+            # A request that has just started its retries anew shows no error for a second.
+            cause = self._run.client.get_retried_error() or (
+                cause if progress.idle_seconds else None
+            )
             downloaded_bytes = usage.downloaded_bytes
             await asyncio.sleep(TICK_SECONDS)
             progress.idle_seconds += TICK_SECONDS
@@ -121,7 +126,6 @@ class Supervisor:
                     progress.record_advance()
                 if progress.idle_seconds > max(stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS):
                     message = f"a task made no progress for {progress.idle_seconds} s"
-                    cause = self._run.client.get_retried_error()
                     raise TimeoutError(f"{message}: {cause}" if cause else message)
             elif self._idle_timeout_seconds < min(progress.idle_seconds, stall_timeout_seconds):
                 raise WorkerExit("the run makes no progress")
