@@ -58,7 +58,7 @@ def test_every_run_is_listed_verified_reported_and_pruned(tmp_path, platform):
 
 
 @pytest.mark.parametrize("name", CANCELLED_RUN_NAMES)
-def test_cancelled_run_does_not_resume_and_serves_as_a_warm_start(tmp_path, platform, name):
+def test_cancelled_run_does_not_resume_and_serves_as_a_warm_start(platform, name):
     run_id = RUNS[name]["run_id"]
     status = scatterfit.get_status(run_id, platform=platform)
     assert 0 < status.version < status.round_count
@@ -66,10 +66,8 @@ def test_cancelled_run_does_not_resume_and_serves_as_a_warm_start(tmp_path, plat
         scatterfit.resume(run_id, platform=platform)
     assert scatterfit.get_status(run_id, platform=platform).state == "cancelled"
     assert next(scatterfit.iterate_versions(run_id, status.version, platform=platform)).slices
-    data = status.settings["data"]
-    extract_export(tmp_path, "fm")
-    data = {key: data[key] for key in ("format", "numeric", "categorical")}
-    job = {"data": data | {"train": str(tmp_path / "holdout.tsv")}, "warm_start_run": run_id}
+    data = EXPECTED["nightly_job"]["data"]
+    job = {"date": NEXT_DATE, "data": data, "warm_start_run": run_id}
     with pytest.raises(InvalidJobError, match=f"its last is {status.version}"):
         scatterfit.train(job | {"warm_start_version": status.version + 1}, platform=platform)
     job["warm_start_version"] = status.version

@@ -232,7 +232,9 @@ def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall(seed):
         max_resume_count=0,
     )
     history = simulate(scenario).history
-    assert any(r.key.endswith("heartbeat.json") and r.time > 30 for r in history.requests)
+    # It writes a heartbeat, or exits if the watchdog has replaced it in the meantime.
+    keys = [r.key for r in history.requests if r.agent == "worker0-0" and r.body and r.time > 30]
+    assert any(re.search("heartbeat|reports/", key) for key in keys)
     assert (history.final_state, history.limit_violations) == ("stalled", [])
 
 

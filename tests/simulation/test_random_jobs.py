@@ -16,6 +16,7 @@ SEEDS = range(1000)
 EXCLUDED_KEYS = {
     "store": "it replaces the emulator, which injects the faults",
     "function": "it replaces the emulator, which injects the faults",
+    "warm_start_version": "it needs a run of an earlier release",
     "schedule": "only `scatterfit schedule` reads it",
     "emulator.faults": "it is always `chaos`",
     "emulator.rules": "they are faults, not settings",
