@@ -6,7 +6,7 @@ from random import Random
 import msgspec
 
 from scatterfit.config.job import load_job
-from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
+from scatterfit.core.model import KERNEL_VERSION, LOSS_SCALE, Metrics, Statistics
 from scatterfit.errors import FunctionError
 from scatterfit.protocol.manifest import Evaluation, Manifest
 from scatterfit.protocol.outputs import RoundOutputs
@@ -84,14 +84,13 @@ async def start_idle_run(store=None, run_id="run", **tables):
     spec = RunSpec(
         run_id=run_id,
         submit_time=0.0,
-        kernel_version=0,
+        kernel_version=KERNEL_VERSION,
         buckets=("bucket",),
         job=job,
         shard_count=4,
         round_count=1,
         max_one_level_shard_count=64,
         inputs=msgspec.Raw(b"{}"),
-        needs_staging=False,
     )
     return await start_run(
         RecordingLauncher(), StoreClient(store or MemoryStore(lambda: 0.0), Random(0)), spec

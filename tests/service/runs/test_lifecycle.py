@@ -92,7 +92,6 @@ def test_prune_keeps_what_resume_needs_until_the_run_is_abandoned(run):
     launcher = RecordingLauncher()
     keys = run.keys
     locations = [
-        keys.get_output(Task(0, Step.STAGING, 0), 0),
         keys.get_uploaded_input("train-0"),
         keys.get_output(Task(1, Step.CONTRIBUTION, 0), 0),
         keys.get_output(Task(1, Step.SLICE, 0), 0),
@@ -107,8 +106,8 @@ def test_prune_keeps_what_resume_needs_until_the_run_is_abandoned(run):
     with pytest.raises(InvalidJobError, match="cancel it first"):
         prune_and_list(abandon=True)
     asyncio.run(cancel_run(launcher, run))
-    assert prune_and_list() == locations[1:]
-    assert prune_and_list(abandon=True) == locations[3:]
+    assert prune_and_list() == locations
+    assert prune_and_list(abandon=True) == locations[2:]
     launcher.time += STALE_WORKER_SECONDS + 1
     assert prune_and_list() == []
     asyncio.run(resume_run(launcher, run))
