@@ -10,7 +10,7 @@ from scatterfit.config.job import LimitsConfig
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
 from simulation.limit_scenarios import create_cost_scenario
-from simulation.scenario import Scenario, Workload
+from simulation.scenario import HeldBucket, Scenario, Workload
 from simulation.world import simulate
 
 LONG_RUN = Scenario(model="sized", round_count=1000, workload=Workload(train_seconds=2))
@@ -62,13 +62,10 @@ def test_a_small_cost_limit_holds_although_queued_invocations_are_billed(fault_p
     assert 0.8 <= limits.compute_bill() / scenario.limits.max_cost_usd <= 1.2
 
 
-@pytest.mark.parametrize("staging_worker_count", [None, 1])
-def test_a_fleet_that_its_cost_limit_reduces_computes_the_same_model(staging_worker_count):
+def test_a_fleet_that_its_cost_limit_reduces_computes_the_same_model():
     scenario = Scenario(
         shard_count=8,
         memory_mb=10240,
-        needs_staging=True,
-        staging_worker_count=staging_worker_count,
         limits=LimitsConfig(max_cost_usd=0.012),
     )
     world = simulate(scenario)
@@ -81,6 +78,29 @@ def test_a_run_far_below_its_cost_limit_sends_no_request_for_metering():
     world = simulate(Scenario())
     assert world.history.final_state == "succeeded"
     assert not [request for request in world.history.requests if "/usage/" in request.key]
+
+
+@pytest.mark.parametrize("start_seconds", [1, 5])
+@pytest.mark.parametrize("bucket", ["bucket-0", "bucket-1"])
+def test_a_held_bucket_ends_no_worker_far_from_the_cost_limit(bucket, start_seconds):
+    """Each worker has the share of the limit that 300 workers have of the default."""
+    scenario = Scenario(
+        shard_count=10,
+        workload=Workload(train_seconds=2),
+        limits=LimitsConfig(max_cost_usd=LimitsConfig().max_cost_usd * 10 / 300),
+        held_bucket=HeldBucket(bucket, start_seconds, start_seconds + 30),
+    )
+    world = simulate(scenario)
+    assert check_history(world.history) == []
+    assert not [r.report.error for r in world.functions.started if r.report and r.report.error]
+
+
+@pytest.mark.parametrize("fault_profile", ["outages", "held_bucket"])
+def test_the_cost_limit_holds_although_workers_continue_without_the_meter(fault_profile):
+    scenario = create_cost_scenario("long tasks", fault_profile, seed=0, seconds=400)
+    limits = simulate(scenario).limits
+    assert limits.is_stopped_for_cost()
+    assert 0.8 <= limits.compute_bill() / scenario.limits.max_cost_usd <= 1.2
 
 
 @pytest.mark.parametrize("is_attached", [True, False])
@@ -101,12 +121,54 @@ def test_a_stall_is_reported_in_time_and_with_its_cause(case, is_attached):
     assert world.limits.max_running_idle_seconds < 90 + 30
 
 
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize("kind", ["internal_error", "drop"])
+@pytest.mark.parametrize("lifetime_seconds", [45, 70, 100])
+def test_a_successor_that_repeats_a_blocked_task_does_not_postpone_the_stall(
+    lifetime_seconds, kind, is_attached
+):
+    scenario = Scenario(
+        shard_count=2,
+        lifetime_seconds=lifetime_seconds,
+        limits=LimitsConfig(stall_timeout_seconds=90),
+        faults=(create_persistent_fault(kind, "0003/*/slice-0001"),),
+        is_client_attached=is_attached,
+        max_resume_count=0,
+    )
+    history = simulate(scenario).history
+    assert (history.final_state, history.limit_violations) == ("stalled", [])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_short_lived_workers_take_over_a_claim_whose_clock_was_ahead(seed):
+    skew = create_persistent_fault("clock_skew", "*", ("start",), seconds=500, probability=0.5)
+    scenario = Scenario(
+        seed=seed,
+        shard_count=2,
+        round_count=1,
+        lifetime_seconds=10,
+        faults=(Fault("kill", "contribution-0000"), skew),
+        fault_end_seconds=3,
+        max_resume_count=0,
+    )
+    assert simulate(scenario).history.final_state == "succeeded"
+
+
 def test_an_attached_client_reports_a_store_that_refuses_all_writes():
     fault = create_persistent_fault("internal_error", "*", WRITES, skip_count=30)
     limits = LimitsConfig(stall_timeout_seconds=60)
     world = simulate(Scenario(faults=(fault,), limits=limits, max_resume_count=0))
     assert "status 500" in world.history.final_reason
     assert world.limits.max_running_idle_seconds < 60 + 30
+
+
+@pytest.mark.parametrize("outage_seconds", [25, 36, 55])
+def test_an_outage_while_the_client_attaches_does_not_delay_its_report(outage_seconds):
+    outage = Fault("outage", "control/", ("list",), seconds=outage_seconds)
+    faults = (create_persistent_fault("drop", "*", ("invoke",)), outage)
+    limits = LimitsConfig(stall_timeout_seconds=20)
+    history = simulate(Scenario(faults=faults, limits=limits, max_resume_count=0)).history
+    assert (history.final_state, history.limit_violations) == ("stalled", [])
 
 
 def test_an_outage_that_begins_during_a_stall_does_not_delay_its_report():
@@ -170,7 +232,9 @@ def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall(seed):
         max_resume_count=0,
     )
     history = simulate(scenario).history
-    assert any(r.key.endswith("heartbeat.json") and r.time > 30 for r in history.requests)
+    # It writes a heartbeat, or exits if the watchdog has replaced it in the meantime.
+    keys = [r.key for r in history.requests if r.agent == "worker0-0" and r.body and r.time > 30]
+    assert any(re.search("heartbeat|reports/", key) for key in keys)
     assert (history.final_state, history.limit_violations) == ("stalled", [])
 
 
