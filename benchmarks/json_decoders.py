@@ -22,7 +22,6 @@ from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
-from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.worker.allocator import retain_freed_memory
 

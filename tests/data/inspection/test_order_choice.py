@@ -4,13 +4,13 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
-from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
 
 import scatterfit
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.errors import InvalidInputError
 from tests.data.formats import encode_table
