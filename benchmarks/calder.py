@@ -15,7 +15,7 @@ import tomli_w
 from msgspec.structs import replace
 
 import scatterfit
-from benchmarks.calder_logs import LogLayout, estimate_row_count, generate_bucket
+from benchmarks.calder_logs import SUFFIXES, LogLayout, estimate_row_count, generate_bucket
 from benchmarks.cold_start import list_start_seconds
 from benchmarks.main_job import print_figures, read_round_seconds
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
@@ -59,6 +59,7 @@ def create_parser():
     add("--emulator-directory", type=Path, required=True)
     for name, function in (("job", print_job), ("run", run_job)):
         add = add_command(name, function)
+        add("--input-format", choices=SUFFIXES, default="parquet")
         add("--parameter-count", type=int, default=50_000_000)
         for option in ("shard-count", "round-count", "worker-count", "memory-mb"):
             add(f"--{option}", type=int, help="default: the planner's choice")
@@ -122,8 +123,9 @@ def generate_share(arguments):
 
 def create_job(arguments):
     layout = load_layout(arguments.directory)
+    suffix = SUFFIXES[arguments.input_format]
     train, holdout = (
-        [f"s3://{file.bucket}/{file.key}" for file in layout.list_files(is_holdout)]
+        [f"s3://{file.bucket}/{file.stem}{suffix}" for file in layout.list_files(is_holdout)]
         for is_holdout in (False, True)
     )
     tables = {
@@ -182,6 +184,8 @@ def run_job(arguments):
     usage = get_run_usage(platform, result.run_id)
     first_rows, _ = list_start_seconds(reports, usage.invocations, spec.job.workers.count)
     fields = json.loads(result.encode_json()) | {
+        "input_format": arguments.input_format,
+        "fleet": str(arguments.worker_count or "planned"),
         "input_bytes": sum(file.size for file in files),
         "worker_count": spec.job.workers.count,
         "shard_count": spec.shard_count,
@@ -191,6 +195,8 @@ def run_job(arguments):
         "round_seconds": [round(seconds, 3) for seconds in round_seconds],
         # From the invocation, so with the platform's delay: the minimum, quartiles and maximum.
         "first_row_seconds": np.quantile(first_rows or [0], np.linspace(0, 1, 5)).round(2).tolist(),
+        "invocation_outcomes": Counter(record.outcome for record in usage.invocations),
+        "cpu_seconds": round(sum(record.cpu_seconds for record in usage.invocations), 1),
         "peak_memory_mb": max(record.peak_rss_bytes for record in usage.invocations) >> 20,
     }
     results = json.loads(arguments.results.read_text()) if arguments.results.exists() else []
