@@ -86,6 +86,13 @@ class UsageMeter:
         self._entry_count = 0
         self._stored_entry: UsageEntry | None = None
 
+    def assume_empty_listing(self) -> None:
+        """Skip the first listing, since nothing was spent before the run's first launch.
+
+        Otherwise a whole fleet would list one bucket at once, while it claims its indices there.
+        """
+        self._read_due_usd = UNREAD_FRACTION * self._budget_usd / self._share_count
+
     async def wait_for_limit(self, must_read_first: bool = False) -> None:
         """Record this process's usage, and return once the run has spent its budget.
 

@@ -58,6 +58,8 @@ class InvocationAccount:
         return replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds)
 
     async def enforce_cost_limit(self) -> NoReturn:
+        if self._invocation.is_first_launch:
+            self.meter.assume_empty_listing()
         await self.meter.wait_for_limit(must_read_first=self._invocation.elapsed_seconds > 0)
         raise BudgetSpent
 
