@@ -114,8 +114,6 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The sampled type of each column that an expression reads. In version 2, a `ColumnType`."""
     expression_types: dict[str, dict[str, InputType]] = {}
     """By the job key of an expression, the type of each input column. Empty in version 2."""
-    has_provisional_types: bool = False
-    """Whether inspection is still sampling, so that values outside `column_types` are reported."""
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
@@ -123,7 +121,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""
     is_provisional: bool = False
-    """Whether inspection has yet to choose `value_rules`, so that batches need `value_samples`."""
+    """Whether inspection is still sampling, so that batches need `value_samples`, and values
+    outside `column_types` are reported."""
 
     def get_value_rules(self, name: str) -> ValueRules:
         """Return the rules of the column `name`."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 import msgspec
 
@@ -139,6 +139,11 @@ def parse_partitions(file_name: str) -> dict[str, str]:
     """Return the values of directories such as `site=a.com` by key. A missing value is ""."""
     pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
     return {unquote(key): "" if value == _HIVE_NULL else unquote(value) for key, value in pairs}
+
+
+def format_partition_value(value: str | None) -> str:
+    """Return `value` as in a Hive directory."""
+    return _HIVE_NULL if value is None else quote(value, safe="")
 
 
 def is_optional(name: str, config: DataConfig) -> bool:

@@ -1,12 +1,12 @@
 """Derives the feature spec of a job from its `[data]` table and from its warm-start base."""
 
-import re
-from collections.abc import Collection, Hashable, Iterable
+from collections.abc import Collection, Hashable
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, Field, create_column_fields
+from scatterfit.config.sql.program import list_steps
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
 
@@ -60,19 +60,6 @@ def get_definition(field: Field, config: DataConfig) -> Hashable:
     # A cross combines the bins of a numeric column, and the text of any other.
     numeric_names = config.list_field_names()[: config.get_field_counts()[0]]
     is_binned = tuple(name in numeric_names for name in names if field.members)
-    return field.kind, tuple(map(fold_name, names)), is_binned, _list_expressions(names, config)
-
-
-def _list_expressions(names: Iterable[str], config: DataConfig) -> frozenset[tuple[str, str]]:
-    """Return the name and the SQL of each derived column that `names` may depend on."""
-    expressions: dict[str, str] = {}
-    pending = [name for name in names if name in config.derived]
-    while pending:
-        name = pending.pop()
-        expressions[name] = config.derived[name].strip()
-        pending += (
-            other
-            for other in config.derived.keys() - expressions.keys()
-            if re.search(rf"(?<!\w){re.escape(other)}(?!\w)", expressions[name], re.IGNORECASE)
-        )
-    return frozenset(expressions.items())
+    steps = list_steps(config, names, has_filter=False)
+    expressions = frozenset((step.name, config.derived[str(step.name)].strip()) for step in steps)
+    return field.kind, tuple(map(fold_name, names)), is_binned, expressions

@@ -14,11 +14,11 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
+from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
     FileSystem,
     LiveFile,
     Snapshot,
-    map_in_threads,
     read_whole_file,
     resolve_location,
 )
@@ -74,13 +74,15 @@ def _copy_log(log_directory: str, destination: Path, file_system: FileSystem) ->
     matches = [match for match in matches if match["version"] >= first_version]
     (destination / "_sidecars").mkdir(parents=True)
 
-    def copy_file(key: str) -> None:
-        (destination / key).write_bytes(read_whole_file(files[key], file_system))
+    def copy_files(keys: list[str]) -> None:
+        contents = map_ahead(lambda key: read_whole_file(files[key], file_system), keys)
+        for key, content in zip(keys, contents, strict=True):
+            (destination / key).write_bytes(content)
 
-    map_in_threads(copy_file, [match.string for match in matches])
+    copy_files([match.string for match in matches])
     checkpoints = [destination / match.string for match in matches if match["checkpoint"]]
     sidecars = {f"_sidecars/{name}" for path in checkpoints for name in _list_sidecars(path)}
-    map_in_threads(copy_file, sidecars.intersection(files))
+    copy_files(sorted(sidecars.intersection(files)))
 
 
 def _list_sidecars(checkpoint: Path) -> list[str]:

@@ -22,12 +22,12 @@ from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.types import DateType, TimestampType, TimestamptzType
 
+from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
     ICEBERG_KEY,
     FileSystem,
     LiveFile,
     Snapshot,
-    map_in_threads,
     read_whole_file,
     resolve_location,
 )
@@ -58,7 +58,7 @@ def read_snapshot(root: str, metadata_name: str | None, file_system: FileSystem)
         if has_root and snapshot and snapshot.manifest_list.startswith(f"{original_root}metadata/"):
             file_io.original_root = original_root
         manifests = snapshot.manifests(file_io) if snapshot else []
-        groups = map_in_threads(lambda manifest: manifest.fetch_manifest_entry(file_io), manifests)
+        groups = map_ahead(lambda manifest: manifest.fetch_manifest_entry(file_io), manifests)
         entries = [entry for group in groups for entry in group]
         # The library takes the end of a truncated manifest for its regular end.
         if snapshot and snapshot.summary:
@@ -114,7 +114,7 @@ def _find_metadata(root: str, file_system: FileSystem) -> str:
         return has_uuid and metadata.table_uuid, metadata.last_updated_ms
 
     if len(newest_names) == 1:
-        uuids, times = zip(*map_in_threads(read_identity, candidates), strict=True)
+        uuids, times = zip(*map_ahead(read_identity, candidates), strict=True)
         if len(set(uuids)) == 1 and times[-1] == max(times):
             return newest_names[0]
     raise InvalidInputError(

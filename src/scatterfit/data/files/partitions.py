@@ -10,7 +10,8 @@ from fnmatch import fnmatchcase
 from urllib.parse import unquote
 
 from scatterfit.data.files.patterns import get_natural_sort_key, has_wildcard, strip_directory
-from scatterfit.data.files.snapshots import LiveFile, format_partition_value
+from scatterfit.data.files.snapshots import LiveFile
+from scatterfit.data.schema import format_partition_value
 from scatterfit.errors import InvalidInputError
 
 _ANY_PATH = {"*", "**", "data", "*.parquet"}

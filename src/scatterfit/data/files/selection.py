@@ -13,16 +13,11 @@ from msgspec.structs import replace
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.partitions import PartitionIndex, get_time_order
 from scatterfit.data.files.patterns import get_listing_prefix, get_natural_sort_key, strip_directory
+from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.sidecars import has_sidecar_name, is_sidecar
-from scatterfit.data.files.snapshots import (
-    FileSystem,
-    LiveFile,
-    Snapshot,
-    format_partition_value,
-    map_in_threads,
-)
+from scatterfit.data.files.snapshots import FileSystem, LiveFile, Snapshot
 from scatterfit.data.files.table_formats import DELTA, ICEBERG, Table, TableFormat, find_tables
-from scatterfit.data.schema import parse_partitions
+from scatterfit.data.schema import format_partition_value, parse_partitions
 from scatterfit.errors import InvalidInputError
 
 _METADATA_PATTERN = re.compile(
@@ -119,7 +114,7 @@ class FileSelector:
 
     def _remove_sidecars(self, files: list[InputFile]) -> list[InputFile]:
         candidates = list(filter(has_sidecar_name, files))
-        results = map_in_threads(lambda file: is_sidecar(file, self._file_system), candidates)
+        results = map_ahead(lambda file: is_sidecar(file, self._file_system), candidates)
         sidecars = {file for file, result in zip(candidates, results, strict=True) if result}
         return [file for file in files if file not in sidecars]
 
@@ -143,7 +138,7 @@ class FileSelector:
                 )
         # A live file may be outside the listed directory, or newer than the listing.
         unlisted_names = [file.name for file in live_files if file.name not in listing.files]
-        unlisted_files = map_in_threads(self._file_system.describe_file, unlisted_names)
+        unlisted_files = map_ahead(self._file_system.describe_file, unlisted_names)
         files = listing.files | dict(zip(unlisted_names, unlisted_files, strict=True))
         return [_attach_table(files[file.name], file, open_table) for file in live_files]
 

@@ -1,9 +1,7 @@
 """What the readers of Delta Lake and Iceberg snapshots have in common."""
 
-from collections.abc import Callable, Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
-from urllib.parse import quote
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.errors import InvalidInputError
@@ -11,15 +9,9 @@ from scatterfit.errors import InvalidInputError
 if TYPE_CHECKING:
     import pyarrow as pa
 
-Item = TypeVar("Item")
-Result = TypeVar("Result")
-
 ICEBERG_KEY = b"iceberg"
 """In an Iceberg schema's metadata: the JSON of its name mapping, by field id, and of the ids of
 the fields that have a default value."""
-
-_THREAD_COUNT = 32
-_HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
 class FileSystem(FileSource, Protocol):
@@ -53,19 +45,8 @@ class Snapshot(NamedTuple):
     """The table's current columns, with the metadata that identifies them in a file."""
 
 
-def format_partition_value(value: str | None) -> str:
-    """Return `value` as in a Hive directory."""
-    return _HIVE_NULL if value is None else quote(value, safe="")
-
-
 def read_whole_file(file: InputFile, source: FileSource) -> bytes:
     return bytes(source.read_file(file, 0, file.size)) if file.size else b""
-
-
-def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
-    """Like `map`, for calls that wait for the store."""
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        return list(executor.map(function, items))
 
 
 def resolve_location(location: str, root: str, is_in_store: bool) -> str:

@@ -36,7 +36,7 @@ def inspect_features(
     batches = [sample.rows for sample in samples]
     features, is_affected = choose_value_rules(provisional, batches, numeric_values)
     features = choose_bins(features, numeric_values)
-    config = replace(config, features=replace(features, has_provisional_types=False))
+    config = replace(config, features=features)
     if is_affected or _list_boundaries(features) != _list_boundaries(provisional):
         return config, _read_samples(sampler, config, options)
     return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
@@ -64,7 +64,6 @@ def _sample_with_lists(
             create_feature_spec(config, base, list_names),
             column_types=typed.column_types,
             expression_types=typed.expression_types,
-            has_provisional_types=True,
             is_provisional=True,
         )
         try:

@@ -81,7 +81,7 @@ class Evaluator:
         for step in self.steps:
             types = self.features.get_input_types(step.key, step.input_names)
             try:
-                if self.features.has_provisional_types:
+                if self.features.is_provisional:
                     self._check_sampled_types(step, inputs)
                 sql, arguments = state.bind_step(step, types)
                 if step.name is not None:

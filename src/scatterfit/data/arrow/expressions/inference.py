@@ -90,7 +90,7 @@ def _list_choices(
 
 
 def _is_valid(steps: list[Step], features: FeatureSpec, failures: list[ExpressionError]) -> bool:
-    evaluator = Evaluator(steps, replace(features, has_provisional_types=False), "", {}, ())
+    evaluator = Evaluator(steps, replace(features, is_provisional=False), "", {}, ())
     try:
         for failure in failures:
             arrays = {name: array for name, (array, _) in failure.sample.items()}
