@@ -90,23 +90,14 @@ def count_dropped_rows(batch: RowBatch, source: RowBatch) -> RowBatch:
     )
 
 
-def compute_list_offsets(batch: RowBatch) -> NDArray[np.int64]:
-    """Return where the values of each row start in `list_hashes`, and where the last ones end."""
-    assert batch.list_lengths is not None
-    offsets = np.zeros(batch.row_count + 1, np.int64)
-    np.cumsum(batch.list_lengths.sum(axis=1), out=offsets[1:])
-    return offsets
-
-
 def _select_list_values(batch: RowBatch, rows: RowSelection) -> slice | NDArray[np.int64]:
     assert batch.list_lengths is not None
     if isinstance(rows, slice) and rows.step is None:
         start = int(batch.list_lengths[: rows.start or 0].sum())
         return slice(start, start + int(batch.list_lengths[rows].sum()))
-    offsets = compute_list_offsets(batch)
-    starts = offsets[:-1][rows]
-    counts = offsets[1:][rows] - starts
-    shifts = np.repeat(starts - (np.cumsum(counts) - counts), counts)
+    row_lengths = batch.list_lengths.sum(axis=1)
+    counts = row_lengths[rows]
+    shifts = np.repeat(np.cumsum(row_lengths)[rows] - np.cumsum(counts), counts)
     indices: NDArray[np.int64] = shifts + np.arange(len(shifts))
     return indices
 

@@ -15,6 +15,7 @@ from scatterfit.data.features.profiles import hash_text
 _PADDING = np.zeros(8, np.uint8)
 _BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
 STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *_BINARY_TYPES}
+_LARGE_TYPES = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 _PLAIN_EXTENSION_NAMES = {"arrow.uuid", "arrow.json", "arrow.bool8"}
 _UNIT_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 
@@ -76,7 +77,7 @@ def hash_categories(
         is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
         return _hash_text(hash_key, array, version, 0 if is_typed else mask)
     integers = (array.fill_null(0) if array.null_count else array).to_numpy()
-    hashes = _hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
+    hashes = column_kernels.hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
     if array.null_count:
         hashes[array.is_null().to_numpy(zero_copy_only=False)] = hash_text(hash_key, b"")
     return hashes, None
@@ -86,7 +87,7 @@ def get_plain_values(array: pa.Array) -> pa.Array:
     """Return the values that occur in `array`, without a dictionary, view or extension type."""
     array = _get_storage(array)
     if not pa.types.is_dictionary(array.type):
-        return _get_plain_array(array)
+        return replace_views(array)
     return get_plain_values(array.dictionary).take(array.indices.unique())
 
 
@@ -187,18 +188,12 @@ def _hash_floats(hash_key: int, array: pa.Array, version: int, mask: int) -> NDA
         )
     is_missing = np.isnan(values)
     integers = np.where(is_missing, 0, values).astype(np.int64)
-    hashes = _hash_integers(hash_key, integers, is_signed=True)
+    hashes = column_kernels.hash_integers(hash_key, integers, is_signed=True)
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
         hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version, mask)[0]
     hashes[is_missing] = hash_text(hash_key, b"")
     return hashes
-
-
-def _hash_integers(
-    hash_key: int, integers: NDArray[np.int64], is_signed: bool
-) -> NDArray[np.uint32]:
-    return column_kernels.hash_integers(hash_key, integers, is_signed, np.zeros(32, np.uint8))
 
 
 def _expand_validity(is_entry_valid: Validity, indices: NDArray[np.int64]) -> Validity:
@@ -214,16 +209,15 @@ def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
     indices = array.indices
     if len(entries) > len(array):
         used = indices.dictionary_encode()
-        entries = _get_plain_array(entries).take(used.dictionary)
+        entries = replace_views(entries).take(used.dictionary)
         indices = used.indices
     indices = indices.cast(pa.int64())
     return entries, (indices.fill_null(len(entries)) if indices.null_count else indices).to_numpy()
 
 
-def _get_plain_array(array: pa.Array) -> pa.Array:
-    """Arrow's `take` has no kernel for view types."""
-    is_view = array.type in (pa.string_view(), pa.binary_view())
-    return array.cast(pa.large_binary()) if is_view else array
+def replace_views(array: pa.Array) -> pa.Array:
+    """Return `array` without a view type, for which Arrow's `take` and `filter` have no kernel."""
+    return array.cast(_LARGE_TYPES[array.type]) if array.type in _LARGE_TYPES else array
 
 
 def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:

@@ -21,9 +21,6 @@ def is_list_type(kind: pa.DataType) -> bool:
 
 def get_list_lengths(array: pa.Array) -> NDArray[np.int64]:
     """Return the length of each list. A null list is empty."""
-    if _has_exact_offsets(array):
-        offsets = array.offsets.to_numpy()
-        return np.asarray(offsets[1:] - offsets[:-1], np.int64)
     lengths = pc.list_value_length(array)
     if lengths.null_count:
         lengths = lengths.fill_null(0)
@@ -32,16 +29,6 @@ def get_list_lengths(array: pa.Array) -> NDArray[np.int64]:
 
 def flatten_lists(array: pa.Array) -> tuple[NDArray[np.int64], pa.Array]:
     """Return `offsets` and `elements`, where list i is `elements[offsets[i] : offsets[i + 1]]`."""
-    if _has_exact_offsets(array):
-        stored = array.offsets.to_numpy()
-        return np.subtract(stored, stored[0], dtype=np.int64), array.flatten()
     offsets = np.zeros(len(array) + 1, np.int64)
     np.cumsum(get_list_lengths(array), out=offsets[1:])
     return offsets, array.flatten()
-
-
-def _has_exact_offsets(array: pa.Array) -> bool:
-    """A null list may span elements, and an array without rows may have no offset buffer."""
-    return isinstance(array, pa.ListArray | pa.LargeListArray) and not (
-        array.null_count or len(array) == 0
-    )

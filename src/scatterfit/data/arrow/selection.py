@@ -1,13 +1,13 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
+from scatterfit.data.arrow.columns import replace_views
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.arrow.maps import is_map_type, look_up_key
 from scatterfit.data.features.columns import get_features
@@ -118,31 +118,17 @@ class ColumnSelector:
         return self._extract_field(field, path[1:], is_complete)
 
 
-def take_rows(arrays: Mapping[str, pa.Array], indices: NDArray[np.int64]) -> dict[str, pa.Array]:
-    """Return the rows of each array that have the distinct, ascending `indices`."""
-    if not arrays:
-        return {}
-    mask = np.zeros(len(next(iter(arrays.values()))), np.bool_)
-    mask[indices] = True
-    selection = pa.array(mask)
-    return {name: _filter_array(array, mask, selection) for name, array in arrays.items()}
-
-
-def _filter_array(array: pa.Array, mask: NDArray[np.bool_], selection: pa.Array) -> pa.Array:
+def filter_rows(array: pa.Array, is_kept: pa.Array) -> pa.Array:
     """Arrow copies runs of flat values, but lists value by value, and cannot filter views."""
-    if is_list_type(array.type):
-        lengths = get_list_lengths(array)
-        element_mask = np.repeat(mask, lengths)
-        return pa.LargeListArray.from_arrays(
-            np.append(0, np.cumsum(lengths[mask])),
-            _filter_array(array.flatten(), element_mask, pa.array(element_mask)),
-            mask=array.is_null().filter(selection) if array.null_count else None,
-        )
-    if pa.types.is_string_view(array.type):
-        array = array.cast(pa.large_string())
-    elif pa.types.is_binary_view(array.type):
-        array = array.cast(pa.large_binary())
-    return array.filter(selection)
+    if not is_list_type(array.type):
+        return replace_views(array).filter(is_kept)
+    lengths = get_list_lengths(array)
+    mask = is_kept.to_numpy(zero_copy_only=False)
+    return pa.LargeListArray.from_arrays(
+        np.append(0, np.cumsum(lengths[mask])),
+        filter_rows(array.flatten(), pa.array(np.repeat(mask, lengths))),
+        mask=array.is_null().filter(is_kept) if array.null_count else None,
+    )
 
 
 def _has_key(kind: pa.DataType, name: str) -> bool:

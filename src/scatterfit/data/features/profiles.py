@@ -1,7 +1,6 @@
 """Field profiles: what a sample of the training rows shows about each field."""
 
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,16 +16,6 @@ BLOCK_COUNT = 16
 """A large input is sampled at this many positions. A frequent value occurs at more than one."""
 
 Hashes = NDArray[np.uint32]
-
-
-class _FieldValues(NamedTuple):
-    """One field of some rows."""
-
-    hashes: Hashes
-    """Of the values that are not missing, in row order."""
-    row_count: int
-    missing_count: int
-    """The rows without a value, or with an empty list."""
 
 
 def create_string_column(text: bytes) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
@@ -53,36 +42,39 @@ def index_list_values(batch: RowBatch) -> NDArray[np.intp]:
     return np.tile(np.arange(lengths.shape[1]), batch.row_count).repeat(lengths.ravel())
 
 
-def _iterate_field_values(features: FeatureSpec, batch: RowBatch) -> Iterator[_FieldValues]:
-    """Yield the values of each of `features.fields`. A cross is missing only as an empty list."""
-    for field, column in zip(features.scalar_fields, batch.hashes.T, strict=True):
-        hashes = column if field.kind == "cross" else column[column != hash_flag(field, None)]
-        yield _FieldValues(hashes, batch.row_count, batch.row_count - len(hashes))
-    if batch.list_lengths is not None and batch.list_hashes is not None:
-        list_indices = index_list_values(batch)
-        for index, counts in enumerate(batch.list_lengths.T):
-            hashes = batch.list_hashes[list_indices == index]
-            yield _FieldValues(hashes, batch.row_count, int(np.count_nonzero(counts == 0)))
+def list_field_hashes(batch: RowBatch) -> list[Hashes]:
+    """Return the hashes of each field in row order, also of the list fields."""
+    if batch.list_lengths is None or batch.list_hashes is None:
+        return list(batch.hashes.T)
+    indices = index_list_values(batch)
+    lists = (batch.list_hashes[indices == index] for index in range(batch.list_lengths.shape[1]))
+    return [*batch.hashes.T, *lists]
 
 
 def profile_fields(features: FeatureSpec, sample: RowBatch) -> tuple[FieldProfile, ...]:
     """Return the profile of each field in `sample`, whose rows are in input order."""
-    columns = zip(features.fields, _iterate_field_values(features, sample), strict=True)
-    return tuple(_profile_field(field.name, values) for field, values in columns)
+    empty_counts = iter(() if sample.list_lengths is None else (sample.list_lengths == 0).sum(0))
+    profiles = []
+    for field, hashes in zip(features.fields, list_field_hashes(sample), strict=True):
+        if not field.is_list and field.kind != "cross":  # A cross is missing only as an empty list.
+            hashes = hashes[hashes != hash_flag(field, None)]
+        missing_count = int(next(empty_counts)) if field.is_list else sample.row_count - len(hashes)
+        profiles.append(_profile_field(field.name, hashes, sample.row_count, missing_count))
+    return tuple(profiles)
 
 
-def _profile_field(name: str, values: _FieldValues) -> FieldProfile:
-    distinct, counts = np.unique(values.hashes, return_counts=True)
+def _profile_field(name: str, hashes: Hashes, row_count: int, missing_count: int) -> FieldProfile:
+    distinct, counts = np.unique(hashes, return_counts=True)
     is_frequent = counts >= MIN_FREQUENT_OCCURRENCE_COUNT
-    is_frequent &= _count_blocks(np.array_split(values.hashes, BLOCK_COUNT)) > 1
+    is_frequent &= _count_blocks(np.array_split(hashes, BLOCK_COUNT)) > 1
     chosen = np.argsort(-counts[is_frequent], kind="stable")[:MAX_FREQUENT_COUNT]
     return FieldProfile(
         name=name,
-        row_count=values.row_count,
-        missing_share=values.missing_count / max(values.row_count, 1),
+        row_count=row_count,
+        missing_share=missing_count / max(row_count, 1),
         distinct_count=len(distinct),
         frequent_hashes=distinct[is_frequent][chosen].astype("<u4").tobytes(),
-        frequent_share=int(counts[is_frequent][chosen].sum()) / max(len(values.hashes), 1),
+        frequent_share=int(counts[is_frequent][chosen].sum()) / max(len(hashes), 1),
     )
 
 

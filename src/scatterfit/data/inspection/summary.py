@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.rows import Columns, InputSummary, RowBatch
-from scatterfit.data.features.profiles import index_list_values
+from scatterfit.data.features.profiles import list_field_hashes
 from scatterfit.data.inspection.sampling import RowSample
 from scatterfit.data.inspection.weights import WeightProfile, profile_weights
 from scatterfit.data.skew import FieldSkew, Skew
@@ -42,11 +42,7 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
 
 def measure_skew(rows: RowBatch) -> Skew:
     """Count the distinct values of each field in one or more rows."""
-    fields = [_count_values(column, rows.row_count) for column in rows.hashes.T]
-    if rows.list_lengths is not None and rows.list_hashes is not None:
-        owners = index_list_values(rows)
-        lists = (rows.list_hashes[owners == index] for index in range(rows.list_lengths.shape[1]))
-        fields += (_count_values(hashes, rows.row_count) for hashes in lists if len(hashes))
+    fields = (_count_values(h, rows.row_count) for h in list_field_hashes(rows) if len(h))
     return Skew(rows.row_count, tuple(fields))
 
 

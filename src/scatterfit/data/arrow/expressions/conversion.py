@@ -5,7 +5,8 @@ family, or is refused if a value would change. The engine's cast then narrows it
 """
 
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -59,11 +60,6 @@ def convert_column(array: pa.Array, input_type: InputType) -> TypedArray:
     return TypedArray(converted, input_type.name)
 
 
-def list_child_types(kind: DuckDBPyType) -> list[tuple[str, DuckDBPyType]]:
-    """Return the fields of a struct, the element of a list, or the key and value of a map."""
-    return kind.children if kind.id in ("list", "map", "struct") else []  # type: ignore[return-value]
-
-
 def decode_strings(array: pa.Array, null_markers: pa.Array = _NULL_MARKERS) -> pa.Array:
     """Return any array of strings as `large_string`, with null instead of `null_markers`."""
     array = _decode_dictionary(array).cast(pa.large_binary())
@@ -91,8 +87,8 @@ class _Converter:
         if target.id in ("varchar", "blob", "uuid") and is_string:
             return self._convert_strings(array, target)
         array = decode_strings(array) if is_string else self._normalize_values(array, target)
-        if children := list_child_types(target):
-            return self._convert_nested(array, target, [kind for _, kind in children])
+        if target.id in ("list", "map", "struct"):
+            return self._convert_nested(array, target)
         if array.null_count == len(array):
             return pa.nulls(len(array))
         if target.id == "varchar":
@@ -122,14 +118,13 @@ class _Converter:
             array = array.cast(pa.string()).cast(pa.float64())
         return _set_null(array, pc.is_nan(array)) if self._input_type.is_text else array
 
-    def _convert_nested(
-        self, array: pa.Array, target: DuckDBPyType, children: Sequence[DuckDBPyType]
-    ) -> pa.Array:
+    def _convert_nested(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        children: dict[str, Any] = dict(target.children)
         mask = array.is_null() if array.null_count else None
         if target.id == "list":
             _check_type(array, is_list_type(array.type))
             offsets, elements = flatten_lists(array)
-            values = self.convert(elements, children[0])
+            values = self.convert(elements, children["child"])
             return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
         if target.id == "map":
             offsets, *entries = flatten_map(array)
@@ -137,7 +132,7 @@ class _Converter:
                 return run_query(
                     f"if(c0, MAP {{}}::{target}, NULL)", [TypedArray(array.is_valid())], len(array)
                 ).array
-            keys, values = map(self.convert, entries, children)
+            keys, values = map(self.convert, entries, children.values())
             return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
         if array.type == pa.large_string():  # An object of JSON lines.
             return _parse_json(array, target)
@@ -145,11 +140,9 @@ class _Converter:
         stored = dict(
             zip((field.name.casefold() for field in array.type), array.flatten(), strict=True)
         )
-        names = [name for name, _ in target.children]
-        fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in names]
-        return pa.StructArray.from_arrays(
-            list(map(self.convert, fields, children)), names, mask=mask
-        )
+        fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
+        converted = list(map(self.convert, fields, children.values()))
+        return pa.StructArray.from_arrays(converted, list(children), mask=mask)
 
 
 def _parse_json(array: pa.Array, target: DuckDBPyType) -> pa.Array:

@@ -22,7 +22,7 @@ from scatterfit.data.arrow.expressions.detection import Origin, detect_type
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
-from scatterfit.data.arrow.selection import take_rows
+from scatterfit.data.arrow.selection import filter_rows
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError
@@ -185,7 +185,7 @@ class _Slice:
             return
         indices = pc.indices_nonzero(is_kept).to_numpy().astype(np.int64)
         self.row_indices = self.row_indices[np.append(indices, -1)]
-        self.arrays = take_rows(self.arrays, indices)
+        self.arrays = {name: filter_rows(array, is_kept) for name, array in self.arrays.items()}
         self.derived = {
             name: result._replace(array=result.array.filter(is_kept))
             for name, result in self.derived.items()

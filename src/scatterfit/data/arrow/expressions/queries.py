@@ -25,7 +25,7 @@ def run_query(sql: str, arguments: Sequence[TypedArray], row_count: int) -> Type
     """Return the value of `sql` for each row. `arguments` are the columns `c0`, `c1` and so on."""
     arrays, type_names = zip(*arguments or [TypedArray(pa.nulls(row_count))], strict=True)
     batch = pa.record_batch({f"c{index}": array for index, array in enumerate(arrays)})
-    query = _prepare_query(threading.get_ident(), sql, tuple(batch.schema.types), type_names)
+    query = _Query(threading.get_ident(), sql, tuple(batch.schema.types), type_names)
     return TypedArray(query.run(batch), query.type_name)
 
 
@@ -51,12 +51,14 @@ def unify_types(name: str, other_name: str) -> str:
         return str(connection.sql(" UNION ALL ".join(selects)).types[0])
 
 
+@lru_cache(maxsize=_MAX_CACHED_QUERY_COUNT)
 class _Query:
     """A relation that scans the current batch. Creating one costs more than 10,000 rows."""
 
     def __init__(
-        self, sql: str, types: Sequence[pa.DataType], type_names: Sequence[str | None]
+        self, thread_id: int, sql: str, types: Sequence[Any], type_names: Sequence[str | None]
     ) -> None:
+        """`thread_id` only keeps two threads from sharing a connection through the cache."""
         self._input = _Input(pa.schema((f"c{index}", kind) for index, kind in enumerate(types)))
         self._connection = open_connection()
         self._connection.register("input", self._input)
@@ -84,11 +86,3 @@ class _Input:
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
         return pa.Table.from_batches(self.batches, self._schema).__arrow_c_stream__()
-
-
-@lru_cache(maxsize=_MAX_CACHED_QUERY_COUNT)
-def _prepare_query(
-    thread_id: int, sql: str, types: tuple[pa.DataType, ...], type_names: tuple[str | None, ...]
-) -> _Query:
-    """`thread_id` only keeps two threads from sharing a connection."""
-    return _Query(sql, types, type_names)
