@@ -145,13 +145,13 @@ def test_derived_columns_serve_in_every_role(name, tmp_path):
     data = {
         "train": "hour=07/logs",
         "weight": "weight",
-        "holdout_fraction": 0.3,
         "numeric": ["total"],
         "categorical": ["tokens"],
         "crosses": [["has viewed", "tokens"]],
         "segments": ["is_late"],
     }
     data["train"] = path = tmp_path / data["train"]
+    data["holdout"] = path.with_name("holdout")
     path.parent.mkdir()
     results = []
     for content, expressions in ((rows, derived), (flat_rows, {})):

@@ -1,5 +1,6 @@
 """Converts data frames to Arrow. Only imported for such input."""
 
+import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -15,11 +16,13 @@ import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.selection import ColumnSelector
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.local import translate_os_errors
-from scatterfit.data.schema import list_source_names
+from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
+_MAP_TYPE = re.compile(r"MAP\(.*\)")
 
 
 @contextmanager
@@ -59,7 +62,13 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
     # Other columns may hold objects that Arrow cannot convert.
     names = select_names(list(map(str, frame)))
-    arrays = {str(key): _convert_column(frame[key]) for key in frame if str(key) in names}
+    types = get_features(config).column_types
+    map_names = {fold_name(key) for key, kind in types.items() if _MAP_TYPE.fullmatch(kind)}
+    arrays = {
+        str(key): _convert_column(frame[key], fold_name(str(key)) in map_names)
+        for key in frame
+        if str(key) in names
+    }
     return pa.table(arrays).to_reader()
 
 
@@ -71,7 +80,7 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
         pq.write_table(table, path)
 
 
-def _convert_column(values: Any) -> pa.Array:
+def _convert_column(values: Any, is_map: bool = False) -> pa.Array:
     if isinstance(values, Mapping):  # The columns of a struct.
         fields = {str(key): _convert_column(field) for key, field in values.items()}
         return pa.table(fields).to_struct_array()
@@ -80,7 +89,22 @@ def _convert_column(values: Any) -> pa.Array:
     is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
         getattr(values, "dtype", object) != np.dtype(object)
     )
-    return pa.array(values, from_pandas=True) if is_typed else _convert_objects(list(values))
+    if is_typed:
+        return pa.array(values, from_pandas=True)
+    return (_convert_maps if is_map else _convert_objects)(list(values))
+
+
+def _convert_maps(values: list[Any]) -> pa.Array:
+    """Convert dicts or lists of pairs. A struct would lose each row's key order and null values."""
+    maps = [list(value.items()) if isinstance(value, Mapping) else value for value in values]
+    maps = [None if _is_missing(value) else value for value in maps]
+    lists = [[] if value is None else value for value in maps]
+    if not all(isinstance(v, list) and all(map(_is_pair, v)) for v in lists):
+        return _convert_objects(values)
+    fields = [_convert_objects([pair[index] for v in lists for pair in v]) for index in (0, 1)]
+    entries = pa.StructArray.from_arrays(fields, ["key", "value"])
+    offsets = [0, *accumulate(map(len, lists))]
+    return pa.LargeListArray.from_arrays(offsets, entries, mask=_find_nulls(maps))
 
 
 def _convert_objects(values: list[Any]) -> pa.Array:
@@ -104,8 +128,8 @@ def _convert_objects(values: list[Any]) -> pa.Array:
         return pa.LargeListArray.from_arrays(offsets, elements, mask=_find_nulls(values))
     if kinds and all(issubclass(kind, Mapping) for kind in kinds):
         keys = list(dict.fromkeys(key for value in values for key in value or ()))
-        if not keys:  # Like a null, an empty struct says nothing about its fields.
-            return pa.nulls(len(values))
+        if not keys:  # Without a field, `from_arrays` has no length.
+            return pa.array([None if value is None else {} for value in values], pa.struct([]))
         fields = [_convert_objects([(value or {}).get(key) for value in values]) for key in keys]
         return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
     if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):
@@ -114,6 +138,10 @@ def _convert_objects(values: list[Any]) -> pa.Array:
         with suppress(OverflowError):  # An identifier can exceed int64.
             return pa.array(values, from_pandas=True)
     return pa.array(list(map(_format_value, values)), pa.large_string())
+
+
+def _is_pair(value: Any) -> bool:
+    return isinstance(value, tuple) and len(value) == 2
 
 
 def _is_missing(value: Any) -> bool:

@@ -84,7 +84,7 @@ class ColumnSelector:
                 kind = kind.value_type
             if _has_key(kind, field_name):
                 return (*path, field_name), True
-            if pa.types.is_null(kind):  # An inferred type, if all rows are null or empty.
+            if kind in (pa.null(), pa.struct([])):  # Inferred from only null or empty values.
                 return path, False
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
             found = ColumnFinder(names, self._file_name).find_path(field_name)
