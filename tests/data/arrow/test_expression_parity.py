@@ -233,17 +233,26 @@ def test_every_frame_gives_an_expression_the_types_of_training(tmp_path):
         assert model.predict(row).tolist() == expected[index : index + 1]
 
 
-def test_dict_keeps_the_order_and_the_null_values_of_its_map(tmp_path):
+@pytest.mark.parametrize("name", ["tags", "user", "user.tags", "visits"])
+def test_dict_keeps_the_order_and_the_null_values_of_its_map(name, tmp_path):
     maps = [{"b": [1], "a": []}, {"a": [], "b": [1]}, {"a": None}, {}, None] * 12
     kind = pa.map_(pa.string(), pa.list_(pa.int32()))
-    table = pa.table({"label": [0, 1, 1] * 20, "tags": pa.array(maps, kind)})
+    columns = {
+        "label": [0, 1, 1] * 20,
+        "tags": maps,
+        "user": [{"tags": value} for value in maps],
+        "visits": [[value] for value in maps],
+    }
+    types = [pa.int8(), kind, pa.struct({"tags": kind}), pa.list_(kind)]
     path = tmp_path / "logs.parquet"
-    pq.write_table(table, path)
-    derived = {"feature": describe_value("tags")}
+    pq.write_table(pa.table(columns, pa.schema(zip(columns, types, strict=True))), path)
+    derived = {"feature": describe_value(name)}
     train_model(path, tmp_path / "model", categorical=["feature"], derived=derived)
     model = scatterfit.load_model(tmp_path / "model")
     expected = model.predict(path).tolist()
     assert len(set(expected)) == 5
-    assert model.predict({"tags": maps}).tolist() == expected
+    assert model.predict(columns).tolist() == expected
     assert model.predict(pd.read_parquet(path)).tolist() == expected
-    assert [model.predict({"tags": [value]})[0] for value in maps[:5]] == expected[:5]
+    for index in range(5):
+        row = {key: values[index : index + 1] for key, values in columns.items()}
+        assert model.predict(row)[0] == expected[index]

@@ -1,6 +1,5 @@
 """Converts data frames to Arrow. Only imported for such input."""
 
-import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -22,7 +21,6 @@ from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
-_MAP_TYPE = re.compile(r"MAP\(.*\)")
 
 
 @contextmanager
@@ -62,10 +60,9 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
     # Other columns may hold objects that Arrow cannot convert.
     names = select_names(list(map(str, frame)))
-    types = get_features(config).column_types
-    map_names = {fold_name(key) for key, kind in types.items() if _MAP_TYPE.fullmatch(kind)}
+    paths = _list_map_paths(get_features(config).column_types)
     arrays = {
-        str(key): _convert_column(frame[key], fold_name(str(key)) in map_names)
+        str(key): _convert_column(frame[key], _select_paths(paths, key))
         for key in frame
         if str(key) in names
     }
@@ -80,10 +77,29 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
         pq.write_table(table, path)
 
 
-def _convert_column(values: Any, is_map: bool = False) -> pa.Array:
+def _list_map_paths(column_types: Mapping[str, str]) -> list[str]:
+    """Return where expressions read maps. A dot follows each name, and a list adds none."""
+    paths = []
+    for name, type_name in column_types.items():
+        if "MAP(" in type_name:
+            from scatterfit.data.arrow.expressions.queries import parse_type
+
+            kind = parse_type(type_name)
+            paths += [f"{fold_name(name)}."] * (kind.id == "map")
+            for key, child in kind.children if kind.id in ("list", "map", "struct") else ():
+                paths += _list_map_paths({name + f".{key}" * (kind.id != "list"): str(child)})
+    return paths
+
+
+def _select_paths(paths: list[str], key: object) -> list[str]:
+    prefix = f"{fold_name(str(key))}."
+    return [path.removeprefix(prefix) for path in paths if path.startswith(prefix)]
+
+
+def _convert_column(values: Any, map_paths: list[str]) -> pa.Array:
     if isinstance(values, Mapping):  # The columns of a struct.
-        fields = {str(key): _convert_column(field) for key, field in values.items()}
-        return pa.table(fields).to_struct_array()
+        fields = [_convert_column(values[key], _select_paths(map_paths, key)) for key in values]
+        return pa.table(fields, list(map(str, values))).to_struct_array()
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
     is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
@@ -91,23 +107,10 @@ def _convert_column(values: Any, is_map: bool = False) -> pa.Array:
     )
     if is_typed:
         return pa.array(values, from_pandas=True)
-    return (_convert_maps if is_map else _convert_objects)(list(values))
+    return _convert_objects(list(values), map_paths)
 
 
-def _convert_maps(values: list[Any]) -> pa.Array:
-    """Convert dicts or lists of pairs. A struct would lose each row's key order and null values."""
-    maps = [list(value.items()) if isinstance(value, Mapping) else value for value in values]
-    maps = [None if _is_missing(value) else value for value in maps]
-    lists = [[] if value is None else value for value in maps]
-    if not all(isinstance(v, list) and all(map(_is_pair, v)) for v in lists):
-        return _convert_objects(values)
-    fields = [_convert_objects([pair[index] for v in lists for pair in v]) for index in (0, 1)]
-    entries = pa.StructArray.from_arrays(fields, ["key", "value"])
-    offsets = [0, *accumulate(map(len, lists))]
-    return pa.LargeListArray.from_arrays(offsets, entries, mask=_find_nulls(maps))
-
-
-def _convert_objects(values: list[Any]) -> pa.Array:
+def _convert_objects(values: list[Any], map_paths: list[str]) -> pa.Array:
     """Convert each value as if it were alone. Values of several types become their text.
 
     Arrow would infer one type from the first values, and so round an integer among floats, cut
@@ -117,20 +120,25 @@ def _convert_objects(values: list[Any]) -> pa.Array:
     if len(kinds) > 1:
         values = [None if _is_missing(value) else value for value in values]
         kinds = set(map(type, values)) - {NoneType}
+    if "" in map_paths and all(map(_is_map, values)):
+        return _convert_maps(values, _select_paths(map_paths, "value"))
     if kinds == {np.ndarray}:
         dtypes = {value.dtype for value in values if value is not None}
         if len(dtypes) == 1 and np.dtype(object) not in dtypes:
             return pa.array(values, from_pandas=True)
     if any(issubclass(kind, _LIST_TYPES) for kind in kinds):
         lists = [v if isinstance(v, _LIST_TYPES) else [v] * (v is not None) for v in values]
-        elements = _convert_objects([element for value in lists for element in value])
+        elements = _convert_objects([element for value in lists for element in value], map_paths)
         offsets = [0, *accumulate(map(len, lists))]
         return pa.LargeListArray.from_arrays(offsets, elements, mask=_find_nulls(values))
     if kinds and all(issubclass(kind, Mapping) for kind in kinds):
         keys = list(dict.fromkeys(key for value in values for key in value or ()))
         if not keys:  # Without a field, `from_arrays` has no length.
             return pa.array([None if value is None else {} for value in values], pa.struct([]))
-        fields = [_convert_objects([(value or {}).get(key) for value in values]) for key in keys]
+        fields = [
+            _convert_objects([(v or {}).get(key) for v in values], _select_paths(map_paths, key))
+            for key in keys
+        ]
         return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
     if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):
         return pa.array(values, pa.float64())
@@ -140,8 +148,20 @@ def _convert_objects(values: list[Any]) -> pa.Array:
     return pa.array(list(map(_format_value, values)), pa.large_string())
 
 
-def _is_pair(value: Any) -> bool:
-    return isinstance(value, tuple) and len(value) == 2
+def _is_map(value: Any) -> bool:
+    if isinstance(value, list):
+        return all(isinstance(pair, tuple) and len(pair) == 2 for pair in value)
+    return value is None or isinstance(value, Mapping)
+
+
+def _convert_maps(values: list[Any], value_paths: list[str]) -> pa.Array:
+    """Convert dicts or lists of pairs. A struct would lose each row's key order and null values."""
+    maps = [value.items() if isinstance(value, Mapping) else value or () for value in values]
+    keys = _convert_objects([key for pairs in maps for key, _ in pairs], [])
+    items = _convert_objects([item for pairs in maps for _, item in pairs], value_paths)
+    entries = pa.StructArray.from_arrays([keys, items], ["key", "value"])
+    offsets = [0, *accumulate(map(len, maps))]
+    return pa.LargeListArray.from_arrays(offsets, entries, mask=_find_nulls(values))
 
 
 def _is_missing(value: Any) -> bool:
