@@ -32,6 +32,10 @@ def hash_column(array, config):
         (pa.array(["7", None, "7", "8"]).dictionary_encode(), ["7", "", "7", "8"]),
         (pa.array([None, None], pa.string()).dictionary_encode(), ["", ""]),
         (pa.array(["12345678901234", None], pa.string_view()), ["12345678901234", ""]),
+        (  # As bytes, these 16 would be a UUID.
+            pa.DictionaryArray.from_arrays([0], pa.array(["\x01" + 15 * "a", "b"], "string_view")),
+            ["\x01" + 15 * "a"],
+        ),
         (pa.array([b"12", None], pa.binary(2)), ["12", ""]),
         (pa.array([Decimal("260.00"), None]), ["260", ""]),
         (pa.nulls(2), ["", ""]),

@@ -42,6 +42,13 @@ def test_other_expression_gives_every_dependent_field_a_new_key():
     assert get_keys(config) == {"week": 3, "other": 1, "day*x": 4}
 
 
+def test_name_in_a_string_literal_is_no_dependency():
+    derived = {"day": "x // 24", "start": "date_trunc('day', time)"}
+    base = resolve_config(derived=derived, categorical=("day", "start"))
+    config = resolve_config(base, derived=derived | {"day": "x"}, categorical=("day", "start"))
+    assert get_keys(config) == {"day": 2, "start": 1}
+
+
 def test_lists_and_their_crosses_come_last_and_stay_lists():
     keys = {"categorical": ("tokens", "ad"), "crosses": (("tokens", "ad"), ("ad", "site"))}
     base = resolve_config(list_names={"tokens"}, **keys)

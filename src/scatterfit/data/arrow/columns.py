@@ -77,7 +77,7 @@ def hash_categories(
         is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
         return _hash_text(hash_key, array, version, 0 if is_typed else mask)
     integers = (array.fill_null(0) if array.null_count else array).to_numpy()
-    hashes = column_kernels.hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
+    hashes = _hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
     if array.null_count:
         hashes[array.is_null().to_numpy(zero_copy_only=False)] = hash_text(hash_key, b"")
     return hashes, None
@@ -188,12 +188,18 @@ def _hash_floats(hash_key: int, array: pa.Array, version: int, mask: int) -> NDA
         )
     is_missing = np.isnan(values)
     integers = np.where(is_missing, 0, values).astype(np.int64)
-    hashes = column_kernels.hash_integers(hash_key, integers, is_signed=True)
+    hashes = _hash_integers(hash_key, integers, is_signed=True)
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
         hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version, mask)[0]
     hashes[is_missing] = hash_text(hash_key, b"")
     return hashes
+
+
+def _hash_integers(
+    hash_key: int, integers: NDArray[np.int64], is_signed: bool
+) -> NDArray[np.uint32]:
+    return column_kernels.hash_integers(hash_key, integers, is_signed, np.zeros(32, np.uint8))
 
 
 def _expand_validity(is_entry_valid: Validity, indices: NDArray[np.int64]) -> Validity:

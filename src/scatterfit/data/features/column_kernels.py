@@ -27,16 +27,10 @@ from scatterfit.data.features.value_kernels import (
     truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import (
-    allocate_stack,
-    count_trailing_zeros,
-    load_word,
-    store_byte,
-)
+from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_word
 
 _MINUS, _ZERO = b"-0"
-_MAX_INTEGER_SIZE = 21
-"""A sign and 20 digits."""
+_MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
 _LETTER_BITS = uint64(0x4040404040404040)
 CACHE_SIZE = 1024
@@ -168,24 +162,28 @@ def _hash_short_integer(hash_key: int, value: uint64) -> uint64:
 
 
 @kernel
-def hash_integers(hash_key: int, values: NDArray[np.int64], is_signed: bool) -> NDArray[np.uint32]:
-    """Return the hashes of the decimal forms of `values`."""
-    end = allocate_stack(OUTPUT_SIZE) + _MAX_INTEGER_SIZE
+def hash_integers(
+    field_index: int, values: NDArray[np.int64], is_signed: bool, digits: NDArray[np.uint8]
+) -> NDArray[np.uint32]:
+    """Return the hashes of the decimal forms of `values`. `digits` is 32 bytes of scratch space."""
+    base = int(np.int64(digits.ctypes.data))
     hashes = np.empty(len(values), np.uint32)
     for row in range(len(values)):  # This loop vectorizes, and the next one corrects long values.
-        hashes[row] = _hash_short_integer(hash_key, uint64(np.uint32(values[row])))
+        hashes[row] = _hash_short_integer(field_index, uint64(np.uint32(values[row])))
     for row in range(len(values)):
         if uint64(values[row]) < uint64(10**8):
             continue
         is_negative = is_signed and values[row] < 0
         magnitude = uint64(0) - uint64(values[row]) if is_negative else uint64(values[row])
-        start = end
+        start = _MAX_INTEGER_SIZE
         while magnitude:
             start -= 1
-            store_byte(start, int(np.int64(magnitude % uint64(10))) + _ZERO)
+            digits[uint64(start)] = magnitude % uint64(10) + uint64(_ZERO)
             magnitude //= uint64(10)
-        store_byte(start - 1, _MINUS)
-        hashes[row] = hash_token(hash_key, start - int(is_negative), end)
+        if is_negative:
+            start -= 1
+            digits[start] = _MINUS
+        hashes[row] = hash_token(field_index, base + start, base + _MAX_INTEGER_SIZE)
     return hashes
 
 
