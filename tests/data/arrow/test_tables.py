@@ -32,10 +32,6 @@ def hash_column(array, config):
         (pa.array(["7", None, "7", "8"]).dictionary_encode(), ["7", "", "7", "8"]),
         (pa.array([None, None], pa.string()).dictionary_encode(), ["", ""]),
         (pa.array(["12345678901234", None], pa.string_view()), ["12345678901234", ""]),
-        (  # As bytes, these 16 would be a UUID.
-            pa.DictionaryArray.from_arrays([0], pa.array(["\x01" + 15 * "a", "b"], "string_view")),
-            ["\x01" + 15 * "a"],
-        ),
         (pa.array([b"12", None], pa.binary(2)), ["12", ""]),
         (pa.array([Decimal("260.00"), None]), ["260", ""]),
         (pa.nulls(2), ["", ""]),
@@ -109,3 +105,9 @@ def test_failed_read_is_not_reported_as_corrupt_parquet(successful_read_count, m
     storage.read_file = read_or_fail
     with pytest.raises(StoreUnavailableError):
         read_file_range(storage, CATEGORICAL)
+
+
+def test_string_view_in_a_large_dictionary_is_text():
+    text = "\x01" + 15 * "a"  # As binary, these 16 bytes would be a UUID.
+    array = pa.DictionaryArray.from_arrays([0], pa.array([text, "unused"], pa.string_view()))
+    assert hash_categories(0, array)[0] == hash_categories(0, pa.array([text]))[0]
