@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 
 from scatterfit.config.data import DataConfig
+from scatterfit.data.arrow.columns import hash_categories
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
 from tests.data.formats import encode_table

@@ -15,7 +15,6 @@ from scatterfit.data.features.profiles import hash_text
 _PADDING = np.zeros(8, np.uint8)
 _BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
 STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *_BINARY_TYPES}
-_LARGE_TYPES = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 _PLAIN_EXTENSION_NAMES = {"arrow.uuid", "arrow.json", "arrow.bool8"}
 _UNIT_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 
@@ -223,7 +222,8 @@ def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
 
 def replace_views(array: pa.Array) -> pa.Array:
     """Return `array` without a view type, for which Arrow's `take` and `filter` have no kernel."""
-    return array.cast(_LARGE_TYPES[array.type]) if array.type in _LARGE_TYPES else array
+    large_types = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+    return array.cast(large_types[array.type]) if array.type in large_types else array
 
 
 def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
