@@ -75,7 +75,7 @@ def check_list_columns(arrays: Arrays, context: HashingContext) -> None:
         for field in context.features.fields
         if not field.is_list and field.kind != "numeric"
         for name in field.members or [field.name]
-        if is_list_type(arrays[name].type) and name not in context.config.numeric
+        if name in arrays and is_list_type(arrays[name].type) and name not in context.config.numeric
     }
     if names:
         raise ListColumnError(context.file_name, names)
@@ -115,15 +115,21 @@ class RowHasher:
         self.checks: list[RowCheck] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
 
-    def hash_rows(self) -> RowBatch:
-        """Return all rows. `hashes` is in Fortran order, which `select_rows` changes."""
+    def hash_rows(self, known_hashes: NDArray[np.uint32] | None = None) -> RowBatch:
+        """Return all rows. `hashes` may be in Fortran order, which `select_rows` changes.
+
+        `known_hashes` has the fields without an array, and receives the others.
+        """
         context = self._context
         labels = self._convert_labels()
         weights = self._convert_weights()
         fields = context.features.scalar_fields
-        hashes = np.empty((len(fields), self._row_count), np.uint32)
+        shape = (len(fields), self._row_count)
+        hashes = np.empty(shape, np.uint32) if known_hashes is None else known_hashes.T
         values = np.empty((self._row_count, context.columns.value_count), np.float32)
         for index, field in enumerate(fields):
+            if field.kind != "cross" and field.name not in self._arrays:
+                continue
             if field.kind == "categorical":
                 hashes[index] = self._hash_values(field.name, field.hash_key)
             elif field.kind == "cross":
@@ -134,8 +140,7 @@ class RowHasher:
                 if unit := context.features.get_value_rules(field.name).time_unit:
                     is_valid = column_kernels.check_time_units(numbers, unit)
                     self._check_values(field.name, is_valid, describe_invalid_number)
-                hashes[index] = hash_numeric_field(field, numbers)
-                self._bin_hashes[field.name] = hashes[index]
+                hashes[index] = self._bin_hashes[field.name] = hash_numeric_field(field, numbers)
                 if context.columns.value_count:
                     with np.errstate(over="ignore"):
                         values[:, index] = numbers

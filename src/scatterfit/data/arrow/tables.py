@@ -1,6 +1,6 @@
 """Converts Arrow tables and data frames to rows. Only imported for such input."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -30,6 +30,7 @@ BATCH_VALUE_COUNT = 1 << 20
 TABLE_NAME = "the table"
 
 Indices = NDArray[np.int64]
+Hashes = NDArray[np.uint32]
 
 
 class TableConverter:
@@ -43,11 +44,14 @@ class TableConverter:
         columns: Columns,
         has_label: bool,
         file_format: Format = "parquet",
+        hashed_names: Collection[str] = (),
     ) -> None:
+        """`hashed_names` are some of `list_plain_names`, which the caller hashes and validates."""
         self._name = name
         self._config = config
         self._format = file_format
-        self.selector = ColumnSelector(names, name, config, list_source_names(config, has_label))
+        selected = [key for key in list_source_names(config, has_label) if key not in hashed_names]
+        self.selector = ColumnSelector(names, name, config, selected)
         features = columns.declared_features or get_features(config)
         self._context = HashingContext(
             config, columns, features, has_label, name, self.selector.describe_column
@@ -78,25 +82,37 @@ class TableConverter:
                     raise create_row_error(position, error, self._config) from None
             first_row += batch.num_rows
 
-    def convert_batch(self, batch: pa.RecordBatch, max_skipped_count: int) -> RowBatch:
-        """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them."""
-        return concatenate_batches(list(self._convert(batch, max_skipped_count)))
+    def convert_batch(
+        self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
+    ) -> RowBatch:
+        """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them.
 
-    def _convert(self, batch: pa.RecordBatch, max_skipped_count: int) -> Iterator[RowBatch]:
+        `hashes` is like `RowBatch.hashes`, and has the fields of `hashed_names`. It is overwritten.
+        """
+        return concatenate_batches(list(self._convert(batch, max_skipped_count, hashes)))
+
+    def _convert(
+        self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
+    ) -> Iterator[RowBatch]:
         """Each result accounts for consecutive rows of `batch`."""
         offset = 0
         for arrays, source_rows in self._select_rows(batch):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
             for rows in split_rows(arrays, row_count, self._context.features):
+                indices = source_rows[rows]
+                part = {name: array[rows] for name, array in arrays.items()}
+                kept_hashes = hashes
+                if hashes is not None and len(indices) < len(hashes):
+                    kept_hashes = hashes.take(indices, axis=0)
                 try:
-                    converted = self._hash_rows(arrays, rows, row_count, max_skipped_count)
+                    converted = self._hash_rows(part, len(indices), kept_hashes, max_skipped_count)
                 except MalformedRowError as error:
-                    error.offset = int(source_rows[rows.start + error.offset])
+                    error.offset = int(indices[error.offset])
                     raise
                 max_skipped_count -= converted.skipped_row_count
                 end = int(source_rows[rows.stop])
-                yield replace(converted, excluded_row_count=end - offset - (rows.stop - rows.start))
+                yield replace(converted, excluded_row_count=end - offset - len(indices))
                 offset = end
 
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
@@ -110,12 +126,10 @@ class TableConverter:
             yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _hash_rows(
-        self, arrays: Arrays, rows: slice, row_count: int, max_skipped_count: int
+        self, arrays: Arrays, row_count: int, hashes: Hashes | None, max_skipped_count: int
     ) -> RowBatch:
-        if rows != slice(0, row_count):
-            arrays = {name: array[rows] for name, array in arrays.items()}
-        hasher = RowHasher(arrays, rows.stop - rows.start, self._context)
-        batch = hasher.hash_rows()
+        hasher = RowHasher(arrays, row_count, self._context)
+        batch = hasher.hash_rows(hashes)
         if self._context.columns.has_segment_names and batch.segment_hashes is not None:
             segment_arrays = [arrays[name] for name in self._config.segments]
             names = name_segment_values(segment_arrays, batch.segment_hashes)

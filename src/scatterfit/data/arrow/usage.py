@@ -1,15 +1,33 @@
-"""Which files are read through Arrow. Importing this module does not load it."""
+"""Which columns are read through Arrow. Importing this module does not load it."""
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.rows import Columns
+from scatterfit.data.schema import list_job_steps
 
 
 def needs_arrow(format_name: str, config: DataConfig, columns: Columns) -> bool:
-    """Return whether the rows of a file are decoded to Arrow before they are hashed."""
-    has_expressions = config.filter is not None or bool(config.derived)
-    needs_text = columns.has_segment_names and columns.segment_count > 0
-    needs_text |= any(
-        rules.kind == "zoned_instant" for rules in columns.features.value_rules.values()
-    )
-    is_delimited = format_name not in ("jsonl", "parquet")
-    return not is_delimited or has_expressions or needs_text or columns.list_count > 0
+    """Return whether any column of a file is decoded to Arrow before it is hashed."""
+    is_plain = config.has_only_plain_columns and not _list_zoned_names(columns)
+    return format_name in ("jsonl", "parquet") or not is_plain or columns.list_count > 0
+
+
+def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> list[str]:
+    """Return the stored columns of which a job needs nothing but the hash of one field."""
+    features = columns.features
+    excluded_names = {
+        config.weight,
+        *config.segments,
+        *config.derived,
+        *list_input_names(list_job_steps(config, has_label)),
+        *_list_zoned_names(columns),
+        *(name for field in features.fields for name in field.members),
+        *(field.name for field in features.fields[: columns.value_count]),
+    }
+    names = [field.name for field in features.scalar_fields if field.kind != "cross"]
+    return [] if features.is_provisional else [key for key in names if key not in excluded_names]
+
+
+def _list_zoned_names(columns: Columns) -> list[str]:
+    rules = columns.features.value_rules
+    return [name for name in rules if rules[name].kind == "zoned_instant"]
