@@ -11,6 +11,8 @@ import time
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from scatterfit.config.data import DataConfig
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
@@ -19,19 +21,27 @@ from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.factory import create_parser
-from scatterfit.data.text.table_parser import TableParser
 from scatterfit.worker.allocator import retain_freed_memory
 
 PLAIN = DataConfig(train=())
 EXTENDED = DataConfig(train=(), weight="label", crosses=(("C1", "C2"),))
+FILTERED = DataConfig(train=(), filter="C3 IS DISTINCT FROM 'unused'")
+COMBINED = replace(
+    EXTENDED,
+    filter=FILTERED.filter,
+    derived={"prefix": "substring(C4, 1, 2)"},
+    numeric=tuple(f"I{index}" for index in range(1, 14)),
+    categorical=(*(f"C{index}" for index in range(1, 27)), "prefix"),
+    format="criteo",
+)
 
 
-def prepare_parse(text, config, create):
+def prepare_parse(text, config):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "rows").write_bytes(text)
         dataset, _ = inspect_files(list_local_files(directory), config, LocalStorage())
     schema = detect_schema(text, "", dataset.config, is_prediction=False)
-    parser = create("", schema, dataset.config, dataset.columns)
+    parser = create_parser("", schema, dataset.config, dataset.columns)
     return partial(parser.parse_text, text, len(text), True)
 
 
@@ -49,15 +59,16 @@ def print_row_times(jobs, row_count, repeat_count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--row-count", type=int, default=30_000)
+    parser.add_argument("--row-count", type=int, default=66_000)
     parser.add_argument("--repeat-count", type=int, default=9)
     row_count, repeat_count = vars(parser.parse_args()).values()
     retain_freed_memory()
     text = bytes(generate_text(Workload(seed=secrets.randbits(31)), 0, row_count, row_count))
     jobs = {
-        "plain columns": prepare_parse(text, PLAIN, create_parser),
-        "a weight and a cross": prepare_parse(text, EXTENDED, create_parser),
-        "the same through Arrow": prepare_parse(text, EXTENDED, TableParser),
+        "plain columns": prepare_parse(text, PLAIN),
+        "a weight and a cross": prepare_parse(text, EXTENDED),
+        "a filter": prepare_parse(text, FILTERED),
+        "all, and a derived column": prepare_parse(text, COMBINED),
     }
     hashes = [parse()[0].hashes[:, :39] for parse in jobs.values()]
     assert all((array == hashes[0]).all() for array in hashes)

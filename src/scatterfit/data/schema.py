@@ -185,6 +185,17 @@ def resolve_sources(
     return sources
 
 
+def resolve_columns(
+    names: Sequence[str], selected_names: Sequence[str], config: DataConfig, file_name: str
+) -> dict[str, Source]:
+    """Like `resolve_sources`, for delimited text."""
+    sources = resolve_sources(names, selected_names, config, file_name, has_structs=False)
+    return {
+        name: source if isinstance(source, str) else source.column_index
+        for name, source in sources.items()
+    }
+
+
 def match_columns(
     names: Sequence[str], config: DataConfig, file_name: str, has_label: bool
 ) -> tuple[Source | None, tuple[Source, ...]]:
@@ -192,12 +203,7 @@ def match_columns(
 
     Raises `InvalidInputError` if any column that the job reads is absent.
     """
-    selected_names = list_source_names(config, has_label)
-    resolved = resolve_sources(names, selected_names, config, file_name, has_structs=False)
-    sources = {
-        name: source if isinstance(source, str) else source.column_index
-        for name, source in resolved.items()
-    }
+    sources = resolve_columns(names, list_source_names(config, has_label), config, file_name)
     fields = tuple(sources[name] for name in config.list_field_names() if name in sources)
     return (sources.get(config.label, "") if has_label else None), fields
 

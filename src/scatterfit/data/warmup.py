@@ -31,7 +31,7 @@ def compile_other_kernels() -> None:
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
-    DelimitedDecoder(create_criteo_schema(2), []).decode_text(b"\n", 1, is_final=True)
+    DelimitedDecoder(create_criteo_schema(2), [], parser).decode_text(b"\n", 1, is_final=True)
     rows, _ = parser.parse_text(b"", 0, is_final=True)
     SplitHasher(replace(_COLUMNS.features, holdout_key=HoldoutKey((), False))).hash_rows(rows)
     JsonDecoder("", ["a.b"], {}).decode_text(b'{"a": {"b": 1}}', 1, is_final=True)

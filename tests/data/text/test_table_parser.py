@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.malformed_rows import MalformedRowError
 from scatterfit.data.text.detection import detect_schema
@@ -54,6 +55,23 @@ def test_rows_and_first_error_equal_those_of_the_direct_parser(lines, is_final, 
             except MalformedRowError as error:
                 error_offset = error.offset
         results.append((list_rows([batch]), batch.skipped_row_count, size, error_offset))
+    assert results[0] == results[1]
+
+
+@settings(deadline=None, derandomize=True, max_examples=30)
+@given(st.lists(st.sampled_from([*LINES, b"1,x,2,b\n", b"7,1,\xe9,b\n"]), max_size=150))
+def test_rows_do_not_depend_on_which_columns_bypass_arrow(lines):
+    config = replace(CONFIG, filter="site IS DISTINCT FROM 'b'", max_skipped_row_count=150)
+    config = helpers.create_reader(MemoryStorage(HEADER + LINES[0]), config=config).dataset.config
+    text = b"".join(lines)
+    schema = detect_schema(HEADER, "", config, is_prediction=False)
+    columns = get_columns(config)
+    assert list_plain_names(config, columns, True) == ["price", "ad_id"]
+    parsers = [TableParser("", schema, config, columns)]
+    with patch("scatterfit.data.text.table_parser.list_plain_names", return_value=[]):
+        parsers.append(TableParser("", schema, config, columns))
+    batches = [parser.parse_text(text, len(text), True, len(lines))[0] for parser in parsers]
+    results = [(list_rows([b]), b.skipped_row_count, b.excluded_row_count) for b in batches]
     assert results[0] == results[1]
 
 

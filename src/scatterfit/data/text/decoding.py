@@ -20,6 +20,8 @@ class DecodedRows(NamedTuple):
     """The rows that `table` omits, in order."""
     size: int
     """The offset of the next row."""
+    hashes: NDArray[np.uint32] | None = None
+    """The fields that the decoder has hashed, unless one of their values is invalid."""
 
 
 class Decoder(Protocol):

@@ -268,6 +268,26 @@ def _store_hashes(workspace: Workspace, hashes: NDArray[np.uint32]) -> None:
             hashes[row, field_index] = load_word(address + 8 * BLOCK_ROW_COUNT * field_index)
 
 
+@inline_kernel_without_refcounts
+def hash_block(
+    workspace: Workspace, numeric_count: int, hashes: NDArray[np.uint32]
+) -> tuple[int, int]:
+    """Fill `hashes`. Return the row and the field of the first invalid value, or the row count."""
+    row_count = len(hashes)
+    invalid_index = 0
+    _load_words(workspace, row_count)
+    for index in range(hashes.shape[1]):
+        if index < numeric_count:
+            valid_count = _hash_numeric_field(workspace, index, row_count)
+        else:
+            valid_count = _hash_field(workspace, index, False, row_count)
+        if valid_count < row_count:
+            row_count = valid_count
+            invalid_index = index
+    _store_hashes(workspace, hashes[:row_count])
+    return row_count, invalid_index
+
+
 @kernel
 def parse_rows(
     text: NDArray[np.uint8],
@@ -305,17 +325,11 @@ def parse_rows(
             status = INVALID_LABEL
             row_count = valid_count
             detail = workspace.label_token_index * BLOCK_ROW_COUNT + row_count
-        _load_words(workspace, row_count)
-        for index in range(hashes.shape[1]):
-            if index < numeric_count:
-                valid_count = _hash_numeric_field(workspace, index, row_count)
-            else:
-                valid_count = _hash_field(workspace, index, False, row_count)
-            if valid_count < row_count:
-                status = INVALID_NUMBER if index < numeric_count else INVALID_UTF8
-                row_count = valid_count
-                detail = workspace.token_indices[index] * BLOCK_ROW_COUNT + row_count
-        _store_hashes(workspace, hashes[first : first + row_count])
+        valid_count, index = hash_block(workspace, numeric_count, hashes[first : first + row_count])
+        if valid_count < row_count:
+            status = INVALID_NUMBER if index < numeric_count else INVALID_UTF8
+            row_count = valid_count
+            detail = workspace.token_indices[index] * BLOCK_ROW_COUNT + row_count
         for index in range(values.shape[1]):
             for row in range(row_count):
                 start, end = get_token(workspace.separators, workspace.token_indices[index], row)

@@ -55,14 +55,10 @@ class Parser(Protocol):
 class TextParser:
     """A `Parser` that hashes plain columns in one pass. Used by one thread at a time."""
 
-    def __init__(
-        self, schema: Schema, columns: Columns, value_count: int | None = None, file_name: str = ""
-    ) -> None:
-        """With `value_count`, a row keeps the values of only that many numeric fields."""
+    def __init__(self, schema: Schema, columns: Columns, file_name: str = "") -> None:
         self._file_name = file_name
-        self._value_count = columns.value_count if value_count is None else value_count
         self._schema = schema
-        self._columns = columns
+        self.columns = columns
         self.dialect = _create_dialect(schema)
         constants = [source for source in (schema.label, *schema.fields) if isinstance(source, str)]
         tokens = [constant.encode(errors="surrogateescape") + b"\n" for constant in constants]
@@ -109,11 +105,11 @@ class TextParser:
     ) -> tuple[RowBatch, int]:
         """See `Parser`."""
         view = view_bytes(text)
-        columns = self._columns
+        columns = self.columns
         capacity = estimate_row_count(view, self._schema.column_count)
         labels = np.empty(capacity, np.float32)
         hashes = np.empty((capacity, columns.field_count), np.uint32)
-        values = np.empty((capacity, self._value_count), np.float32)
+        values = np.empty((capacity, columns.value_count), np.float32)
         source = view
         is_padded = False
         offset = row_count = skipped_count = 0
@@ -160,8 +156,8 @@ class TextParser:
         """`text` has complete rows."""
         from scatterfit.data.text.sample_kernels import classify_rows
 
-        fields = self._columns.features.fields
-        numeric_count = self._columns.numeric_count
+        fields = self.columns.features.fields
+        numeric_count = self.columns.numeric_count
         records = np.empty((len(fields), count_line_feeds(text.data) + 1, 3), np.uint64)
         padded = view_bytes(b"".join((text.data, TERMINATOR)))
         counts = classify_rows(
@@ -197,7 +193,7 @@ class TextParser:
         token_bytes = ctypes.string_at(start + 1, end - start - 1)
         token = token_bytes[:MAX_QUOTED_SIZE].decode(errors="replace")
         if status == text_kernels.INVALID_LABEL:
-            return describe_invalid_label(token, self._columns)
+            return describe_invalid_label(token, self.columns)
         column = token_index - self.workspace.first_token_index + 1
         location = f"column {column}" if column > 0 else "a partition directory"
         if status == text_kernels.INVALID_UTF8:
@@ -205,10 +201,9 @@ class TextParser:
         return describe_invalid_number(token, location)
 
 
-def create_tokenizer(schema: Schema, column_indices: tuple[int, ...] = ()) -> TextParser:
-    """Return a parser whose `dialect` and `workspace` locate the tokens of these columns."""
-    tokens = replace(schema, label=None, fields=column_indices)
-    tokenizer = TextParser(tokens, Columns(len(column_indices), 0))
+def create_tokenizer(schema: Schema) -> TextParser:
+    """Return a parser without a label or fields, which only splits rows."""
+    tokenizer = TextParser(replace(schema, label=None, fields=()), Columns(0, 0))
     tokenizer.dialect = _create_dialect(schema)
     return tokenizer
 

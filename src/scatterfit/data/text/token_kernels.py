@@ -9,6 +9,7 @@ from scatterfit.data.text.field_kernels import (
     Workspace,
     find_repeated_header,
     get_token,
+    hash_block,
     split_block,
 )
 from scatterfit.data.text.text_kernels import (
@@ -26,10 +27,15 @@ from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_r
 
 @inline_kernel_without_refcounts
 def _append_block(
-    workspace: Workspace, first: int, row_count: int, offsets: NDArray[np.int64], target: int
+    workspace: Workspace,
+    token_indices: NDArray[np.int64],
+    first: int,
+    row_count: int,
+    offsets: NDArray[np.int64],
+    target: int,
 ) -> int:
     """Copy a block's tokens to the address `target`, column by column. Return the next address."""
-    for column, token_index in enumerate(workspace.token_indices):
+    for column, token_index in enumerate(token_indices):
         ends = offsets[column, first + 1 :]
         origin = target - offsets[column, first]
         for row in range(row_count):
@@ -65,14 +71,18 @@ def extract_columns(
     is_final: bool,
     dialect: Dialect,
     workspace: Workspace,
+    token_indices: NDArray[np.int64],
+    numeric_count: int,
+    hashes: NDArray[np.uint32],
     offsets: NDArray[np.int64],
     row_offsets: NDArray[np.int64],
-) -> tuple[NDArray[np.uint8], int, int, list[tuple[int, int, int]]]:
+) -> tuple[NDArray[np.uint8], int, int, list[tuple[int, int, int]], bool]:
     """Copy the tokens of the rows that start before offset `stop`, until `row_offsets` is full.
 
-    Each row of `offsets` receives the string offsets of one of `workspace.token_indices`. Return
-    (the bytes of all columns, row count, offset of the next row, malformed rows), where a
-    malformed row is (offset, status, column count). An overlong row ends the extraction.
+    Each row of `offsets` receives the string offsets of one of `token_indices`, and `hashes` the
+    fields of `workspace`. Return (the bytes of all columns, row count, offset of the next row,
+    malformed rows, whether all fields are valid), where a malformed row is (offset, status, column
+    count). An overlong row or an invalid field ends the extraction.
     """
     blocks = np.empty(stop + MAX_ROW_SIZE + PADDING_SIZE, np.uint8)
     target = get_address(blocks)
@@ -81,7 +91,8 @@ def extract_columns(
     errors = []
     status = VALID
     offset = 0
-    while status not in (STOPPED, ROW_TOO_LONG):
+    is_valid = True
+    while is_valid and status not in (STOPPED, ROW_TOO_LONG):
         first = block_starts[-1]
         status, row_count, detail = split_block(
             text, offset, stop, len(row_offsets) - first, is_final, dialect, workspace
@@ -89,7 +100,9 @@ def extract_columns(
         valid_count = find_repeated_header(workspace, dialect.column_count, row_count)
         if valid_count < row_count:
             status = REPEATED_HEADER
-        target = _append_block(workspace, first, valid_count, offsets, target)
+        block_hashes = hashes[first : first + valid_count]
+        is_valid = hash_block(workspace, numeric_count, block_hashes)[0] == valid_count
+        target = _append_block(workspace, token_indices, first, valid_count, offsets, target)
         for row in range(valid_count):
             row_offsets[first + row] = workspace.row_offsets[row, 0]
         block_starts.append(first + valid_count)
@@ -97,4 +110,4 @@ def extract_columns(
         if status not in (VALID, STOPPED):
             errors.append((offset, status, detail))
             offset = next_offset
-    return _join_blocks(blocks, block_starts, offsets), block_starts[-1], offset, errors
+    return _join_blocks(blocks, block_starts, offsets), block_starts[-1], offset, errors, is_valid
