@@ -47,6 +47,7 @@ def reduce_sizes():
         patch("scatterfit.data.files.content.READ_SIZE", 700),
         patch("scatterfit.data.files.content.FIRST_READ_SIZE", 100),
         patch("scatterfit.data.files.content.WHOLE_FILE_SIZE", 100),
+        patch("scatterfit.data.reader.WHOLE_FILE_SIZE", 100),
         patch("scatterfit.data.files.content.OVERLAP_SIZE", 20),
         patch("scatterfit.data.formats.parquet.READ_SIZE", 700),
         patch("scatterfit.data.plan.WINDOW_SIZE", 500),
@@ -64,7 +65,7 @@ def create_dataset(encodings, expansion=None):
     return replace(dataset, layout=layout), storage
 
 
-def read_tasks(dataset, training, storage, is_cached):
+def read_tasks(dataset, training, storage, is_cached, reads_ahead=False):
     """Return the rows of each task, by round and then by shard."""
     reader = RowReader(dataset, training.shard_count, storage)
     tasks = []
@@ -72,7 +73,8 @@ def read_tasks(dataset, training, storage, is_cached):
         for shard_index in range(training.shard_count):
             if not is_cached:
                 reader = RowReader(dataset, training.shard_count, storage)
-            tasks.append(list_rows(reader.read_round(training, round_index, shard_index)))
+            batches = reader.read_round(training, round_index, shard_index, reads_ahead)
+            tasks.append(list_rows(batches))
     return tasks
 
 
@@ -108,6 +110,7 @@ def test_tasks_have_each_row_once_with_or_without_cursors(encodings, training, e
     dataset = msgspec.json.decode(msgspec.json.encode(dataset), type=Dataset)
     tasks = read_tasks(dataset, training, storage, is_cached=True)
     assert tasks == read_tasks(dataset, training, storage, is_cached=False)
+    assert tasks == read_tasks(dataset, training, storage, is_cached=True, reads_ahead=True)
     assert count_rows(tasks) == count_rows([EXPECTED_ROWS])
     if not dataset.order.is_mixed and (training.shard_count == 1 or training.schedule == "equal"):
         assert [row for rows in tasks for row in rows] == EXPECTED_ROWS

@@ -1,7 +1,9 @@
 """The one reader of input rows: fetch, decode, filter and hash. Imports no kernel."""
 
 import threading
+from collections import deque
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from functools import lru_cache, partial
 from itertools import chain
 from typing import TYPE_CHECKING
@@ -11,9 +13,9 @@ from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval, get_shard_interval, get_shard_span
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head
+from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
 from scatterfit.data.files.reading import ReadAhead, map_ahead
-from scatterfit.data.formats.interface import Cursor, RowRequest, open_cursor
+from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
 from scatterfit.data.plan import ReadPlan, Window
 from scatterfit.errors import InvalidInputError
 
@@ -27,25 +29,39 @@ MAX_CURSOR_SIZE = 32 << 20
 """About what a cursor holds of a large unit."""
 CACHED_HEAD_COUNT = 64
 
-Cursors = dict[tuple[int, int], Cursor]
-"""Cursors inside a unit, by file index and offset. They save decoding its start again."""
+Cursors = dict[tuple[int, int], Future[Cursor]]
+"""Cursors by file index and offset. They save decoding the start of a unit, or awaiting a GET."""
 
 
 class RangeReader:
     """Reads ranges of `files`. Thread-safe."""
 
-    def __init__(self, files: Sequence[InputFile], request: RowRequest, source: FileSource) -> None:
+    def __init__(
+        self,
+        files: Sequence[InputFile],
+        request: RowRequest,
+        source: FileSource,
+        layout: Layout | None = None,
+    ) -> None:
+        """`layout` affects only the requests."""
         self._files = files
         self._request = request
-        self._read_head = partial(read_head, source=source)
-        self._read_cached_head = lru_cache(CACHED_HEAD_COUNT)(self._read_head)
+        self._source = source
+        self._layout = layout or Layout()
+        self._read_cached_head = lru_cache(CACHED_HEAD_COUNT)(partial(read_head, source=source))
 
     def open_cursor(self, file_range: FileRange) -> Cursor:
         """Return a cursor at the start of `file_range`, which has begun to download it."""
-        file = self._files[file_range.file_index]
-        is_shared = file_range.size < file.size and file.size > WHOLE_FILE_SIZE
-        reader = self._read_cached_head(file) if is_shared else self._read_head(file)
-        return open_cursor(open_content(reader), self._request, file_range.start, file_range.end)
+        file_index, start, end = file_range
+        file = self._files[file_index]
+        layout = self._layout
+        if layout.is_streamed and end > WHOLE_FILE_SIZE and (start == 0 or layout.unit_size):
+            content = stream_content(file, self._source, end)
+        elif file_range.size < file.size > WHOLE_FILE_SIZE:
+            content = open_content(self._read_cached_head(file))
+        else:
+            content = open_content(read_head(file, self._source))
+        return open_cursor(content, self._request, start, end)
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""
@@ -55,39 +71,47 @@ class RangeReader:
         self,
         ranges: Sequence[FileRange],
         cursors: Cursors,
+        next_ranges: Sequence[FileRange] = (),
         open_ahead_size: float = OPEN_AHEAD_SIZE,
     ) -> Iterator[Iterator[RowBatch]]:
         """Yield the rows of each range, which the caller consumes before it takes the next.
 
-        Adjacent ranges share a cursor. A cursor is taken from `cursors` if it is there, and the
-        last one is added unless its file has ended. The rows do not depend on `cursors`.
+        Adjacent ranges share a cursor, which is taken from `cursors` if it is there. The last
+        range adds its cursor, unless its file has ended, and those that have begun to download
+        `next_ranges`. The rows do not depend on `cursors`.
         """
-        sequences = _group_adjacent_ranges(ranges)
+        sequences = _group_adjacent_ranges([*ranges, *next_ranges] if ranges else [])
         openings = ReadAhead[Cursor](open_ahead_size)
         for parts in sequences:
             whole = parts[0]._replace(end=parts[-1].end)
-            cached = cursors.pop((whole.file_index, whole.start), None)
+            cached = cursors.pop(whole[:2], None)
             openings.add_call(whole.size, partial(self._prepare_cursor, whole, cached))
-        return self._read_sequences(sequences, openings, cursors)
+        return self._read_sequences(deque(sequences), len(ranges), openings, cursors)
 
     def _read_sequences(
-        self, sequences: list[list[FileRange]], openings: ReadAhead[Cursor], cursors: Cursors
+        self,
+        sequences: deque[list[FileRange]],
+        range_count: int,
+        openings: ReadAhead[Cursor],
+        cursors: Cursors,
     ) -> Iterator[Iterator[RowBatch]]:
-        for parts in sequences:
-            cursor = openings.take_result()
-            for file_index, start, end in parts:
-                if (file_index, start, end) == sequences[-1][-1] and (
-                    end < self._files[file_index].size
-                ):
-                    cursors[file_index, end] = cursor
-                yield cursor.read_rows(start, end)
-            del cursor  # Frees its buffers before the next download is awaited.
+        while range_count:
+            opening = openings.list_started()[0]
+            openings.take_result()
+            for file_index, start, end in sequences.popleft()[:range_count]:
+                range_count -= 1
+                if not range_count:
+                    keys = (parts[0][:2] for parts in sequences)
+                    cursors.update(zip(keys, openings.list_started(), strict=False))
+                    if end < self._files[file_index].size:
+                        cursors[file_index, end] = opening
+                yield opening.result().read_rows(start, end)
 
-    def _prepare_cursor(self, file_range: FileRange, cached: Cursor | None) -> Cursor:
+    def _prepare_cursor(self, file_range: FileRange, cached: Future[Cursor] | None) -> Cursor:
         if cached is None:
             return self.open_cursor(file_range)
-        cached.prefetch_until(file_range.end)
-        return cached
+        cached.result().prefetch_until(file_range.end)
+        return cached.result()
 
 
 class RowReader:
@@ -107,7 +131,7 @@ class RowReader:
         """Other features may find other rows malformed."""
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
-        self._ranges = RangeReader(dataset.files, request, source)
+        self._ranges = RangeReader(dataset.files, request, source, dataset.layout)
         self._lock = threading.Lock()
         self._resident_rows: ResidentRows | None = None
         self._cursors: dict[int, Cursors] = {}
@@ -116,48 +140,68 @@ class RowReader:
         self._max_cursor_count = CURSOR_CACHE_SIZE / cursor_size if cursor_size else 0
 
     def read_round(
-        self, training: ResolvedTraining, round_index: int, shard_index: int
+        self,
+        training: ResolvedTraining,
+        round_index: int,
+        shard_index: int,
+        reads_ahead: bool = False,
     ) -> Iterator[RowBatch]:
-        """Yield the rows that a shard trains on in a round."""
-        interval = get_shard_interval(training, round_index, shard_index)
-        span = get_shard_span(training, round_index, shard_index)
-        return self.read_rows(interval, span, shard_index)
+        """Yield the rows that a shard trains on in a round.
+
+        With `reads_ahead`, the downloads continue into the shard's next round.
+        """
+
+        def locate_task(index: int) -> tuple[Interval, Interval]:
+            arguments = (training, index, shard_index)
+            return get_shard_interval(*arguments), get_shard_span(*arguments)
+
+        has_next = reads_ahead and round_index < training.round_count
+        next_task = locate_task(round_index + 1) if has_next else None
+        return self.read_rows(*locate_task(round_index), shard_index, next_task)
 
     def read_rows(
-        self, interval: Interval, span: Interval | None = None, shard_index: int = 0
+        self,
+        interval: Interval,
+        span: Interval | None = None,
+        shard_index: int = 0,
+        next_task: tuple[Interval, Interval] | None = None,
     ) -> Iterator[RowBatch]:
         """Yield the rows of `interval`, a part of `span`, in batches that may be empty.
 
-        If the rest of `span` is read next with the same `shard_index`, it continues the cursors.
+        The next read with the same `shard_index` continues the cursors, if it has the rest of
+        `span`, or the interval and the span of `next_task`.
         """
         if self.dataset.is_resident:
             yield from self._load_resident_rows().read_rows(interval)
             return
         span = span or interval
         windows = self._plan.list_windows(interval, span)
+        next_windows = self._plan.list_windows(*next_task) if next_task else []
         cursors = self._cursors.pop(shard_index, {})
-        if self.dataset.order.is_mixed:
-            yield from self._mix_windows(windows, cursors)
-        else:
-            ranges = [file_range for window in windows for file_range in window.streams[0]]
-            yield from chain.from_iterable(self._ranges.iterate_ranges(ranges, cursors))
-        cached_count = sum(map(len, list(self._cursors.values())))
-        if interval[1] < span[1] and cached_count < self._max_cursor_count:
-            ends = {(r.file_index, r.end) for ranges in windows[-1].streams for r in ranges[-1:]}
-            self._cursors[shard_index] = {key: cursors[key] for key in ends & cursors.keys()}
-
-    def _mix_windows(self, windows: list[Window], cursors: Cursors) -> Iterator[RowBatch]:
-        from scatterfit.data.mixing import shuffle_window
-
-        count = max(len(window.streams) for window in windows)
+        count = max((len(window.streams) for window in windows), default=1)
         readers = [
             self._ranges.iterate_ranges(
-                [r for window in windows for ranges in window.streams[i : i + 1] for r in ranges],
+                _list_stream_ranges(windows, index),
                 cursors,
+                _list_stream_ranges(next_windows, index),
                 OPEN_AHEAD_SIZE / count,
             )
-            for i in range(count)
+            for index in range(count)
         ]
+        cursors.clear()
+        if self.dataset.order.is_mixed:
+            yield from self._mix_windows(windows, readers)
+        else:
+            yield from chain.from_iterable(readers[0])
+        cached_count = sum(map(len, list(self._cursors.values())))
+        if next_task or (interval[1] < span[1] and cached_count < self._max_cursor_count):
+            self._cursors[shard_index] = cursors
+
+    def _mix_windows(
+        self, windows: list[Window], readers: list[Iterator[Iterator[RowBatch]]]
+    ) -> Iterator[RowBatch]:
+        from scatterfit.data.mixing import shuffle_window
+
         for window in windows:
             batches = []
             for reader, ranges in zip(readers, window.streams, strict=False):
@@ -193,6 +237,10 @@ class RowReader:
 def list_whole_ranges(files: Sequence[InputFile]) -> list[FileRange]:
     """Return the range of each file, also of an empty one."""
     return [FileRange(index, 0, file.size) for index, file in enumerate(files)]
+
+
+def _list_stream_ranges(windows: list[Window], index: int) -> list[FileRange]:
+    return [part for window in windows for part in chain(*window.streams[index : index + 1])]
 
 
 def _group_adjacent_ranges(ranges: Sequence[FileRange]) -> list[list[FileRange]]:

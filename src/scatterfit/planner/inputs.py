@@ -100,12 +100,12 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
 
 
 def _count_gets(dataset: Dataset, file_size: int) -> int:
-    """A file's first bytes, and Parquet's footer, take a request each."""
+    """Parquet's first bytes and its footer take a request each."""
     layout = dataset.layout
     if file_size <= WHOLE_FILE_SIZE:
         return min(file_size, 1)
     if layout.format != "parquet":
-        return 1 + math.ceil(file_size / READ_SIZE)
+        return math.ceil(file_size / READ_SIZE)
     span_size = max(layout.unit_size, READ_SIZE / layout.read_fraction)
     return 2 + max(1, round(file_size / span_size))
 

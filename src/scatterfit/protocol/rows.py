@@ -31,6 +31,7 @@ class StoreRowSource:
         self._executor = executor
         self._has_kernels = has_kernels
         self._files = StoreFileSource(run.client, bridge)
+        self._last_shard_index: int | None = None
 
     @property
     def downloaded_bytes(self) -> int:
@@ -59,6 +60,10 @@ class StoreRowSource:
     def _read_rows(self, round_index: int, shard_index: int) -> Iterator[RowBatch]:
         spec = self._run.spec
         if self._run.topology.get_round_kind(round_index) is RoundKind.TRAINING:
-            yield from self._training_reader.read_round(spec.job.training, round_index, shard_index)
+            # A worker that alternates between shards would hold the downloads of each.
+            reads_ahead = self._last_shard_index in (None, shard_index)
+            self._last_shard_index = shard_index
+            task = (round_index, shard_index)
+            yield from self._training_reader.read_round(spec.job.training, *task, reads_ahead)
         elif reader := self._holdout_reader:
             yield from reader.read_rows(get_holdout_interval(spec.shard_count, shard_index))

@@ -16,14 +16,16 @@ from scatterfit.errors import InvalidInputError
 
 FIRST_READ_SIZE = 128 << 10
 """The first request for a file, from which its format follows."""
+HEAD_SIZE = 1 << 20
+"""The uncompressed bytes at the start of a file that determine its schema."""
 WHOLE_FILE_SIZE = 2 << 20
 """Up to this size, the first request is the only one."""
-READ_SIZE = 12 << 20
+READ_SIZE = 16 << 20
 """The most bytes of one request in a sequential read."""
 READ_AHEAD_SIZE = READ_SIZE + 1
 """Two requests at a time fill a worker's link."""
 OVERLAP_SIZE = 4096
-"""A block of a plain file extends this far into the next, which usually completes its last row."""
+"""Consecutive blocks share this many bytes, so that a row seldom has to be joined from two."""
 DECOMPRESSED_BLOCK_SIZE = 4 << 20
 EXPANSION_SAMPLE_SIZE = 1 << 20
 MAX_EXPANSION = 256
@@ -39,9 +41,8 @@ class Block(NamedTuple):
 class StoredBlocks:
     """The bytes of a file from an offset, downloaded ahead as far as `prefetch_until` allows."""
 
-    def __init__(self, reader: FileReader, start: int, overlap_size: int = 0) -> None:
+    def __init__(self, reader: FileReader, start: int) -> None:
         self._reader = reader
-        self._overlap_size = overlap_size
         self._scheduled_end = start
         self._downloads = ReadAhead[Block](READ_AHEAD_SIZE)
 
@@ -55,6 +56,16 @@ class StoredBlocks:
             self._downloads.add_call(last - first, partial(self._read_block, first, last))
             self._scheduled_end = last
 
+    def peek_data(self) -> Buffer:
+        """Return the bytes of the next block, which must be scheduled, without consuming it."""
+        return self._downloads.list_started()[0].result().data
+
+    def iterate_data(self, offset: int) -> Iterator[Buffer]:
+        """Yield the bytes of the blocks, the first of which starts at `offset`, without overlap."""
+        for block in self.iterate_blocks():
+            yield memoryview(block.data)[offset - block.offset :]
+            offset = block.offset + len(block.data)
+
     def iterate_blocks(self) -> Iterator[Block]:
         """Yield the blocks. Beyond the scheduled ones, each is twice as large as the previous."""
         size = FIRST_READ_SIZE
@@ -65,14 +76,16 @@ class StoredBlocks:
             yield self._downloads.take_result()
 
     def _read_block(self, start: int, end: int) -> Block:
-        return Block(start, self._reader.read_range(start, end + self._overlap_size))
+        return Block(start, self._reader.read_range(start, end + OVERLAP_SIZE))
 
 
 class PlainContent:
     """A file that is not compressed as a whole, and so has random access."""
 
-    def __init__(self, reader: FileReader) -> None:
+    def __init__(self, reader: FileReader, stored: StoredBlocks | None = None) -> None:
         self.reader = reader
+        self.stored = stored
+        """The blocks from offset 0, if their download has begun."""
         self.name = reader.file.name
 
     def read_head(self, size: int) -> bytes:
@@ -97,28 +110,29 @@ class SequentialContent:
         pieces = self._head_pieces
         while sum(map(len, pieces)) < size and (piece := next(self._pieces, None)):
             pieces.append(piece)
-        return b"".join(pieces)[:size]
+        return b"".join(piece[:size] for piece in pieces)[:size]
 
     def prefetch_until(self, end: int) -> None:
-        """Download ahead up to the stored offset `end`."""
+        """Download ahead somewhat past the stored offset `end`, which only estimates a position."""
         if self._stored is not None:
-            self._stored.prefetch_until(end)
+            self._stored.prefetch_until(end + end // 64)
 
-    def iterate_blocks(self) -> Iterator[Block]:
-        """Yield all content, once."""
+    def iterate_blocks(self, overlap_size: int = 0) -> Iterator[Block]:
+        """Yield all content, once. A block repeats up to `overlap_size` bytes of the previous."""
         offset = size = 0
-        pieces: list[Buffer] = []
+        pieces: list[Buffer] = [b""]
         head_pieces = (self._head_pieces.popleft() for _ in range(len(self._head_pieces)))
         for piece in chain(head_pieces, self._pieces):
             pieces.append(piece)
             size += len(piece)
             if size >= DECOMPRESSED_BLOCK_SIZE:
-                yield Block(offset, b"".join(pieces))
+                block = Block(offset - len(pieces[0]), b"".join(pieces))
+                pieces = [block.data[max(0, len(block.data) - overlap_size) :]]
                 offset += size
                 size = 0
-                pieces = []
+                yield block
         if size:
-            yield Block(offset, b"".join(pieces))
+            yield Block(offset - len(pieces[0]), b"".join(pieces))
 
 
 Content = PlainContent | SequentialContent
@@ -127,7 +141,7 @@ Content = PlainContent | SequentialContent
 def read_head(file: InputFile, source: FileSource) -> FileReader:
     """Return a reader that holds the first bytes of `file`, after one request."""
     size = file.size if file.size <= WHOLE_FILE_SIZE else FIRST_READ_SIZE
-    return FileReader(file, source).prefetch_ranges([range(size)])
+    return FileReader(file, source, source.read_file(file, 0, size) if size else b"")
 
 
 def open_content(reader: FileReader) -> Content:
@@ -137,8 +151,18 @@ def open_content(reader: FileReader) -> Content:
     if detect_compression(head) is None:
         return PlainContent(reader)
     stored = StoredBlocks(reader, len(head))
-    blocks = chain([head], (block.data for block in stored.iterate_blocks()))
+    blocks = chain([head], stored.iterate_data(len(head)))
     return SequentialContent(file, blocks, stored)
+
+
+def stream_content(file: InputFile, source: FileSource, end: int) -> Content:
+    """Return the content of a file that is read from 0 to `end`, with no request for its head."""
+    stored = StoredBlocks(FileReader(file, source), 0)
+    stored.prefetch_until(end)
+    data = stored.peek_data()
+    if detect_compression(data) is None:
+        return PlainContent(FileReader(file, source, bytes(data[:HEAD_SIZE])), stored)
+    return SequentialContent(file, stored.iterate_data(0), stored)
 
 
 def estimate_expansion(reader: FileReader) -> float:

@@ -39,12 +39,14 @@ class ReadAhead(Generic[Result]):
 
     def take_result(self) -> Result:
         """Remove the first call, and return its result or raise its exception."""
-        if not self._started:
-            return self._waiting.popleft()[1]()
         size, future = self._started.popleft()
         self._free_size += size
         self._start_calls()
         return future.result()
+
+    def list_started(self) -> list[Future[Result]]:
+        """Return the first calls, which are running or done."""
+        return [future for _, future in self._started]
 
     def _start_calls(self) -> None:
         while self._waiting and self._free_size > 0 and len(self._started) < self._max_count:
@@ -67,11 +69,11 @@ def map_ahead(
 class FileReader:
     """Ranged reads of one file, served from memory where a range was prefetched."""
 
-    def __init__(self, file: InputFile, storage: FileSource) -> None:
+    def __init__(self, file: InputFile, storage: FileSource, head: Buffer = b"") -> None:
         self.file = file
         self._storage = storage
-        self._starts: list[int] = []
-        self._buffers: list[Buffer] = []
+        self._starts = [0]
+        self._buffers = [head]
 
     def prefetch_ranges(self, ranges: Sequence[range]) -> "FileReader":
         """Return a reader that also holds these ascending, non-empty ranges in memory."""

@@ -35,6 +35,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The share of the stored bytes that has the job's columns."""
     expansion: float = 1
     """The uncompressed bytes per stored byte of a file that is compressed as a whole."""
+    is_streamed: bool = False
+    """Whether a file's bytes are read in order, so that its first request can be a large one."""
 
 
 class RowRequest(NamedTuple):

@@ -51,7 +51,7 @@ class TextCursor:
             self._stored = content
             self._size = content.file.size
             self._expansion = request.expansion
-            self._blocks = content.iterate_blocks()
+            self._blocks = content.iterate_blocks(OVERLAP_SIZE)
         else:
             self._size = content.reader.file.size
             self._expansion = 1
@@ -85,6 +85,7 @@ class TextCursor:
             row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / self._expansion,
             unit_size=0 if is_seekable else self._size,
             expansion=self._expansion,
+            is_streamed=True,
         )
 
     def _locate_offset(self, offset: int) -> int:
@@ -96,8 +97,9 @@ class TextCursor:
         reader = content.reader
         blocks: list[Block] = []
         block_end = 0
+        stored = content.stored
         if start > self._schema.header_size and not self._schema.is_sequential:
-            self._line_number = None
+            stored = self._line_number = None
             self._offset = block_end = start - 1
             if not self._is_line_based:
                 from scatterfit.data.text.boundaries import locate_quoted_row
@@ -105,7 +107,7 @@ class TextCursor:
                 block_end = min(end, start + READ_SIZE)
                 self._offset, text = locate_quoted_row(reader, self._schema, start, block_end)
                 blocks.append(Block(self._offset, text))
-        self._stored = StoredBlocks(reader, block_end, OVERLAP_SIZE)
+        self._stored = stored or StoredBlocks(reader, block_end)
         self._blocks = chain(blocks, self._stored.iterate_blocks())
 
     def _skip_lines(self, offset: int) -> Iterator[None]:

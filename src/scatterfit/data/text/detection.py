@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
-from scatterfit.data.files.content import FIRST_READ_SIZE, Content
+from scatterfit.data.files.content import FIRST_READ_SIZE, HEAD_SIZE, Content
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
@@ -28,9 +28,6 @@ from scatterfit.data.text.json_keys import find_absent_keys
 from scatterfit.data.text.other_formats import check_format
 from scatterfit.data.text.repeated_headers import compute_header_signature
 from scatterfit.errors import InvalidInputError
-
-HEAD_SIZE = 1 << 20
-"""The uncompressed bytes at the start of a file that determine its schema."""
 
 _JSON_OBJECT = re.compile(rb'[\s\x1e]*\{\s*["}]')
 _NUMBER = re.compile(r"-?[0-9.]+")
