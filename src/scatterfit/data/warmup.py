@@ -34,7 +34,10 @@ def compile_other_kernels() -> None:
     DelimitedDecoder(create_criteo_schema(2), [], parser).decode_text(b"\n", 1, is_final=True)
     rows, _ = parser.parse_text(b"", 0, is_final=True)
     SplitHasher(replace(_COLUMNS.features, holdout_key=HoldoutKey((), False))).hash_rows(rows)
-    JsonDecoder("", ["a.b"], {}).decode_text(b'{"a": {"b": 1}}', 1, is_final=True)
+    json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
+    JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser).decode_text(
+        b'{"a": {"b": 1}}', 1, is_final=True
+    )
     features = FeatureSpec(fields=_COLUMNS.features.fields, is_provisional=True)
     sampling_parser = TextParser(
         create_criteo_schema(2), _COLUMNS._replace(declared_features=features)

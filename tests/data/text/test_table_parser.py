@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.malformed_rows import MalformedRowError
+from scatterfit.data.schema import Schema
 from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.parser import TextParser
 from scatterfit.data.text.table_parser import TableParser
@@ -73,6 +74,32 @@ def test_rows_do_not_depend_on_which_columns_bypass_arrow(lines):
     batches = [parser.parse_text(text, len(text), True, len(lines))[0] for parser in parsers]
     results = [(list_rows([b]), b.skipped_row_count, b.excluded_row_count) for b in batches]
     assert results[0] == results[1]
+
+
+JSON_VALUES = [
+    *("1", "-2.50", "1e3", "12345678901234567890", "true", "null", "NaN", "Infinity", "-Infinity"),
+    *('""', '" 7 "', '"a"', '"null"', '"a\\nb"', '"\\u00e9\\"x"', '"\\ud800"', '"\\u0037"'),
+    *('"2024-01-02T03:04:05Z"', '"a rather long value"', '"[1, 2]"'),
+]
+json_values = st.sampled_from(JSON_VALUES)
+json_members = st.fixed_dictionaries(
+    {}, optional={"price": json_values, "site": json_values, "ad_id": json_values}
+)
+
+
+@settings(deadline=None, derandomize=True, max_examples=300)
+@given(st.lists(json_members, max_size=2), st.sampled_from([1, 70]), st.booleans())
+def test_json_rows_do_not_depend_on_which_members_bypass_arrow(records, repeat_count, has_label):
+    members = ("".join(f', "{key}": {value}' for key, value in r.items()) for r in records)
+    text = "".join(f'{{"clicked": 1{rest}}}\n' for rest in members).encode() * repeat_count
+    config = helpers.fix_logarithmic_bins(CONFIG)
+    arguments = ("", Schema("jsonl", label=0 if has_label else None), config, get_columns(config))
+    parsers = [TableParser(*arguments)]
+    with patch("scatterfit.data.text.table_parser.list_plain_names", return_value=[]):
+        parsers.append(TableParser(*arguments))
+    first, second = (parser.parse_text(text, len(text), True, 140)[0] for parser in parsers)
+    assert first.hashes.tolist() == second.hashes.tolist()
+    assert first.skipped_row_count == second.skipped_row_count
 
 
 @pytest.mark.parametrize("small_input_size", [0, 10**8])

@@ -48,7 +48,6 @@ class DelimitedDecoder:
             parser.dialect,
             parser.workspace,
             self._token_indices,
-            parser.columns.numeric_count,
             hashes,
             offsets,
             row_offsets,

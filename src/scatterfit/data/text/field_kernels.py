@@ -62,6 +62,7 @@ class Workspace(NamedTuple):
     """-1 without a label."""
     token_indices: NDArray[np.int64]
     """The token of each field."""
+    numeric_count: int
     is_canonical: bool
     """Whether values follow the rules of feature version 2 or later."""
     hash_keys: NDArray[np.int64]
@@ -269,15 +270,13 @@ def _store_hashes(workspace: Workspace, hashes: NDArray[np.uint32]) -> None:
 
 
 @inline_kernel_without_refcounts
-def hash_block(
-    workspace: Workspace, numeric_count: int, hashes: NDArray[np.uint32]
-) -> tuple[int, int]:
+def hash_block(workspace: Workspace, hashes: NDArray[np.uint32]) -> tuple[int, int]:
     """Fill `hashes`. Return the row and the field of the first invalid value, or the row count."""
     row_count = len(hashes)
     invalid_index = 0
     _load_words(workspace, row_count)
     for index in range(hashes.shape[1]):
-        if index < numeric_count:
+        if index < workspace.numeric_count:
             valid_count = _hash_numeric_field(workspace, index, row_count)
         else:
             valid_count = _hash_field(workspace, index, False, row_count)
@@ -296,7 +295,6 @@ def parse_rows(
     dialect: Dialect,
     workspace: Workspace,
     has_real_labels: bool,
-    numeric_count: int,
     labels: NDArray[np.float32],
     hashes: NDArray[np.uint32],
     values: NDArray[np.float32],
@@ -325,9 +323,9 @@ def parse_rows(
             status = INVALID_LABEL
             row_count = valid_count
             detail = workspace.label_token_index * BLOCK_ROW_COUNT + row_count
-        valid_count, index = hash_block(workspace, numeric_count, hashes[first : first + row_count])
+        valid_count, index = hash_block(workspace, hashes[first : first + row_count])
         if valid_count < row_count:
-            status = INVALID_NUMBER if index < numeric_count else INVALID_UTF8
+            status = INVALID_NUMBER if index < workspace.numeric_count else INVALID_UTF8
             row_count = valid_count
             detail = workspace.token_indices[index] * BLOCK_ROW_COUNT + row_count
         for index in range(values.shape[1]):

@@ -8,6 +8,7 @@ from numpy import uint64
 from numpy.typing import NDArray
 
 from scatterfit.data.features.value_kernels import truncate_word
+from scatterfit.data.text.field_kernels import Workspace, hash_block
 from scatterfit.data.text.json_syntax import (
     BACKSLASH,
     CLOSE_BRACE,
@@ -23,7 +24,12 @@ from scatterfit.data.text.json_syntax import (
     skip_string,
     skip_value,
 )
-from scatterfit.data.text.text_kernels import BYTE_ORDER_MARK, copy_words, get_address
+from scatterfit.data.text.text_kernels import (
+    BLOCK_ROW_COUNT,
+    BYTE_ORDER_MARK,
+    copy_words,
+    get_address,
+)
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.intrinsics import load_byte, load_word, prefetch_address, store_byte
 
@@ -271,3 +277,39 @@ def copy_values(text: Bytes, values: Integers) -> tuple[Bytes, Integers, Bytes, 
         bitmap[uint64(row >> 3)] |= (byte | 32 != _N) << (row & 7)
         offsets[uint64(row + 1)] = target - get_address(data)
     return bitmap, offsets, data, has_unquoted, has_arrays, has_objects
+
+
+@kernel
+def hash_members(
+    text: Bytes, spans: Integers, workspace: Workspace, hashes: NDArray[np.uint32]
+) -> bool:
+    """Fill `hashes`, and return whether all values are valid scalars.
+
+    Column `2 * i` of `workspace` stands for `spans[i]`: adjacent columns would share a separator.
+    """
+    base = get_address(text)
+    scratch = np.empty(len(text) + 8, np.uint8)
+    separators = workspace.separators[workspace.first_token_index :]
+    token_indices = np.unique(workspace.token_indices) - workspace.first_token_index
+    for first in range(0, len(hashes), BLOCK_ROW_COUNT):
+        block = hashes[first : first + BLOCK_ROW_COUNT]
+        target = get_address(scratch)
+        for token_index in token_indices:
+            for row in range(len(block) if token_index >= 0 else 0):
+                span = spans[uint64(token_index >> 1), uint64(first + row)]
+                start = base + (span >> 32)
+                end = base + (span & 0xFFFFFFFF)
+                byte = load_byte(start) if span else _N
+                if byte | 32 == OPEN_BRACE:  # Or a bracket.
+                    return False
+                if byte == QUOTE and find_special_byte(start + 1) < end - 1:
+                    start, end = target, _unescape_string(start, target)
+                    target = end
+                else:
+                    start += byte == QUOTE
+                    end = start if byte | 32 == _N else end - (byte == QUOTE)
+                separators[uint64(token_index), uint64(row)] = start - 1
+                separators[uint64(token_index + 1), uint64(row)] = end
+        if hash_block(workspace, block)[0] < len(block):
+            return False
+    return True

@@ -18,7 +18,7 @@ from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partiti
 from scatterfit.data.text import json_kernels
 from scatterfit.data.text.decoding import DecodedRows, create_table
 from scatterfit.data.text.json_kernels import PADDING, Bytes, Integers
-from scatterfit.data.text.parser import view_bytes
+from scatterfit.data.text.parser import TextParser, view_bytes
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_COUNT = 1 << 20
@@ -31,7 +31,7 @@ _COMPLETE_LINES = re.compile(b"(?s:.*\n)?")
 class _KeyTree:
     """The keys to look up in an object. `paths` has the rest of each column's dotted name."""
 
-    def __init__(self, paths: Mapping[str, str]) -> None:
+    def __init__(self, paths: Mapping[str, str], first_keys: Sequence[str] = ()) -> None:
         self.paths = paths
         groups: dict[str, dict[str, str]] = {}
         for name, path in paths.items():
@@ -39,7 +39,7 @@ class _KeyTree:
             if dot:
                 groups.setdefault(key, {})[name] = rest
         self.children = {key: _KeyTree(group) for key, group in groups.items()}
-        self.keys = list(dict.fromkeys([*paths.values(), *groups]))
+        self.keys = list(dict.fromkeys([*first_keys, *paths.values(), *groups]))
         encoded_keys = [key.encode(errors="surrogatepass") for key in self.keys]
         self._key_text = view_bytes(b"".join([*encoded_keys, PADDING]))
         offsets = np.cumsum([0, *map(len, encoded_keys)])
@@ -61,9 +61,13 @@ class JsonDecoder:
         names: Sequence[str],
         input_types: Mapping[str, str],
         absent_names: Collection[str] = (),
+        hashed_keys: Sequence[str] = (),
+        parser: TextParser | None = None,
     ) -> None:
+        """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`."""
+        self._parser = parser
         self._file_name = file_name
-        self._tree = _KeyTree({name: name for name in names})
+        self._tree = _KeyTree({name: name for name in names}, hashed_keys)
         self._defaults = find_partition_values(file_name, names)
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
@@ -92,7 +96,12 @@ class JsonDecoder:
             text, dict(zip(tree.keys, spans[:, :row_count], strict=True))
         )
         errors = [_create_syntax_error(window, *failure) for failure in failures]
-        return DecodedRows(create_table(columns, row_count), row_offsets[:row_count], errors, size)
+        rows = DecodedRows(create_table(columns, row_count), row_offsets[:row_count], errors, size)
+        if self._parser:
+            hashes = np.empty((row_count, self._parser.columns.field_count), np.uint32)
+            if json_kernels.hash_members(text, spans, self._parser.workspace, hashes):
+                return rows._replace(hashes=hashes)
+        return rows
 
     def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)

@@ -88,6 +88,7 @@ class TextParser:
             first_token_index=len(tokens) + 1,
             label_token_index=-1 if schema.label is None else get_token_index(schema.label),
             token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            numeric_count=columns.numeric_count,
             is_canonical=features.version > 1,
             hash_keys=np.array([field.hash_key for field in fields], np.int64),
             value_rules=np.array(value_rules, np.int64),
@@ -121,7 +122,6 @@ class TextParser:
                 self.dialect,
                 self.workspace,
                 columns.options.has_real_labels,
-                columns.numeric_count,
                 labels[row_count:],
                 hashes[row_count:],
                 values[row_count:],
@@ -157,12 +157,9 @@ class TextParser:
         from scatterfit.data.text.sample_kernels import classify_rows
 
         fields = self.columns.features.fields
-        numeric_count = self.columns.numeric_count
         records = np.empty((len(fields), count_line_feeds(text.data) + 1, 3), np.uint64)
         padded = view_bytes(b"".join((text.data, TERMINATOR)))
-        counts = classify_rows(
-            padded, len(text), self.dialect, self.workspace, numeric_count, records
-        )
+        counts = classify_rows(padded, len(text), self.dialect, self.workspace, records)
         return tuple(
             ValueSample(
                 field.name,

@@ -16,7 +16,6 @@ def classify_rows(
     stop: int,
     dialect: Dialect,
     workspace: Workspace,
-    numeric_count: int,
     records: NDArray[uint64],
 ) -> NDArray[np.int64]:
     """Like `classify_strings` for each field of padded text. Return the record count of each.
@@ -34,7 +33,7 @@ def classify_rows(
         for index, token_index in enumerate(workspace.token_indices):
             cache = caches[index]
             output = records[index]
-            is_complete = index < numeric_count and counts[index] >= BLOCK_ROW_COUNT
+            is_complete = index < workspace.numeric_count and counts[index] >= BLOCK_ROW_COUNT
             for row in range(0 if is_complete else row_count):
                 start, end = get_token(workspace.separators, token_index, row)
                 counts[index] = record_token(start, end, cache, output, counts[index])

@@ -2,6 +2,7 @@
 
 import dataclasses
 from bisect import bisect_left
+from collections.abc import Mapping
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -15,7 +16,14 @@ from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
-from scatterfit.data.schema import Schema, list_job_steps, list_source_names, resolve_columns
+from scatterfit.data.schema import (
+    Schema,
+    Source,
+    find_partition_values,
+    list_job_steps,
+    list_source_names,
+    resolve_columns,
+)
 from scatterfit.data.text.decoding import DecodedRows, Decoder
 from scatterfit.data.text.delimited import DelimitedDecoder
 from scatterfit.data.text.json_lines import JsonDecoder, find_lines_end
@@ -28,22 +36,24 @@ BATCH_TEXT_SIZE = 2 << 20
 class TableParser:
     """A `Parser` that hashes with `TableConverter`. Used by one thread at a time.
 
-    The plain columns of delimited text bypass Arrow, except in a batch where one has an invalid
+    Plain columns bypass Arrow, except in a batch where one has an invalid
     value: only the converter knows whether the filter keeps that row.
     """
 
     def __init__(self, name: str, schema: Schema, config: DataConfig, columns: Columns) -> None:
         is_json = schema.format == "jsonl"
-        plain_names = [] if is_json else list_plain_names(config, columns, schema.label is not None)
+        plain_names = list_plain_names(config, columns, schema.label is not None)
+        if is_json:
+            defaults = find_partition_values(name, plain_names)
+            plain_names = [key for key in plain_names if "." not in key and key not in defaults]
         self._columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
         self._has_plain_names = bool(plain_names)
         create_stages = partial(_create_stages, name, schema, config, columns)
         self._stages = create_stages(plain_names)
         self._get_arrow_stages = cache(partial(create_stages, []))
-        self._batch_size = BATCH_TEXT_SIZE
-        if plain_names:
-            self._batch_size *= schema.column_count // (1 + len(self._stages[1].column_names)) or 1
+        factor = 1 + len(plain_names) // (1 + len(self._stages[1].column_names))
+        self._batch_size = factor * BATCH_TEXT_SIZE
 
     def parse_text(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
@@ -102,14 +112,31 @@ def _create_stages(
     is_json = schema.format == "jsonl"
     names = list_source_names(config, has_label) if is_json else schema.column_names
     converter = TableConverter(names, name, config, columns, has_label, schema.format, plain_names)
-    if is_json:
-        types = (columns.declared_features or get_features(config)).column_types
-        input_names = list_input_names(list_job_steps(config, has_label))
-        input_types = {key: types.get(key, "") for key in input_names}
-        return JsonDecoder(name, names, input_types, schema.absent_keys), converter
-    parser = create_tokenizer(schema)
-    if plain_names:
+    if not is_json:
         sources = resolve_columns(names, plain_names, config, name)
-        fields = tuple(sources.get(field.name, "") for field in columns.features.scalar_fields)
-        parser = TextParser(replace(schema, fields=fields), columns)
-    return DelimitedDecoder(schema, converter.column_names, parser), converter
+        parser = _create_plain_parser(schema, columns, sources) or create_tokenizer(schema)
+        return DelimitedDecoder(schema, converter.column_names, parser), converter
+    types = (columns.declared_features or get_features(config)).column_types
+    input_names = list_input_names(list_job_steps(config, has_label))
+    keys = list(dict.fromkeys(plain_names))
+    decoder = JsonDecoder(
+        name,
+        converter.column_names,
+        {key: types.get(key, "") for key in input_names},
+        schema.absent_keys,
+        keys,
+        _create_plain_parser(
+            replace(schema, column_count=2 * len(keys)),
+            columns,
+            {key: 2 * index for index, key in enumerate(keys)},
+        ),
+    )
+    return decoder, converter
+
+
+def _create_plain_parser(
+    schema: Schema, columns: Columns, sources: Mapping[str, Source]
+) -> TextParser | None:
+    """The fields without a source are hashed as missing, and later overwritten."""
+    fields = tuple(sources.get(field.name, "") for field in columns.features.scalar_fields)
+    return TextParser(replace(schema, fields=fields), columns) if sources else None

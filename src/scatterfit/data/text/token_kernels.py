@@ -72,7 +72,6 @@ def extract_columns(
     dialect: Dialect,
     workspace: Workspace,
     token_indices: NDArray[np.int64],
-    numeric_count: int,
     hashes: NDArray[np.uint32],
     offsets: NDArray[np.int64],
     row_offsets: NDArray[np.int64],
@@ -101,7 +100,7 @@ def extract_columns(
         if valid_count < row_count:
             status = REPEATED_HEADER
         block_hashes = hashes[first : first + valid_count]
-        is_valid = hash_block(workspace, numeric_count, block_hashes)[0] == valid_count
+        is_valid = hash_block(workspace, block_hashes)[0] == valid_count
         target = _append_block(workspace, token_indices, first, valid_count, offsets, target)
         for row in range(valid_count):
             row_offsets[first + row] = workspace.row_offsets[row, 0]
