@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import compute_field_hashes
-from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.arithmetic import mix_bits
+from scatterfit.kernels.decorators import kernel
 
 Fingerprints = NDArray[np.uint64]
 """One uniform hash per row."""
@@ -32,14 +33,6 @@ def compute_fingerprints(
 def select_lowest(fingerprints: Fingerprints, fraction: float) -> NDArray[np.bool_]:
     """Return which `fingerprints` lie in the lowest `fraction` of their range."""
     return fingerprints >> np.uint64(1) < np.uint64(fraction * 2**63)
-
-
-@inline_kernel
-def mix_bits(value: np.uint64) -> np.uint64:
-    """The output function of SplitMix64."""
-    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return value ^ (value >> np.uint64(31))
 
 
 @kernel

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, mix_bits
+from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
+from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import kernel
 
 CONTEXT_ROW_COUNT = 4

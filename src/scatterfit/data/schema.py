@@ -25,14 +25,6 @@ Source = int | str
 """A column's index in a file, or the value that a partition directory gives to all its rows."""
 
 
-class HeaderSignature(msgspec.Struct, frozen=True, array_like=True):
-    """Identifies a row that has a file's column names as its values, in any order."""
-
-    hash_sum: int
-    initials: bytes
-    """The first bytes of the names, which rule out nearly every row without hashing it."""
-
-
 class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the first bytes of a text file say about it."""
 
@@ -48,8 +40,6 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     label: Source | None = None
     """None if the rows have no label."""
     fields: tuple[Source, ...] = ()
-    header_signature: HeaderSignature | None = None
-    """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text."""
     absent_keys: tuple[str, ...] = ()

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
-from scatterfit.data.arrow.usage import needs_arrow
+from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.content import READ_SIZE, WHOLE_FILE_SIZE
 from scatterfit.data.plan import STREAM_COUNT, ReadPlan
@@ -17,9 +17,9 @@ from scatterfit.protocol.inputs import Inputs
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
 CSV_SECONDS_PER_BYTE = 1.0e-9
 """Without quotes. Rows in which every field is quoted take three times as long."""
-JSON_SECONDS_PER_BYTE = 5e-9
+JSON_SECONDS_PER_BYTE = 3e-9
 ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
-"""In addition, for delimited text in a job with expressions."""
+"""In addition, for each value of delimited text that does not bypass Arrow."""
 PARQUET_SECONDS_PER_FIELD = 38e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
 """Per byte of text."""
@@ -120,6 +120,7 @@ def _estimate_row_seconds(dataset: Dataset) -> float:
     if layout.format == "jsonl":
         return seconds + JSON_SECONDS_PER_BYTE * text_size
     if needs_arrow(layout.format, dataset.config, dataset.columns):
-        seconds += ARROW_TEXT_SECONDS_PER_FIELD * value_count
+        plain_count = len(list_plain_names(dataset.config, dataset.columns, has_label=True))
+        seconds += ARROW_TEXT_SECONDS_PER_FIELD * (1 + value_count - plain_count)
     byte_seconds = CRITEO_SECONDS_PER_BYTE if layout.format == "criteo" else CSV_SECONDS_PER_BYTE
     return seconds + text_size * byte_seconds

@@ -36,6 +36,8 @@ class Block(NamedTuple):
 
     offset: int
     data: Buffer
+    is_final: bool = False
+    """Whether the content is known to end with this block."""
 
 
 class StoredBlocks:
@@ -76,7 +78,8 @@ class StoredBlocks:
             yield self._downloads.take_result()
 
     def _read_block(self, start: int, end: int) -> Block:
-        return Block(start, self._reader.read_range(start, end + OVERLAP_SIZE))
+        end += OVERLAP_SIZE
+        return Block(start, self._reader.read_range(start, end), end >= self._reader.file.size)
 
 
 class PlainContent:
@@ -132,7 +135,7 @@ class SequentialContent:
                 size = 0
                 yield block
         if size:
-            yield Block(offset - len(pieces[0]), b"".join(pieces))
+            yield Block(offset - len(pieces[0]), b"".join(pieces), is_final=True)
 
 
 Content = PlainContent | SequentialContent

@@ -6,7 +6,6 @@ import sys
 from collections.abc import Iterator
 from itertools import chain
 
-from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.files.content import (
@@ -146,13 +145,16 @@ class TextCursor:
 
     def _append_block(self) -> None:
         block = next(self._blocks, None)
+        self._is_final = block is None or block.is_final
         if block is None:
-            self._is_final = True
-        elif block.offset <= self._offset:
-            self._text = memoryview(block.data)[self._offset - block.offset :]
+            return
+        data = block.data
+        if self._schema.has_cr_line_ends:  # As Excel for Mac saves it. This keeps all offsets.
+            data = bytes(data).replace(b"\r", b"\n")
+        if block.offset <= self._offset:
+            self._text = memoryview(data)[self._offset - block.offset :]
         else:
-            parts: tuple[Buffer, Buffer] = (self._text[: block.offset - self._offset], block.data)
-            self._text = memoryview(b"".join(parts))
+            self._text = memoryview(b"".join((self._text[: block.offset - self._offset], data)))
 
     def _consume_text(self, size: int) -> None:
         if self._line_number is not None:

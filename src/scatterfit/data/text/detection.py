@@ -26,7 +26,6 @@ from scatterfit.data.text.headers import (
 )
 from scatterfit.data.text.json_keys import find_absent_keys
 from scatterfit.data.text.other_formats import check_format
-from scatterfit.data.text.repeated_headers import compute_header_signature
 from scatterfit.errors import InvalidInputError
 
 _JSON_OBJECT = re.compile(rb'[\s\x1e]*\{\s*["}]')
@@ -140,11 +139,9 @@ def _create_delimited_schema(
         quoting="none" if is_criteo else config.quoting,
         header_size=header.size,
         column_count=len(header.names),
-        # A schema is stored as JSON, which cannot hold invalid UTF-8.
-        column_names=tuple(key.encode(errors="replace").decode() for key in header.names),
+        column_names=tuple(header.names),
         label=label,
         fields=fields,
-        header_signature=compute_header_signature(header.names),
     )
 
 

@@ -79,7 +79,7 @@ class Workspace(NamedTuple):
     unquoted: NDArray[np.uint8]
     """Space for two rows of the maximum size, and padding."""
     header_hash_sum: int
-    """See `HeaderSignature`. -1 without one."""
+    """Identifies a row that has the column names as its values, in any order. -1 for no row."""
     is_header_initial: NDArray[np.bool_]
     """For each byte, whether a token of a repeated header can start with it."""
 

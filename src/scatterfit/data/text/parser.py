@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch, ValueSample
 from scatterfit.data.batches import build_batch, select_rows
+from scatterfit.data.features.column_kernels import hash_strings
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.malformed_rows import (
@@ -72,9 +73,7 @@ class TextParser:
             is_constant = isinstance(source, str)
             return constants.index(str(source)) if is_constant else len(tokens) + 1 + int(source)
 
-        signature = schema.header_signature
-        is_header_initial = np.zeros(256, np.bool_)
-        is_header_initial[list(signature.initials) if signature else []] = True
+        header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
         value_rules = [
@@ -97,7 +96,7 @@ class TextParser:
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
-            header_hash_sum=signature.hash_sum if signature else -1,
+            header_hash_sum=header_hash_sum,
             is_header_initial=is_header_initial,
         )
 
@@ -213,6 +212,19 @@ def _create_dialect(schema: Schema) -> Dialect:
         column_count=schema.column_count,
         skips_empty_rows=isinstance(schema.label, int),
     )
+
+
+def _compute_header_signature(schema: Schema) -> tuple[int, NDArray[np.bool_]]:
+    """See `Workspace`. Column numbers, as in `0,1,2`, have none: a valid row may equal them."""
+    names = () if schema.format == "criteo" else schema.column_names
+    tokens = [name.encode(errors="surrogateescape").strip(b" ") for name in names]
+    is_initial = np.zeros(256, np.bool_)
+    if all(token.isdigit() for token in tokens if token):
+        return -1, is_initial
+    is_initial[[ord(" "), *(token[0] for token in tokens if token)]] = True
+    offsets = np.cumsum([0, *map(len, tokens)], dtype=np.int64)
+    padded_text = np.frombuffer(bytearray(b"".join(tokens) + bytes(8)), np.uint8)
+    return int(hash_strings(0, offsets, padded_text).sum(dtype=np.int64)), is_initial
 
 
 def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
