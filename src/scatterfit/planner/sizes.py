@@ -4,8 +4,9 @@ import math
 from dataclasses import dataclass
 
 from scatterfit.core.grid import Grid
+from scatterfit.data.files.content import READ_SIZE
 from scatterfit.data.plan import WINDOW_SIZE
-from scatterfit.data.reader import CURSOR_CACHE_SIZE, MAX_CURSOR_SIZE, OPEN_AHEAD_SIZE
+from scatterfit.data.reader import CURSOR_CACHE_SIZE, MAX_CURSOR_SIZE
 from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
@@ -14,6 +15,8 @@ from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
+BLOCK_COUNT = 7
+"""Three of the current file, two of the next, and the rows that are being parsed and trained on."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
@@ -101,7 +104,7 @@ def estimate_peak_bytes(
         cursor_bytes = train.stream_count * min(
             train.unit_fraction * train.read_bytes, MAX_CURSOR_SIZE
         )
-        row_bytes += min(planned_share * train.read_bytes, 3 * OPEN_AHEAD_SIZE) + cursor_bytes
+        row_bytes += min(planned_share * train.read_bytes, BLOCK_COUNT * READ_SIZE) + cursor_bytes
         row_bytes += min(count * cursor_bytes, max(cursor_bytes, CURSOR_CACHE_SIZE))
         row_bytes += (train.stream_count > 1) * 3 * WINDOW_SIZE
     replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Executor
 from functools import cached_property
+from itertools import islice
 
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.rows import RowBatch
@@ -12,6 +13,10 @@ from scatterfit.data.reader import RowReader
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
+
+MIN_BATCH_SIZE = 5 << 19
+"""Smaller batches are joined, because each costs four handoffs between threads."""
+MAX_JOINED_COUNT = 8
 
 
 class StoreRowSource:
@@ -46,7 +51,8 @@ class StoreRowSource:
 
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
         await self._has_kernels.wait()
-        return await asyncio.get_running_loop().run_in_executor(self._executor, next, batches, None)
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, _join_next_batches, batches)
 
     @cached_property
     def _training_reader(self) -> RowReader:
@@ -67,3 +73,15 @@ class StoreRowSource:
             yield from self._training_reader.read_round(spec.job.training, *task, reads_ahead)
         elif reader := self._holdout_reader:
             yield from reader.read_rows(get_holdout_interval(spec.shard_count, shard_index))
+
+
+def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:
+    """An empty batch reports progress, and so is not delayed."""
+    from scatterfit.data.batches import concatenate_batches
+
+    parts = []
+    for batch in islice(batches, MAX_JOINED_COUNT):
+        parts.append(batch)
+        if not batch.row_count or sum(part.size for part in parts) >= MIN_BATCH_SIZE:
+            break
+    return concatenate_batches(parts) if parts else None

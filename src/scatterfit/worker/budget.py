@@ -4,16 +4,17 @@ from typing import NamedTuple
 
 from scatterfit.config.job import ResolvedJob
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
-from scatterfit.core.grid import create_grid
 from scatterfit.models.family import load_family
 from scatterfit.worker.prefetch import MIN_BUFFER_BYTES
 
 STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
-ONE_LEVEL_BARRIER_SECONDS = 2
-TWO_LEVEL_BARRIER_SECONDS = 4
-"""The prefetch buffer holds what the link carries during the barriers of a round."""
-PREFETCH_BYTES_PER_MEMORY_MB = 100_000
+BARRIER_SECONDS = 4
+"""The prefetch buffer holds at most what the link carries during the barriers of a round."""
+RESERVED_BYTES = 300 << 20
+"""The libraries, and the downloads that have not been parsed."""
+PREFETCH_FRACTION = 0.3
+"""Of the memory that the replica and `RESERVED_BYTES` leave. Payloads need the rest."""
 MIN_SLICE_BYTES_PER_MEMORY_MB = 100_000
 MODEL_BYTES_PER_MEMORY_MB = 310_000
 """For the replica and the slices together."""
@@ -34,8 +35,8 @@ class MemoryBudget(NamedTuple):
 def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> MemoryBudget:
     """Return the budget of a worker that owns `owned_count` slices of a resolved `job`.
 
-    The larger prefetch buffer of two levels gets only what the slices leave of their share of the
-    memory. If even one merge exceeds that share, the buffer shrinks by the excess.
+    The second half of the largest prefetch buffer gets only what the slices leave of their share of
+    the memory. If even one merge exceeds that share, the buffer shrinks by the excess.
     """
     replica_bytes, slice_bytes, merge_bytes = estimate_model_sizes(job)
     available_bytes = max(
@@ -48,18 +49,11 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
     merge_count = min(max((available_bytes - reserved_bytes) // task_bytes, 1), STEP_CONCURRENCY)
     spare_bytes = available_bytes - min(merge_count, owned_count) * task_bytes
     cached_count = owned_count if is_all_cached else max(spare_bytes, 0) // slice_bytes
-    prefetch_bytes = _plan_prefetch(job, spare_bytes - cached_count * slice_bytes, memory_mb)
-    return MemoryBudget(prefetch_bytes, merge_count, cached_count)
-
-
-def _plan_prefetch(job: ResolvedJob, spare_bytes: int, memory_mb: int) -> int:
-    one_level_bytes, two_level_bytes = (
-        min(memory_mb * PREFETCH_BYTES_PER_MEMORY_MB, int(seconds * WORKER_BYTES_PER_SECOND))
-        for seconds in (ONE_LEVEL_BARRIER_SECONDS, TWO_LEVEL_BARRIER_SECONDS)
-    )
-    is_two_level = create_grid(job.training.shard_count).is_two_level
-    max_bytes = two_level_bytes if is_two_level else one_level_bytes
-    return min(max_bytes, max(one_level_bytes + spare_bytes, MIN_BUFFER_BYTES))
+    max_bytes = int(BARRIER_SECONDS * WORKER_BYTES_PER_SECOND)
+    share_bytes = int(PREFETCH_FRACTION * ((memory_mb << 20) - replica_bytes - RESERVED_BYTES))
+    unused_bytes = spare_bytes - cached_count * slice_bytes
+    prefetch_bytes = min(share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes)
+    return MemoryBudget(max(prefetch_bytes, MIN_BUFFER_BYTES), merge_count, cached_count)
 
 
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:

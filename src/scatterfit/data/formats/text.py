@@ -161,6 +161,8 @@ class TextCursor:
             self._line_number += count_line_feeds(self._text[:size])
         self._text = self._text[size:]
         self._offset += size
+        if len(self._text) < min(size, FIRST_READ_SIZE):  # The copy frees the block.
+            self._text = memoryview(bytes(self._text))
 
     def _describe_position(self, offset: int) -> str:
         if self._line_number is None:
