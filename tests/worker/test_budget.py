@@ -37,17 +37,21 @@ def test_slices_fit_unless_one_merge_exceeds_the_share(shard_count, owned_count,
     assert copy_count <= 1 or copy_count * slice_bytes + plan.merge_count * merge_bytes <= share
 
 
-@pytest.mark.parametrize(("shard_count", "prefetch_bytes"), [(48, 156e6), (300, 312e6)])
-def test_small_slices_are_all_cached_and_the_prefetch_follows_the_barriers(
-    shard_count, prefetch_bytes
-):
+@pytest.mark.parametrize("shard_count", [48, 300])
+def test_small_slices_are_all_cached_and_the_prefetch_covers_the_barriers(shard_count):
     job = create_job(shard_count)
     plans = {budget.plan_memory_budget(job, 12, memory_mb) for memory_mb in (4096, 10_240)}
-    assert plans == {(prefetch_bytes, budget.STEP_CONCURRENCY, 12)}
+    assert plans == {(312e6, budget.STEP_CONCURRENCY, 12)}
 
 
-@pytest.mark.parametrize(("owned_count", "prefetch_bytes"), [(1, 300.8e6), (300, 156e6)])
-def test_slices_displace_the_larger_prefetch_buffer_of_two_levels(owned_count, prefetch_bytes):
+def test_the_prefetch_gets_a_share_of_what_the_replica_leaves():
+    large, small = (create_job(24, parameter_count=count) for count in (PARAMETER_COUNT, 4_000_000))
+    assert budget.plan_memory_budget(large, 1, 768).prefetch_bytes < 30e6
+    assert budget.plan_memory_budget(small, 1, 768).prefetch_bytes > 130e6
+
+
+@pytest.mark.parametrize(("owned_count", "prefetch_bytes"), [(1, 312e6), (300, 156e6)])
+def test_slices_displace_half_of_the_prefetch_buffer(owned_count, prefetch_bytes):
     plan = budget.plan_memory_budget(create_job(300, "linear"), owned_count, 3008)
     assert plan.prefetch_bytes == pytest.approx(prefetch_bytes, rel=0.02)
 
