@@ -47,7 +47,7 @@ def test_small_slices_are_all_cached_and_the_prefetch_covers_the_barriers(shard_
 def test_the_prefetch_gets_a_share_of_what_the_replica_leaves():
     large, small = (create_job(24, parameter_count=count) for count in (PARAMETER_COUNT, 4_000_000))
     assert budget.plan_memory_budget(large, 1, 768).prefetch_bytes < 30e6
-    assert budget.plan_memory_budget(small, 1, 768).prefetch_bytes > 130e6
+    assert budget.plan_memory_budget(small, 1, 768).prefetch_bytes > 100e6
 
 
 @pytest.mark.parametrize(("owned_count", "prefetch_bytes"), [(1, 312e6), (300, 156e6)])

@@ -11,8 +11,8 @@ STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
 BARRIER_SECONDS = 4
 """The prefetch buffer holds at most what the link carries during the barriers of a round."""
-RESERVED_BYTES = 300 << 20
-"""The libraries, and the downloads that have not been parsed."""
+RESERVED_BYTES = 400 << 20
+"""The libraries, the downloads that have not been parsed, and the smallest payloads."""
 PREFETCH_FRACTION = 0.3
 """Of the memory that the replica and `RESERVED_BYTES` leave. Payloads need the rest."""
 MIN_SLICE_BYTES_PER_MEMORY_MB = 100_000
