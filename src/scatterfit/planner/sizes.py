@@ -15,8 +15,8 @@ from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
-BLOCK_COUNT = 7
-"""Three of the current file, two of the next, and the rows that are being parsed and trained on."""
+BLOCK_COUNT = 10
+"""Five downloads, two batches outside the prefetch buffer, and the holes they leave in the heap."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
