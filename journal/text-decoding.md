@@ -23,8 +23,7 @@ Arrow's casts. So a weight, a cross's members and segments are parsed as further
 with expressions or lists decode to Arrow. A range with an invalid weight is parsed again through
 Arrow, which knows the position of every row.
 
-Not tried: decoding only the columns that expressions read, and hashing the others directly. It should
-bring a filter close to the direct parser too.
+Both paths were later merged: see [worker-row-cost.md](worker-row-cost.md).
 
 ## JSON lines
 

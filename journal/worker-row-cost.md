@@ -1,0 +1,60 @@
+# What a row costs a worker
+
+## Problem
+
+After the reader was rewritten, a worker took 1.0 µs per row of text, 1.6 of gzip, 2.2 of gzip in files
+of 7,000 rows, and 8.1 of gzip JSON lines. A filter made text ten times slower to parse. Figures are
+measured with `benchmarks/worker_cpu.py` (24M rows, two shards, 4M parameters, cold starts included) on
+a loaded machine, one run each unless a range is given. Differences below 5% are noise.
+
+A sampling profile of a gzip worker had inflating at 0.6 µs, training at 0.5, parsing at 0.2, two
+copies of the text at 0.06, and the event loop and the HTTP client at 0.15. So large files were near
+their floor, and the gains were in small files, Arrow and idle time.
+
+## Plain columns bypass Arrow
+
+One kernel splits a block of 64 rows, hashes the plain fields and copies only the tokens that an
+expression, a cross, a weight or a segment reads. JSON members reach the same hash loops through their
+spans. If a plain value is invalid, the batch is decoded again through Arrow, because the filter may
+drop that row. This replaced the separate parser for weights and crosses.
+
+| Parsing, µs per row (`benchmarks/text_parsers.py`, medians of two runs) | Before | After |
+| --- | --- | --- |
+| Plain columns | 0.17 | 0.12 to 0.14 (unchanged code) |
+| A filter | 1.8 | 0.26 to 0.31 |
+| A weight and a cross | 0.24 to 0.28 | 0.26 to 0.34 |
+| All of these and a derived column | Over 1.8 | 0.52 to 0.64 |
+
+"Before" is from [text-decoding.md](text-decoding.md). The price is that a job with only weights or
+crosses now imports pyarrow, and that logs with an invalid plain value in every block are as slow as before.
+
+## Small files and idle time
+
+| Change | Gzip: CPU, billed µs per row | In small files |
+| --- | --- | --- |
+| None (1,280 MB) | 1.60, 2.82 | 2.23, 4.03 |
+| Downloads continue into the next round; 16 MiB requests without one for the head; one copy fewer; a file's last rows are in its last batch | 1.61, 2.73 | 2.10, 3.81 |
+| Also: batches below 2.5 MiB are joined, and the prefetch buffer has 300 instead of 128 MB | 1.49, 2.54 | 1.78, 2.75 |
+
+The changes of one row were not timed separately. A 96 MB file now takes 6 GETs instead of 9.
+
+We guessed that text lost much at the end of each task. It did not: the billed time per row stayed at
+3.8 µs. In a timeline of 33 s, the link was busy for 26 s, and most of the rest was the cold start,
+the evaluation, and early rounds that are shorter than their barriers.
+
+## Memory
+
+Larger requests raised the peak of a small model from 405 to 492 MB, about twice their nominal size.
+So the prefetch buffer is now a share of what the replica leaves: less where memory is tight, and more
+for a worker that decodes gzip during barriers. With 50M parameters, 12 shards and 896 MB, workers
+peaked at 765 to 823 MB. At 768 MB they ran out of memory: the replica and the libraries take 556 MB.
+
+## Not adopted
+
+| Idea | Why not |
+| --- | --- |
+| `IgzipDecompressor`, or 1 MiB per call | 0.43 to 0.48 µs per row, against 0.42 to 0.48 |
+| Downloads before the kernels are loaded | The buffer fills during the first barriers anyway. At most 1.5 s of 220 (projected) |
+| Counting lines only after an error | Saves 0.03 µs, and would download the start of the file again |
+| Cheaper row fingerprints | 0.015 µs, or under 2% |
+| 24 MiB requests | Save $0.003 of the main job, and their memory costs as much (projected) |
