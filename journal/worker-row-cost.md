@@ -36,6 +36,9 @@ crosses now imports pyarrow, and that logs with an invalid plain value in every 
 | Downloads continue into the next round; 16 MiB requests without one for the head; one copy fewer; a file's last rows are in its last batch | 1.61, 2.73 | 2.10, 3.81 |
 | Also: batches below 2.5 MiB are joined, and the prefetch buffer has 300 instead of 128 MB | 1.49, 2.54 | 1.78, 2.75 |
 
+At 1,769 MB, text now takes 0.90 µs per row, text in small files 1.31, and gzip JSON lines 3.47 (8.1
+before, with 16M rows and a busier machine). A small file still costs about 3 ms: its GET, its schema and its parser.
+
 The changes of one row were not timed separately. A 96 MB file now takes 6 GETs instead of 9.
 
 We guessed that text lost much at the end of each task. It did not: the billed time per row stayed at
