@@ -25,14 +25,6 @@ Source = int | str
 """A column's index in a file, or the value that a partition directory gives to all its rows."""
 
 
-class HeaderSignature(msgspec.Struct, frozen=True, array_like=True):
-    """Identifies a row that has a file's column names as its values, in any order."""
-
-    hash_sum: int
-    initials: bytes
-    """The first bytes of the names, which rule out nearly every row without hashing it."""
-
-
 class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the first bytes of a text file say about it."""
 
@@ -48,8 +40,6 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     label: Source | None = None
     """None if the rows have no label."""
     fields: tuple[Source, ...] = ()
-    header_signature: HeaderSignature | None = None
-    """None if a repeated header cannot be recognized."""
     column_names: tuple[str, ...] = ()
     """The columns of delimited text."""
     absent_keys: tuple[str, ...] = ()
@@ -190,6 +180,17 @@ def resolve_sources(
     return sources
 
 
+def resolve_columns(
+    names: Sequence[str], selected_names: Sequence[str], config: DataConfig, file_name: str
+) -> dict[str, Source]:
+    """Like `resolve_sources`, for delimited text."""
+    sources = resolve_sources(names, selected_names, config, file_name, has_structs=False)
+    return {
+        name: source if isinstance(source, str) else source.column_index
+        for name, source in sources.items()
+    }
+
+
 def match_columns(
     names: Sequence[str], config: DataConfig, file_name: str, has_label: bool
 ) -> tuple[Source | None, tuple[Source, ...]]:
@@ -197,12 +198,7 @@ def match_columns(
 
     Raises `InvalidInputError` if any column that the job reads is absent.
     """
-    selected_names = list_source_names(config, has_label)
-    resolved = resolve_sources(names, selected_names, config, file_name, has_structs=False)
-    sources = {
-        name: source if isinstance(source, str) else source.column_index
-        for name, source in resolved.items()
-    }
+    sources = resolve_columns(names, list_source_names(config, has_label), config, file_name)
     fields = tuple(sources[name] for name in config.list_field_names() if name in sources)
     return (sources.get(config.label, "") if has_label else None), fields
 

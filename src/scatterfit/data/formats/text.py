@@ -6,7 +6,6 @@ import sys
 from collections.abc import Iterator
 from itertools import chain
 
-from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.files.content import (
@@ -51,7 +50,7 @@ class TextCursor:
             self._stored = content
             self._size = content.file.size
             self._expansion = request.expansion
-            self._blocks = content.iterate_blocks()
+            self._blocks = content.iterate_blocks(OVERLAP_SIZE)
         else:
             self._size = content.reader.file.size
             self._expansion = 1
@@ -85,6 +84,7 @@ class TextCursor:
             row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / self._expansion,
             unit_size=0 if is_seekable else self._size,
             expansion=self._expansion,
+            is_streamed=True,
         )
 
     def _locate_offset(self, offset: int) -> int:
@@ -96,8 +96,9 @@ class TextCursor:
         reader = content.reader
         blocks: list[Block] = []
         block_end = 0
+        stored = content.stored
         if start > self._schema.header_size and not self._schema.is_sequential:
-            self._line_number = None
+            stored = self._line_number = None
             self._offset = block_end = start - 1
             if not self._is_line_based:
                 from scatterfit.data.text.boundaries import locate_quoted_row
@@ -105,7 +106,7 @@ class TextCursor:
                 block_end = min(end, start + READ_SIZE)
                 self._offset, text = locate_quoted_row(reader, self._schema, start, block_end)
                 blocks.append(Block(self._offset, text))
-        self._stored = StoredBlocks(reader, block_end, OVERLAP_SIZE)
+        self._stored = stored or StoredBlocks(reader, block_end)
         self._blocks = chain(blocks, self._stored.iterate_blocks())
 
     def _skip_lines(self, offset: int) -> Iterator[None]:
@@ -144,19 +145,24 @@ class TextCursor:
 
     def _append_block(self) -> None:
         block = next(self._blocks, None)
+        self._is_final = block is None or block.is_final
         if block is None:
-            self._is_final = True
-        elif block.offset <= self._offset:
-            self._text = memoryview(block.data)[self._offset - block.offset :]
+            return
+        data = block.data
+        if self._schema.has_cr_line_ends:  # As Excel for Mac saves it. This keeps all offsets.
+            data = bytes(data).replace(b"\r", b"\n")
+        if block.offset <= self._offset:
+            self._text = memoryview(data)[self._offset - block.offset :]
         else:
-            parts: tuple[Buffer, Buffer] = (self._text[: block.offset - self._offset], block.data)
-            self._text = memoryview(b"".join(parts))
+            self._text = memoryview(b"".join((self._text[: block.offset - self._offset], data)))
 
     def _consume_text(self, size: int) -> None:
         if self._line_number is not None:
             self._line_number += count_line_feeds(self._text[:size])
         self._text = self._text[size:]
         self._offset += size
+        if len(self._text) < min(size, FIRST_READ_SIZE):  # The copy frees the block.
+            self._text = memoryview(bytes(self._text))
 
     def _describe_position(self, offset: int) -> str:
         if self._line_number is None:

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
-from scatterfit.data.files.content import FIRST_READ_SIZE, Content
+from scatterfit.data.files.content import FIRST_READ_SIZE, HEAD_SIZE, Content
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
@@ -26,11 +26,7 @@ from scatterfit.data.text.headers import (
 )
 from scatterfit.data.text.json_keys import find_absent_keys
 from scatterfit.data.text.other_formats import check_format
-from scatterfit.data.text.repeated_headers import compute_header_signature
 from scatterfit.errors import InvalidInputError
-
-HEAD_SIZE = 1 << 20
-"""The uncompressed bytes at the start of a file that determine its schema."""
 
 _JSON_OBJECT = re.compile(rb'[\s\x1e]*\{\s*["}]')
 _NUMBER = re.compile(r"-?[0-9.]+")
@@ -143,11 +139,9 @@ def _create_delimited_schema(
         quoting="none" if is_criteo else config.quoting,
         header_size=header.size,
         column_count=len(header.names),
-        # A schema is stored as JSON, which cannot hold invalid UTF-8.
-        column_names=tuple(key.encode(errors="replace").decode() for key in header.names),
+        column_names=tuple(header.names),
         label=label,
         fields=fields,
-        header_signature=compute_header_signature(header.names),
     )
 
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch, ValueSample
 from scatterfit.data.batches import build_batch, select_rows
+from scatterfit.data.features.column_kernels import hash_strings
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.malformed_rows import (
@@ -55,14 +56,10 @@ class Parser(Protocol):
 class TextParser:
     """A `Parser` that hashes plain columns in one pass. Used by one thread at a time."""
 
-    def __init__(
-        self, schema: Schema, columns: Columns, value_count: int | None = None, file_name: str = ""
-    ) -> None:
-        """With `value_count`, a row keeps the values of only that many numeric fields."""
+    def __init__(self, schema: Schema, columns: Columns, file_name: str = "") -> None:
         self._file_name = file_name
-        self._value_count = columns.value_count if value_count is None else value_count
         self._schema = schema
-        self._columns = columns
+        self.columns = columns
         self.dialect = _create_dialect(schema)
         constants = [source for source in (schema.label, *schema.fields) if isinstance(source, str)]
         tokens = [constant.encode(errors="surrogateescape") + b"\n" for constant in constants]
@@ -76,9 +73,7 @@ class TextParser:
             is_constant = isinstance(source, str)
             return constants.index(str(source)) if is_constant else len(tokens) + 1 + int(source)
 
-        signature = schema.header_signature
-        is_header_initial = np.zeros(256, np.bool_)
-        is_header_initial[list(signature.initials) if signature else []] = True
+        header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
         value_rules = [
@@ -92,6 +87,7 @@ class TextParser:
             first_token_index=len(tokens) + 1,
             label_token_index=-1 if schema.label is None else get_token_index(schema.label),
             token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            numeric_count=columns.numeric_count,
             is_canonical=features.version > 1,
             hash_keys=np.array([field.hash_key for field in fields], np.int64),
             value_rules=np.array(value_rules, np.int64),
@@ -100,7 +96,7 @@ class TextParser:
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
-            header_hash_sum=signature.hash_sum if signature else -1,
+            header_hash_sum=header_hash_sum,
             is_header_initial=is_header_initial,
         )
 
@@ -109,11 +105,11 @@ class TextParser:
     ) -> tuple[RowBatch, int]:
         """See `Parser`."""
         view = view_bytes(text)
-        columns = self._columns
+        columns = self.columns
         capacity = estimate_row_count(view, self._schema.column_count)
         labels = np.empty(capacity, np.float32)
         hashes = np.empty((capacity, columns.field_count), np.uint32)
-        values = np.empty((capacity, self._value_count), np.float32)
+        values = np.empty((capacity, columns.value_count), np.float32)
         source = view
         is_padded = False
         offset = row_count = skipped_count = 0
@@ -125,7 +121,6 @@ class TextParser:
                 self.dialect,
                 self.workspace,
                 columns.options.has_real_labels,
-                columns.numeric_count,
                 labels[row_count:],
                 hashes[row_count:],
                 values[row_count:],
@@ -160,13 +155,10 @@ class TextParser:
         """`text` has complete rows."""
         from scatterfit.data.text.sample_kernels import classify_rows
 
-        fields = self._columns.features.fields
-        numeric_count = self._columns.numeric_count
+        fields = self.columns.features.fields
         records = np.empty((len(fields), count_line_feeds(text.data) + 1, 3), np.uint64)
         padded = view_bytes(b"".join((text.data, TERMINATOR)))
-        counts = classify_rows(
-            padded, len(text), self.dialect, self.workspace, numeric_count, records
-        )
+        counts = classify_rows(padded, len(text), self.dialect, self.workspace, records)
         return tuple(
             ValueSample(
                 field.name,
@@ -197,7 +189,7 @@ class TextParser:
         token_bytes = ctypes.string_at(start + 1, end - start - 1)
         token = token_bytes[:MAX_QUOTED_SIZE].decode(errors="replace")
         if status == text_kernels.INVALID_LABEL:
-            return describe_invalid_label(token, self._columns)
+            return describe_invalid_label(token, self.columns)
         column = token_index - self.workspace.first_token_index + 1
         location = f"column {column}" if column > 0 else "a partition directory"
         if status == text_kernels.INVALID_UTF8:
@@ -205,10 +197,9 @@ class TextParser:
         return describe_invalid_number(token, location)
 
 
-def create_tokenizer(schema: Schema, column_indices: tuple[int, ...] = ()) -> TextParser:
-    """Return a parser whose `dialect` and `workspace` locate the tokens of these columns."""
-    tokens = replace(schema, label=None, fields=column_indices)
-    tokenizer = TextParser(tokens, Columns(len(column_indices), 0))
+def create_tokenizer(schema: Schema) -> TextParser:
+    """Return a parser without a label or fields, which only splits rows."""
+    tokenizer = TextParser(replace(schema, label=None, fields=()), Columns(0, 0))
     tokenizer.dialect = _create_dialect(schema)
     return tokenizer
 
@@ -221,6 +212,19 @@ def _create_dialect(schema: Schema) -> Dialect:
         column_count=schema.column_count,
         skips_empty_rows=isinstance(schema.label, int),
     )
+
+
+def _compute_header_signature(schema: Schema) -> tuple[int, NDArray[np.bool_]]:
+    """See `Workspace`. Column numbers, as in `0,1,2`, have none: a valid row may equal them."""
+    names = () if schema.format == "criteo" else schema.column_names
+    tokens = [name.encode(errors="surrogateescape").strip(b" ") for name in names]
+    is_initial = np.zeros(256, np.bool_)
+    if all(token.isdigit() for token in tokens if token):
+        return -1, is_initial
+    is_initial[[ord(" "), *(token[0] for token in tokens if token)]] = True
+    offsets = np.cumsum([0, *map(len, tokens)], dtype=np.int64)
+    padded_text = np.frombuffer(bytearray(b"".join(tokens) + bytes(8)), np.uint8)
+    return int(hash_strings(0, offsets, padded_text).sum(dtype=np.int64)), is_initial
 
 
 def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
