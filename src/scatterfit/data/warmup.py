@@ -20,6 +20,7 @@ def compile_other_kernels() -> None:
 
     from scatterfit.config.data import DataConfig
     from scatterfit.config.features import FeatureSpec, HoldoutKey
+    from scatterfit.data.arrow import parquet_kernels
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.arrow.tables import TableConverter
     from scatterfit.data.features import column_kernels, lists
@@ -40,11 +41,17 @@ def compile_other_kernels() -> None:
         create_criteo_schema(2), _COLUMNS._replace(declared_features=features)
     )
     sampling_parser.parse_text(b"", 0, is_final=True)
-    batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
+    batch = pa.record_batch(
+        {"label": ["1"], "I1": [0.5], "C1": pa.array([1.5]).dictionary_encode()}
+    )
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)
     list(converter.convert_batches([batch], 0, 0))
     hash_categories(0, batch["label"])
+    page = np.frombuffer(b"", np.uint8)
+    parquet_kernels.parse_header(page, np.zeros((2, parquet_kernels.FIELD_COUNT), np.int64))
+    parquet_kernels.decode_indices(page, page, 0, 0, np.zeros(4, np.int64), np.zeros(0, np.uint32))
+    parquet_kernels.split_strings(page, np.zeros(0, np.int64), page.copy())
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]

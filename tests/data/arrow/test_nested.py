@@ -241,7 +241,7 @@ def test_segment_is_the_exact_value_also_of_a_binned_member():
 def test_input_has_the_rows_of_its_table(monkeypatch, is_small, order):
     if not is_small:
         monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 1)
-    monkeypatch.setattr(parquet_decoding, "MIN_DICTIONARY_ROW_COUNT", 100)
+    monkeypatch.setattr(parquet_decoding, "MIN_PAGED_ROW_COUNT", 100)
     table = generate_log(3000)
     storage = MemoryStorage(encode_parquet(table, row_group_size=700))
     reader = create_reader(storage, 2, LOG_CONFIG, order=order)

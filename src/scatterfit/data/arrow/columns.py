@@ -1,5 +1,6 @@
 """Converts an Arrow array of any common type to numbers or to categorical hashes."""
 
+from collections.abc import Callable, Hashable
 from contextlib import suppress
 
 import numpy as np
@@ -13,17 +14,51 @@ from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.profiles import hash_text
 
 _PADDING = np.zeros(8, np.uint8)
-_BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
-STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *_BINARY_TYPES}
+BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
+STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES}
 _PLAIN_EXTENSION_NAMES = {"arrow.uuid", "arrow.json", "arrow.bool8"}
 _UNIT_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+_MAX_ENTRY_COUNT_PER_ROW = 64
 
 Validity = NDArray[np.bool_] | None
 """Whether each value is valid. None means that all are."""
+HashedValues = tuple[NDArray[np.uint32], Validity]
 
 
 class ColumnTypeError(Exception):
     """A column cannot have the role that the job gives it."""
+
+
+class EntryCache:
+    """Hashes a dictionary once for all consecutive batches that share it."""
+
+    def __init__(self) -> None:
+        self._results: dict[Hashable, tuple[object, pa.Array, HashedValues]] = {}
+
+    def hash_array(
+        self, key: Hashable, function: Callable[[pa.Array], HashedValues], array: pa.Array
+    ) -> HashedValues:
+        """Return `function(array)`. Calls with equal `key` have equivalent functions."""
+        if not pa.types.is_dictionary(array.type) or array.null_count:
+            return function(array)
+        entries = array.dictionary
+        # The cache references the entries, so that no other array can get their addresses.
+        addresses = [buffer and buffer.address for buffer in entries.buffers()]
+        identity = (entries.type, entries.offset, len(entries), addresses)
+        if self._results.get(key, (None,))[0] != identity:
+            if len(entries) > _MAX_ENTRY_COUNT_PER_ROW * len(array):
+                return function(array)
+            try:
+                hashes, is_valid = function(entries)
+            except ColumnTypeError:  # The refused entry may be in no row, or in a filtered one.
+                return function(array.dictionary_decode())
+            is_valid = None if is_valid is None or is_valid.all() else is_valid
+            self._results[key] = (identity, entries, (hashes, is_valid))
+        hashes, is_valid = self._results[key][2]
+        indices = array.indices.to_numpy().astype(np.uint32, copy=False)
+        indices.flags.writeable = False  # One compiled signature per kernel.
+        hashes = column_kernels.take_hashes(hashes, indices)
+        return hashes, None if is_valid is None else is_valid[indices]
 
 
 def convert_numbers(
@@ -52,7 +87,7 @@ def convert_numbers(
 
 def hash_categories(
     hash_key: int, array: pa.Array, version: int = FEATURE_VERSION, mask: int = 0
-) -> tuple[NDArray[np.uint32], Validity]:
+) -> HashedValues:
     """Return the hashes that the values have as text, and whether each is valid under `mask`."""
     array = _get_storage(array)
     kind = array.type
@@ -157,9 +192,7 @@ def _convert_seconds(array: pa.Array) -> NDArray[np.float64]:
     return np.where(is_missing, np.nan, seconds + fractions / units_per_second)
 
 
-def _hash_text(
-    hash_key: int, array: pa.Array, version: int, mask: int
-) -> tuple[NDArray[np.uint32], Validity]:
+def _hash_text(hash_key: int, array: pa.Array, version: int, mask: int) -> HashedValues:
     kind = array.type
     if version == 1:
         return column_kernels.hash_strings(hash_key, *get_strings(array)), None
@@ -168,7 +201,7 @@ def _hash_text(
     elif pa.types.is_duration(kind):
         exponent = f"e-{_UNIT_DIGIT_COUNTS[kind.unit]}"
         array = pc.binary_join_element_wise(array.view(pa.int64()).cast(pa.string()), exponent, "")
-    is_binary = kind in _BINARY_TYPES or (
+    is_binary = kind in BINARY_TYPES or (
         pa.types.is_fixed_size_binary(kind) and not pa.types.is_decimal(kind)
     )
     hashes = column_kernels.hash_canonical_strings(hash_key, mask, *get_strings(array), is_binary)

@@ -1,16 +1,20 @@
 """Decodes Parquet row groups in bounded memory, however far their strings expand.
 
 The footer does not tell the decoded size of a column: dictionary and delta encodings store a
-repeated string once. So a string column is either left as a dictionary or decoded in small steps.
+repeated string once. So a string column is either left to `PageDecoder` or decoded in small steps.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile
+from scatterfit.data.arrow.parquet_pages import (
+    MAX_UNCHECKED_CHUNK_SIZE,
+    PageDecoder,
+    get_entry_type,
+)
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
@@ -19,18 +23,13 @@ MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
 MAX_STEP_ROW_COUNT = 1024
 """Bounds the one step in which strings suddenly become longer."""
-MIN_DICTIONARY_ROW_COUNT = 8192
-"""A batch of dictionaries ends with its row group, which is slow for smaller row groups."""
-MAX_DICTIONARY_SIZE_PER_ROW = 4
-"""A column with more uncompressed bytes per row has too many distinct values for a dictionary."""
-MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
+MIN_PAGED_ROW_COUNT = 8192
+"""pyarrow decodes smaller row groups faster, because its batches span several of them."""
 MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
 
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
-_DICTIONARY_ENCODINGS = {"PLAIN_DICTIONARY", "RLE_DICTIONARY"}
-_DELTA_ENCODINGS = {"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"}
 
 Chunks = Sequence[pq.ColumnChunkMetaData]
 """One column of consecutive row groups."""
@@ -40,55 +39,82 @@ def decode_row_groups(
     reader: FileReader,
     footer: Footer,
     group_indices: list[int],
-    chunks: Mapping[Leaf, Chunks],
+    leaves: Sequence[Leaf],
+    first_row: int,
     batch_size: int,
     buffer_size: int,
 ) -> Iterator[pa.RecordBatch]:
-    """Yield the leaves that are the keys of `chunks`, in batches of up to `batch_size` rows.
+    """Yield `leaves` from row `first_row` of the first group on, up to `batch_size` rows at a time.
 
     With a `buffer_size` of 0, each chunk is read as a whole.
     """
-    row_counts = [footer.metadata.row_group(index).num_rows for index in group_indices]
-    for leaf, leaf_chunks in chunks.items():
-        _check_value_size(reader.file.name, leaf, leaf_chunks, row_counts)
-    dictionary_leaves = [
-        leaf for leaf in chunks if leaf.kind in STRING_TYPES and _has_few_values(chunks[leaf])
-    ]
+    groups = list(map(footer.metadata.row_group, group_indices))
+    row_counts = [group.num_rows for group in groups]
+    chunks = {leaf: [group.column(leaf.leaf_index) for group in groups] for leaf in leaves}
+    for leaf in leaves:
+        _check_value_size(reader.file.name, leaf, chunks[leaf], row_counts)
+    is_paged = sum(row_counts) >= MIN_PAGED_ROW_COUNT * len(groups)
+    # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
+    if len(groups) > 1 and (is_paged or any(pa.types.is_dictionary(leaf.kind) for leaf in leaves)):
+        for index in group_indices:
+            yield from decode_row_groups(
+                reader, footer, [index], leaves, first_row, batch_size, buffer_size
+            )
+            first_row = 0
+        return
+    decoders = {}
+    for leaf in leaves if is_paged else ():
+        chunk = chunks[leaf][0]
+        entry_type = get_entry_type(leaf.kind, chunk)
+        if entry_type is not None and not leaf.is_nested:
+            del chunks[leaf]
+            is_optional = footer.metadata.schema.column(leaf.leaf_index).max_definition_level > 0
+            decoder = PageDecoder(reader, chunk, entry_type, is_optional, buffer_size)
+            decoder.skip_rows(first_row)
+            decoders[leaf.column_name] = decoder
     stepped_names = {
         leaf.column_name
         for leaf in chunks
-        if not (leaf in dictionary_leaves or _is_compact(leaf.kind))
+        if not _is_compact(leaf.kind)
         or _bound_list_values(chunks[leaf], row_counts, batch_size) > MAX_UNSTEPPED_VALUE_COUNT
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
-    dictionary_indices = [
-        leaf.leaf_index for leaf in dictionary_leaves if leaf.column_name not in stepped_names
-    ]
-    # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
-    has_nested_dictionary = any(
-        (leaf.leaf_index in dictionary_indices or pa.types.is_dictionary(leaf.kind))
-        and footer.schema.field(leaf.column_name).type.num_fields
-        for leaf in chunks
-    )
-    runs = [[index] for index in group_indices] if has_nested_dictionary else [group_indices]
     with RandomAccessFile(reader) as source:
         file = pq.ParquetFile(
             source,
             metadata=footer.metadata,
-            read_dictionary=dictionary_indices,
             buffer_size=buffer_size,
             pre_buffer=False,
             # In nanoseconds, the years after 2262 overflow silently.
             coerce_int96_timestamp_unit="us",
             page_checksum_verification=True,
         ).reader
-        for groups in runs:
-            batches = file.iter_batches(batch_size, groups, compact_indices, use_threads=False)
-            if stepped_indices:
-                stepped = _SteppedReader(file, groups, stepped_indices)
-                batches = stepped.extend_batches(batches, batch_size)
-            yield from batches
+        batches = file.iter_batches(batch_size, group_indices, compact_indices, use_threads=False)
+        if stepped_indices:
+            stepped = _SteppedReader(file, group_indices, stepped_indices)
+            batches = stepped.extend_batches(batches, batch_size)
+        for batch in batches:
+            yield from _add_paged_columns(batch[first_row:], decoders)
+            first_row = max(0, first_row - len(batch))
+
+
+def _add_paged_columns(
+    batch: pa.RecordBatch, decoders: dict[str, PageDecoder]
+) -> Iterator[pa.RecordBatch]:
+    """Yield `batch` with a column from each decoder, in parts if their pages are large."""
+    start = 0
+    while row_count := len(batch) - start:
+        for decoder in decoders.values():
+            row_count = decoder.load_rows(row_count)
+        part = batch.slice(start, row_count)
+        if decoders:
+            arrays = part.columns + [
+                decoder.decode_rows(row_count) for decoder in decoders.values()
+            ]
+            part = pa.RecordBatch.from_arrays(arrays, [*batch.schema.names, *decoders])
+        yield part
+        start += row_count
 
 
 def _bound_list_values(chunks: Chunks, row_counts: list[int], batch_size: int) -> int:
@@ -102,19 +128,6 @@ def _is_compact(kind: pa.DataType) -> bool:
     if pa.types.is_fixed_size_binary(kind):  # Includes decimals.
         return bool(kind.bit_width <= _MAX_FIXED_BIT_WIDTH)
     return bool(pa.types.is_primitive(kind) or pa.types.is_dictionary(kind))
-
-
-def _has_few_values(chunks: Chunks) -> bool:
-    row_count = sum(chunk.num_values for chunk in chunks)
-    size = sum(chunk.total_uncompressed_size for chunk in chunks)
-    return (
-        row_count >= MIN_DICTIONARY_ROW_COUNT * len(chunks)
-        and size <= MAX_DICTIONARY_SIZE_PER_ROW * row_count
-        and all(
-            _DICTIONARY_ENCODINGS & encodings and not _DELTA_ENCODINGS & encodings
-            for encodings in (set(chunk.encodings) for chunk in chunks)
-        )
-    )
 
 
 def _check_value_size(file_name: str, leaf: Leaf, chunks: Chunks, row_counts: list[int]) -> None:

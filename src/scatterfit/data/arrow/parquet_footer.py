@@ -41,6 +41,7 @@ class Leaf(NamedTuple):
     column_name: str
     path: FieldPath
     kind: pa.DataType
+    is_nested: bool
 
     @property
     def name(self) -> str:
@@ -72,9 +73,9 @@ def locate_leaves(reader: FileReader, footer: Footer, paths: ColumnPaths) -> lis
     columns: list[list[Leaf]] = []
     indices = count()
     for field in footer.schema:
-        columns.append(
-            [Leaf(next(indices), field.name, *leaf) for leaf in _iterate_leaf_types(field.type)]
-        )
+        kind = field.type
+        types = _iterate_leaf_types(kind)
+        columns.append([Leaf(next(indices), field.name, *t, t[1] != kind) for t in types])
     selected = {}
     for index, path in paths:
         # If an optional field is missing, any leaf stands in for its column.

@@ -143,7 +143,7 @@ class _TableProjection(Projection):
             raise InvalidInputError(
                 f"{self._file_name}: a column has type {stored}, but type {kind} in the table"
             )
-        if is_string:  # It may be a dictionary, which is faster to hash.
+        if is_string or stored == kind:  # It may be a dictionary, which is faster to hash.
             return array
         return array.cast(options=pc.CastOptions(kind, allow_time_truncate=True))
 

@@ -16,6 +16,8 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
+    EntryCache,
+    HashedValues,
     convert_numbers,
     get_plain_values,
     get_value_bytes,
@@ -66,6 +68,7 @@ class HashingContext(NamedTuple):
     """Rows without a label have no weight and no segments either."""
     file_name: str
     describe_column: Callable[[str], str]
+    entry_cache: EntryCache
 
 
 def check_list_columns(arrays: Arrays, context: HashingContext) -> None:
@@ -116,7 +119,7 @@ class RowHasher:
         """Filled by `hash_rows`, whose result includes the malformed rows."""
 
     def hash_rows(self) -> RowBatch:
-        """Return all rows. `hashes` is in Fortran order, which `select_rows` changes."""
+        """Return all rows."""
         context = self._context
         labels = self._convert_labels()
         weights = self._convert_weights()
@@ -130,20 +133,15 @@ class RowHasher:
                 members = list(map(self._hash_member, sort_members(field)))
                 hashes[index] = cross_hashes(field.hash_key, members)
             else:
-                numbers = self._convert_numbers(field.name)
-                if unit := context.features.get_value_rules(field.name).time_unit:
-                    is_valid = column_kernels.check_time_units(numbers, unit)
-                    self._check_values(field.name, is_valid, describe_invalid_number)
-                hashes[index] = hash_numeric_field(field, numbers)
-                self._bin_hashes[field.name] = hashes[index]
+                hashes[index] = self._bin_hashes[field.name] = self._hash_numbers(field)
                 if context.columns.value_count:
                     with np.errstate(over="ignore"):
-                        values[:, index] = numbers
+                        values[:, index] = self._convert_numbers(field.name)
         lists = list(map(self._hash_list_field, context.features.list_fields))
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
         return RowBatch(
             labels,
-            hashes.T,
+            column_kernels.transpose_hashes(hashes),
             values if context.columns.options.has_numeric_values else None,
             weights=weights,
             list_lengths=list_lengths,
@@ -180,6 +178,22 @@ class RowHasher:
         if is_valid is not None:
             self._check_values(name, is_valid, describe_invalid_number)
         return numbers
+
+    def _hash_numbers(self, field: Field) -> NDArray[np.uint32]:
+        unit = self._context.features.get_value_rules(field.name).time_unit
+
+        def hash_array(array: pa.Array) -> HashedValues:
+            numbers, is_valid = self._parse_numbers(array)
+            if unit:
+                has_unit = column_kernels.check_time_units(numbers, unit)
+                is_valid = has_unit if is_valid is None else is_valid & has_unit
+            return hash_numeric_field(field, numbers), is_valid
+
+        convert = partial(self._context.entry_cache.hash_array, field.name, hash_array)
+        hashes, is_valid = self._convert_column(field.name, convert, self._arrays[field.name])
+        if is_valid is not None:
+            self._check_values(field.name, is_valid, describe_invalid_number)
+        return hashes
 
     def _hash_segments(self) -> NDArray[np.uint32] | None:
         config = self._context.config
@@ -252,6 +266,7 @@ class RowHasher:
         if features.get_value_rules(name).kind == "zoned_instant":
             array = replace_named_zones(array)
         convert = partial(hash_categories, hash_key, version=features.version, mask=mask)
+        convert = partial(self._context.entry_cache.hash_array, (name, hash_key, mask), convert)
         hashes, is_valid = self._convert_column(name, convert, array)
         if is_valid is not None:
             self._check_text(name, array, np.flatnonzero(~is_valid), offsets)

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.columns import EntryCache
 from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
@@ -50,7 +51,7 @@ class TableConverter:
         self.selector = ColumnSelector(names, name, config, list_source_names(config, has_label))
         features = columns.declared_features or get_features(config)
         self._context = HashingContext(
-            config, columns, features, has_label, name, self.selector.describe_column
+            config, columns, features, has_label, name, self.selector.describe_column, EntryCache()
         )
         self._evaluator = None
         if steps := list_job_steps(config, has_label):

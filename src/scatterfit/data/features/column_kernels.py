@@ -202,6 +202,26 @@ def parse_strings(
 
 
 @kernel
+def take_hashes(hashes: NDArray[np.uint32], indices: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    """Like `np.take` with `mode="clip"`, which first converts the indices to 64 bits."""
+    output = np.empty(len(indices), np.uint32)
+    for row in range(len(indices)):
+        output[row] = hashes[min(uint64(indices[row]), uint64(len(hashes) - 1))]
+    return output
+
+
+@kernel
+def transpose_hashes(columns: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    """Return the transpose in C order, in blocks of rows that fit in the L1 cache."""
+    rows = np.empty(columns.shape[::-1], np.uint32)
+    for start in range(0, len(rows), 128):
+        for column in range(len(columns)):
+            for row in range(start, min(start + 128, len(rows))):
+                rows[uint64(row), uint64(column)] = columns[uint64(column), uint64(row)]
+    return rows
+
+
+@kernel
 def convert_labels(values: NDArray[np.float64], is_real: bool) -> NDArray[np.float32]:
     """Return the labels, with NaN for an invalid one."""
     labels = np.empty(len(values), np.float32)

@@ -7,7 +7,6 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
@@ -20,6 +19,7 @@ from scatterfit.data.arrow.parquet_footer import (
     read_footer,
     translate_parquet_errors,
 )
+from scatterfit.data.arrow.parquet_pages import get_byte_range
 from scatterfit.data.arrow.parquet_projection import create_projection
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.files.content import READ_SIZE, Content, PlainContent, SequentialContent
@@ -131,7 +131,7 @@ class ParquetCursor:
         """Yield the rows `first` to `last`."""
         while self._row_index < last:
             if not self._batch.num_rows:
-                self._batch = self._decode_batch()
+                self._batch = self._decode_batch(first)
             batch = self._batch[: last - self._row_index]
             skipped_count = max(0, first - self._row_index)
             self._batch = self._batch[batch.num_rows :]
@@ -139,16 +139,18 @@ class ParquetCursor:
             if skipped_count < batch.num_rows:
                 yield batch[skipped_count:]
 
-    def _decode_batch(self) -> pa.RecordBatch:
+    def _decode_batch(self, first: int) -> pa.RecordBatch:
+        """Return the next rows. A new span skips those of its first row group before `first`."""
         if self._row_index == self._span_end:
             self._batches = iter(())  # Frees the previous span first.
             indices, reader, buffer_size = self._spans.take_result()
             self._span_end = self._offsets[indices[-1] + 1]
-            groups = list(map(self._footer.metadata.row_group, indices))
-            chunks = {leaf: [g.column(leaf.leaf_index) for g in groups] for leaf in self._leaves}
+            skipped_count = min(first, self._offsets[indices[0] + 1] - 1) - self._row_index
+            skipped_count = max(0, skipped_count)
+            self._row_index += skipped_count
             batch_size = min(self._converter.batch_row_count, self._span_end - self._row_index)
             self._batches = decode_row_groups(
-                reader, self._footer, indices, chunks, batch_size, buffer_size
+                reader, self._footer, indices, self._leaves, skipped_count, batch_size, buffer_size
             )
         batch = next(self._batches, None)
         if batch is None:
@@ -157,7 +159,7 @@ class ParquetCursor:
 
     def _list_byte_ranges(self, group_indices: Sequence[int]) -> list[range]:
         groups = map(self._footer.metadata.row_group, group_indices)
-        return [_get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
+        return [get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
 
     def _download_span(self, group_indices: list[int], size: int) -> _Span:
         if size > MAX_SPAN_SIZE + READ_SIZE:
@@ -182,11 +184,6 @@ def _load_into_memory(content: SequentialContent) -> FileReader:
                 "compression"
             )
     return FileReader(replace(content.file, size=len(data), etag=""), _MemorySource(data))
-
-
-def _get_byte_range(chunk: pq.ColumnChunkMetaData) -> range:
-    start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
-    return range(start, start + chunk.total_compressed_size)
 
 
 def _coalesce_ranges(ranges: Sequence[range]) -> list[range]:

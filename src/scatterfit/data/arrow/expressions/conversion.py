@@ -82,6 +82,8 @@ class _Converter:
         self._is_version_2 = is_version_2
 
     def convert(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        if pa.types.is_dictionary(array.type) and array.dictionary.null_count:
+            array = array.dictionary_decode()  # `null_count` ignores null entries.
         if array.null_count == len(array):
             return pa.nulls(len(array))
         if isinstance(array.type, pa.BaseExtensionType):

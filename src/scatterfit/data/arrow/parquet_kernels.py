@@ -1,0 +1,196 @@
+"""Kernels that decode Parquet pages. They accept any bytes, and return -1 for invalid ones."""
+
+import numpy as np
+from numpy import uint64
+from numpy.typing import NDArray
+
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.intrinsics import load_byte, load_word, store_word
+
+Bytes = NDArray[np.uint8]
+
+FIELD_COUNT = 9
+"""Thrift fields with a larger id are skipped."""
+_STOP, _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
+_BLOCK_ROW_COUNT = 2048
+
+
+@inline_kernel
+def _read_varint(address: int, end: int) -> tuple[int, int]:
+    """Return the value and the address after it, which exceeds `end` if the value is invalid."""
+    value = 0
+    for index in range(min(10, end - address)):
+        byte = load_byte(address + index)
+        value |= (byte & 127) << 7 * index
+        if byte < 128:
+            return value, address + index + 1
+    return 0, end + 1
+
+
+@inline_kernel
+def _load_bounded_word(address: int, end: int) -> uint64:
+    """Like `load_word`, with zeros for the bytes from `end` on."""
+    if address + 8 <= end:
+        return uint64(load_word(address))
+    word = 0
+    for index in range(end - address):
+        word |= load_byte(address + index) << 8 * index
+    return uint64(word)
+
+
+@kernel
+def parse_header(data: Bytes, fields: NDArray[np.int64]) -> int:
+    """Return the size of the page header, which is a struct in Thrift's compact protocol.
+
+    `fields[0]` receives its integers and booleans by id, and `fields[1]` those of its child.
+    """
+    address = int(np.int64(data.ctypes.data))
+    end = address + len(data)
+    field_ids = np.zeros(8, np.int64)
+    depth = 0
+    while address < end and depth < len(field_ids):
+        delta, kind = divmod(load_byte(address), 16)
+        address += 1
+        if kind == _STOP:
+            if depth == 0:
+                return len(data) - (end - address)
+            field_ids[depth] = 0
+            depth -= 1
+            continue
+        field_ids[depth] += delta
+        if delta == 0:
+            value, address = _read_varint(address, end)
+            field_ids[depth] = value >> 1
+        value = 2 * (kind == _TRUE)
+        if _I16 <= kind <= _I64 or kind == _BINARY:
+            value, address = _read_varint(address, end)
+        elif kind not in (_TRUE, _FALSE, _STRUCT):
+            break
+        if depth < 2 and 0 <= field_ids[depth] < FIELD_COUNT:
+            fields[depth, field_ids[depth]] = (value >> 1) ^ -(value & 1)
+        address += min(value & 0xFFFFFFFF, len(data)) if kind == _BINARY else 0
+        depth += kind == _STRUCT
+    return -1
+
+
+@inline_kernel_without_refcounts
+def _decode_runs(
+    data: Bytes, bit_width: int, state: NDArray[np.int64], output: NDArray[np.uint32], count: int
+) -> bool:
+    """Decode `count` values of the hybrid of run-length encoding and bit-packing.
+
+    `state` has the offset of the current run and the number of its values that were decoded.
+    `output` has 16 elements of padding.
+    """
+    base = int(np.int64(data.ctypes.data))
+    end = base + len(data)
+    mask = uint64((1 << bit_width) - 1)
+    run_address = base + state[0]
+    first = state[1]
+    index = 0
+    while index < count:
+        header, address = _read_varint(run_address, end)
+        is_packed = header & 1
+        run_length = (header & 0xFFFFFFFF) >> 1 << 3 * is_packed
+        size = (bit_width * (run_length if is_packed else 1) + 7) >> 3
+        length = min(run_length - first, count - index)
+        bit = first * bit_width
+        # Some writers truncate the padding of the last bit-packed run.
+        used_end = address + ((bit + length * bit_width + 7) >> 3 if is_packed else size)
+        if length <= 0 or used_end > end:
+            return False
+        if not is_packed:
+            value = np.uint32(_load_bounded_word(address, end) & mask)
+            for start in range(index, index + length, 16):
+                for lane in range(16):
+                    output[uint64(start + lane)] = value
+        elif used_end + 40 <= end:
+            for start in range(index, index + length, 8):
+                for lane in range(8):
+                    shift = (bit & 7) + lane * bit_width
+                    word = load_word(address + (bit >> 3) + (shift >> 3))
+                    output[uint64(start + lane)] = (word >> uint64(shift & 7)) & mask
+                address += bit_width
+            address -= ((length + 7) >> 3) * bit_width
+        else:
+            for lane in range(length):
+                shift = bit + lane * bit_width
+                word = _load_bounded_word(address + (shift >> 3), end)
+                output[uint64(index + lane)] = (word >> uint64(shift & 7)) & mask
+        index += length
+        first += length
+        if first == run_length:
+            run_address = address + size
+            first = 0
+    state[0] = run_address - base
+    state[1] = first
+    return True
+
+
+@kernel
+def decode_indices(
+    levels: Bytes,
+    values: Bytes,
+    entry_count: int,
+    null_index: int,
+    state: NDArray[np.int64],
+    indices: NDArray[np.uint32],
+) -> int:
+    """Decode the next rows of a data page, and return the number of those that are not null.
+
+    A row with entry i gets `null_index + 1 + i`. A negative `entry_count` means plain encoding,
+    where the entries are the values of these rows. `state` is four zeros at the start of a page.
+    """
+    is_present = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
+    entries = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
+    bit_width = int(np.int64(values[0])) if len(values) else 0
+    total_count = 0
+    for start in range(0, len(indices), _BLOCK_ROW_COUNT):
+        block = indices[start : start + _BLOCK_ROW_COUNT]
+        if not _decode_runs(levels, 1, state[:2], is_present, len(block)):
+            return -1
+        count = int(np.int64(is_present[: len(block)].sum()))
+        if entry_count < 0:
+            for index in range(count):
+                entries[index] = total_count + index
+        elif count:
+            if bit_width > 32 or not _decode_runs(values[1:], bit_width, state[2:], entries, count):
+                return -1
+            maximum = np.uint32(0)
+            for index in range(count):
+                maximum = max(maximum, entries[index])
+            if maximum >= entry_count:
+                return -1
+        total_count += count
+        if count == len(block):
+            for row in range(len(block)):
+                block[row] = entries[row] + 1 + null_index
+            continue
+        position = uint64(0)
+        for row in range(len(block)):
+            block[row] = (entries[position] + 1) * is_present[row] + null_index
+            position += uint64(is_present[row])
+    return total_count
+
+
+@kernel
+def split_strings(values: Bytes, offsets: NDArray[np.int64], data: Bytes) -> int:
+    """Copy plain strings to `data`, which has 16 bytes of padding, and return their stored size.
+
+    `offsets` receives the end of each string.
+    """
+    address = int(np.int64(values.ctypes.data))
+    end = address + len(values)
+    target = int(np.int64(data.ctypes.data))
+    offset = 0
+    for index in range(len(offsets)):
+        size = int(np.int64(_load_bounded_word(address, end) & uint64(0xFFFFFFFF)))
+        address += 4
+        if size > end - address:
+            return -1
+        for start in range(0, size, 8):
+            store_word(target + offset + start, np.int64(_load_bounded_word(address + start, end)))
+        address += size
+        offset += size
+        offsets[index] = offset
+    return len(values) - (end - address)
