@@ -78,7 +78,7 @@ def check_list_columns(arrays: Arrays, context: HashingContext) -> None:
         for field in context.features.fields
         if not field.is_list and field.kind != "numeric"
         for name in field.members or [field.name]
-        if is_list_type(arrays[name].type) and name not in context.config.numeric
+        if name in arrays and is_list_type(arrays[name].type) and name not in context.config.numeric
     }
     if names:
         raise ListColumnError(context.file_name, names)
@@ -118,15 +118,18 @@ class RowHasher:
         self.checks: list[RowCheck] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
 
-    def hash_rows(self) -> RowBatch:
-        """Return all rows."""
+    def hash_rows(self, known_hashes: NDArray[np.uint32] | None = None) -> RowBatch:
+        """Return all rows. `known_hashes` has the fields without an array, and gets the others."""
         context = self._context
         labels = self._convert_labels()
         weights = self._convert_weights()
         fields = context.features.scalar_fields
-        hashes = np.empty((len(fields), self._row_count), np.uint32)
+        shape = (len(fields), self._row_count)
+        hashes = np.empty(shape, np.uint32) if known_hashes is None else known_hashes.T
         values = np.empty((self._row_count, context.columns.value_count), np.float32)
         for index, field in enumerate(fields):
+            if field.kind != "cross" and field.name not in self._arrays:
+                continue
             if field.kind == "categorical":
                 hashes[index] = self._hash_values(field.name, field.hash_key)
             elif field.kind == "cross":
@@ -141,7 +144,7 @@ class RowHasher:
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
         return RowBatch(
             labels,
-            column_kernels.transpose_hashes(hashes),
+            column_kernels.transpose_hashes(hashes) if known_hashes is None else known_hashes,
             values if context.columns.options.has_numeric_values else None,
             weights=weights,
             list_lengths=list_lengths,
