@@ -41,9 +41,7 @@ def compile_other_kernels() -> None:
         create_criteo_schema(2), _COLUMNS._replace(declared_features=features)
     )
     sampling_parser.parse_text(b"", 0, is_final=True)
-    batch = pa.record_batch(
-        {"label": ["1"], "I1": [0.5], "C1": pa.array([1.5]).dictionary_encode()}
-    )
+    batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)
     list(converter.convert_batches([batch], 0, 0))

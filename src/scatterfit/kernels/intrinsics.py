@@ -18,14 +18,19 @@ def _emit_load(builder, address, value_type):
     return builder.load(builder.inttoptr(address, value_type.as_pointer()), align=1)
 
 
-@intrinsic
-def load_byte(_typing_context, address):
-    """Return the byte at `address`."""
+def _define_load(value_type):
+    def define_load(_typing_context, address):
+        def generate_code(_context, builder, _signature, arguments):
+            return builder.zext(_emit_load(builder, arguments[0], value_type), _WORD)
 
-    def generate_code(_context, builder, _signature, arguments):
-        return builder.zext(_emit_load(builder, arguments[0], _BYTE), _WORD)
+        return types.int64(types.int64), generate_code
 
-    return types.int64(types.int64), generate_code
+    return intrinsic(define_load)
+
+
+load_byte = _define_load(_BYTE)
+load_uint32 = _define_load(ir.IntType(32))
+"""`load_byte(address)` returns 1 byte as an int64, and `load_uint32(address)` returns 4."""
 
 
 @intrinsic

@@ -1,7 +1,7 @@
 """Converts an Arrow array of any common type to numbers or to categorical hashes."""
 
-from collections.abc import Callable, Hashable
 from contextlib import suppress
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -16,9 +16,14 @@ from scatterfit.data.features.profiles import hash_text
 _PADDING = np.zeros(8, np.uint8)
 BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
 STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES}
+_OFFSET_TYPES = {
+    pa.string(): "i4",
+    pa.binary(): "i4",
+    pa.large_string(): "i8",
+    pa.large_binary(): "i8",
+}
 _PLAIN_EXTENSION_NAMES = {"arrow.uuid", "arrow.json", "arrow.bool8"}
 _UNIT_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
-_MAX_ENTRY_COUNT_PER_ROW = 64
 
 Validity = NDArray[np.bool_] | None
 """Whether each value is valid. None means that all are."""
@@ -27,38 +32,6 @@ HashedValues = tuple[NDArray[np.uint32], Validity]
 
 class ColumnTypeError(Exception):
     """A column cannot have the role that the job gives it."""
-
-
-class EntryCache:
-    """Hashes a dictionary once for all consecutive batches that share it."""
-
-    def __init__(self) -> None:
-        self._results: dict[Hashable, tuple[object, pa.Array, HashedValues]] = {}
-
-    def hash_array(
-        self, key: Hashable, function: Callable[[pa.Array], HashedValues], array: pa.Array
-    ) -> HashedValues:
-        """Return `function(array)`. Calls with equal `key` have equivalent functions."""
-        if not pa.types.is_dictionary(array.type) or array.null_count:
-            return function(array)
-        entries = array.dictionary
-        # The cache references the entries, so that no other array can get their addresses.
-        addresses = [buffer and buffer.address for buffer in entries.buffers()]
-        identity = (entries.type, entries.offset, len(entries), addresses)
-        if self._results.get(key, (None,))[0] != identity:
-            if len(entries) > _MAX_ENTRY_COUNT_PER_ROW * len(array):
-                return function(array)
-            try:
-                hashes, is_valid = function(entries)
-            except ColumnTypeError:  # The refused entry may be in no row, or in a filtered one.
-                return function(array.dictionary_decode())
-            is_valid = None if is_valid is None or is_valid.all() else is_valid
-            self._results[key] = (identity, entries, (hashes, is_valid))
-        hashes, is_valid = self._results[key][2]
-        indices = array.indices.to_numpy().astype(np.uint32, copy=False)
-        indices.flags.writeable = False  # One compiled signature per kernel.
-        hashes = column_kernels.take_hashes(hashes, indices)
-        return hashes, None if is_valid is None else is_valid[indices]
 
 
 def convert_numbers(
@@ -81,8 +54,11 @@ def convert_numbers(
     is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind)
     if not (is_number or pa.types.is_boolean(kind) or pa.types.is_null(kind)):
         raise ColumnTypeError(f"has type {kind}, expected a number, a boolean or a string")
-    values = array.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
-    return np.require(values, requirements="W"), None  # One compiled signature per kernel.
+    array = array if is_number else array.cast(pa.float64())
+    numbers = view_numbers(array).astype(np.float64)
+    if array.null_count:
+        numbers[_get_null_mask(array)] = np.nan
+    return numbers, None
 
 
 def hash_categories(
@@ -110,11 +86,28 @@ def hash_categories(
     if not pa.types.is_integer(array.type):
         is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
         return _hash_text(hash_key, array, version, 0 if is_typed else mask)
-    integers = (array.fill_null(0) if array.null_count else array).to_numpy()
-    hashes = _hash_integers(hash_key, integers.astype(np.int64), kind != pa.uint64())
+    hashes = _hash_integers(hash_key, view_numbers(array).astype(np.int64), kind != pa.uint64())
     if array.null_count:
-        hashes[array.is_null().to_numpy(zero_copy_only=False)] = hash_text(hash_key, b"")
+        hashes[_get_null_mask(array)] = hash_text(hash_key, b"")
     return hashes, None
+
+
+def view_numbers(array: pa.Array) -> NDArray[Any]:
+    """Return the values, which are arbitrary where null. `to_numpy` would import pandas."""
+    kind = array.type
+    code = "f" if pa.types.is_floating(kind) else "i" if pa.types.is_signed_integer(kind) else "u"
+    data = array.buffers()[1] or b""
+    return np.frombuffer(data, f"{code}{kind.byte_width}", array.offset + len(array))[
+        array.offset :
+    ]
+
+
+def _get_null_mask(array: pa.Array) -> NDArray[np.bool_]:
+    """Return whether each value is null, for an array that has a validity bitmap."""
+    bits = np.frombuffer(array.buffers()[0], np.uint8)
+    return (
+        np.unpackbits(bits, count=array.offset + len(array), bitorder="little")[array.offset :] == 0
+    )
 
 
 def get_plain_values(array: pa.Array) -> pa.Array:
@@ -250,7 +243,7 @@ def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
         entries = _get_plain_array(entries).take(used.dictionary)
         indices = used.indices
     indices = indices.cast(pa.int64())
-    return entries, (indices.fill_null(len(entries)) if indices.null_count else indices).to_numpy()
+    return entries, view_numbers(indices.fill_null(len(entries)) if indices.null_count else indices)
 
 
 def _get_plain_array(array: pa.Array) -> pa.Array:
@@ -267,12 +260,13 @@ def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
         if pa.types.is_timestamp(kind) or pa.types.is_time(kind):
             # The text must not depend on the unit in which the column is stored.
             array = pc.replace_substring_regex(array, r"(?:(\.\d*[1-9])|\.)0*([Z+-].*)?$", r"\1\2")
-    array = array.cast(pa.large_binary())
+    if array.type not in _OFFSET_TYPES:
+        array = array.cast(pa.large_binary())
     _, offset_buffer, data_buffer = array.buffers()
-    offsets = np.frombuffer(offset_buffer, np.int64, len(array) + 1, 8 * array.offset)
-    if array.null_count and pc.sum(pc.binary_length(array), min_count=0).as_py() != (
-        offsets[-1] - offsets[0]
-    ):  # Arrow allows arbitrary bytes in the slot of a null.
-        return get_strings(array.fill_null(b""))
+    offset_count = array.offset + len(array) + 1
+    offsets = np.frombuffer(offset_buffer, _OFFSET_TYPES[array.type], offset_count)[array.offset :]
+    # Arrow allows arbitrary bytes in the slot of a null.
+    if array.null_count and (_get_null_mask(array) & (offsets[1:] > offsets[:-1])).any():
+        return get_strings(array.cast(pa.large_binary()).fill_null(b""))
     data = np.frombuffer(data_buffer or b"", np.uint8)[offsets[0] : offsets[-1]]
-    return offsets - offsets[0], np.concatenate((data, _PADDING))
+    return offsets - np.int64(offsets[0]), np.concatenate((data, _PADDING))

@@ -66,7 +66,7 @@ def decode_row_groups(
     for leaf in leaves if is_paged else ():
         chunk = chunks[leaf][0]
         entry_type = get_entry_type(leaf.kind, chunk)
-        if entry_type is not None and not leaf.is_nested:
+        if entry_type is not None and not leaf.is_nested and chunk.num_values == row_counts[0]:
             del chunks[leaf]
             is_optional = footer.metadata.schema.column(leaf.leaf_index).max_definition_level > 0
             decoder = PageDecoder(reader, chunk, entry_type, is_optional, buffer_size)

@@ -9,7 +9,7 @@ from scatterfit.kernels.intrinsics import load_byte, load_word, store_word
 
 Bytes = NDArray[np.uint8]
 
-FIELD_COUNT = 9
+FIELD_COUNT = 8
 """Thrift fields with a larger id are skipped."""
 _STOP, _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
 _BLOCK_ROW_COUNT = 2048
@@ -100,7 +100,9 @@ def _decode_runs(
         if length <= 0 or used_end > end:
             return False
         if not is_packed:
-            value = np.uint32(_load_bounded_word(address, end) & mask)
+            value = _load_bounded_word(address, end) & uint64((1 << 8 * size) - 1)
+            if value > mask:
+                return False
             for start in range(index, index + length, 16):
                 for lane in range(16):
                     output[uint64(start + lane)] = value

@@ -6,6 +6,7 @@ entry is decoded once, so that `RowHasher` also hashes it once.
 
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
@@ -95,17 +96,24 @@ class PageDecoder:
 
     def skip_rows(self, row_count: int) -> None:
         """Skip the chunk's first rows. Only the headers of their pages are decoded."""
-        while row_count and not self._pages:
-            row_count -= self._read_page(row_count)
+        end = self._unread_row_count - row_count
+        while self._unread_row_count > end:
+            row_count = self._unread_row_count - end
+            if page := self._read_page(row_count):
+                self._pages.append(page)
+        row_count = row_count if self._pages else 0
         while row_count:
             row_count -= len(self.decode_rows(min(row_count, 1 << 16)))
 
     def load_rows(self, max_row_count: int) -> int:
         """Decompress pages, and return the number of rows that `decode_rows` can then decode."""
-        while (row_count := sum(page.row_count for page in self._pages)) < max_row_count:
-            if sum(len(page.values) for page in list(self._pages)[1:]) >= MAX_QUEUED_SIZE:
-                break
-            self._read_page(0)
+        row_count = sum(page.row_count for page in self._pages)
+        size = sum(len(page.values) for page in islice(self._pages, 1, None))
+        while row_count < max_row_count and size < MAX_QUEUED_SIZE:
+            if page := self._read_page(0):
+                self._pages.append(page)
+                row_count += page.row_count
+                size += len(page.values)
         return min(row_count, max_row_count)
 
     def decode_rows(self, row_count: int) -> pa.DictionaryArray:
@@ -154,8 +162,8 @@ class PageDecoder:
         arrow_buffers = list(map(pa.py_buffer, [validity, *buffers]))
         return pa.Array.from_buffers(kind, 1 + count, arrow_buffers, 1), values[size:]
 
-    def _read_page(self, max_skipped_count: int) -> int:
-        """Load the next page, or skip it and return its row count if that is small enough."""
+    def _read_page(self, max_skipped_count: int) -> _Page | None:
+        """Return the next page, if it is a data page with more than `max_skipped_count` rows."""
         fields = np.full((2, FIELD_COUNT), _ABSENT)
         for size in (1, min(self._buffer_size, _MAX_HEADER_SIZE), _MAX_HEADER_SIZE):
             if (header_size := parquet_kernels.parse_header(self._fill_buffer(size), fields)) > 0:
@@ -167,31 +175,23 @@ class PageDecoder:
         row_count = details[1] if page_type in (_DATA_PAGE, _DATA_PAGE_V2) else 0
         self._check(0 <= row_count <= self._unread_row_count, "more values than the footer says")
         self._unread_row_count -= row_count
-        is_skipped = row_count <= max_skipped_count
-        if page_type == _DICTIONARY_PAGE or not is_skipped:
+        page = None
+        if page_type == _DICTIONARY_PAGE or row_count > max_skipped_count:
             body = self._fill_buffer(end)[header_size:end]
             is_valid = checksum == _ABSENT or crc32(body.data) == checksum & 0xFFFFFFFF
             self._check(is_valid, "a page with a wrong CRC checksum")
-            self._load_page(page_type, details, body, size)
+            page = self._load_page(page_type, details, body, size)
         self._buffer = self._buffer[end:]
         self._unread = self._unread[end:]
-        return row_count if is_skipped else 0
+        return page
 
-    def _load_page(self, page_type: int, details: list[int], body: Bytes, size: int) -> None:
+    def _load_page(
+        self, page_type: int, details: list[int], body: Bytes, size: int
+    ) -> _Page | None:
         """`details` has the fields of the header's child struct, by their ids in parquet.thrift."""
-        (
-            _,
-            count,
-            encoding,
-            level_encoding,
-            encoding_v2,
-            level_size,
-            level_start,
-            is_compressed,
-            _,
-        ) = details
+        count, encoding, level_encoding = details[1:4]
         if page_type == _DATA_PAGE_V2:
-            encoding = encoding_v2
+            encoding, level_size, level_start, is_compressed = details[4:8]
             level_end = level_start + level_size
             self._check(0 <= level_start <= level_end <= min(len(body), size), "invalid levels")
             levels = body[level_start:level_end]
@@ -203,7 +203,7 @@ class PageDecoder:
             is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY) and count >= 0
             self._check(is_valid and self._dictionary is None, "an invalid dictionary page")
             self._dictionary = self._decode_entries(values, count)[0]
-            return
+            return None
         if page_type == _DATA_PAGE and self._is_optional:
             level_end = 4 + int.from_bytes(values[:4].data, "little")
             self._check(level_encoding == _RLE and level_end <= len(values), "invalid levels")
@@ -212,7 +212,7 @@ class PageDecoder:
         is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
         self._check(is_valid, "a page whose encoding the footer does not list")
         levels = levels if self._is_optional else _ALL_PRESENT
-        self._pages.append(_Page(count, levels, values, encoding == _PLAIN))
+        return _Page(count, levels, values, encoding == _PLAIN)
 
     def _decompress(self, body: Bytes, size: int) -> Bytes:
         """`pa.decompress` does not report a shorter result, except for zstd."""

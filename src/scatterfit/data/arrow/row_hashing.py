@@ -16,7 +16,6 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
-    EntryCache,
     HashedValues,
     convert_numbers,
     get_plain_values,
@@ -24,6 +23,7 @@ from scatterfit.data.arrow.columns import (
     hash_categories,
     replace_named_zones,
 )
+from scatterfit.data.arrow.entry_hashes import ColumnHashes, EntryCache, write_columns
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
@@ -113,7 +113,7 @@ class RowHasher:
         self._row_count = row_count
         self._context = context
         self._parse_numbers = partial(convert_numbers, version=context.features.version)
-        self._bin_hashes: dict[str, NDArray[np.uint32]] = {}
+        self._bin_hashes: dict[str, ColumnHashes] = {}
         self._shared_hashes: dict[str, NDArray[np.uint32]] = {}
         self.checks: list[RowCheck] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
@@ -124,8 +124,7 @@ class RowHasher:
         labels = self._convert_labels()
         weights = self._convert_weights()
         fields = context.features.scalar_fields
-        shape = (len(fields), self._row_count)
-        hashes = np.empty(shape, np.uint32) if known_hashes is None else known_hashes.T
+        hashes: dict[int, ColumnHashes] = {}
         values = np.empty((self._row_count, context.columns.value_count), np.float32)
         for index, field in enumerate(fields):
             if field.kind != "cross" and field.name not in self._arrays:
@@ -134,17 +133,20 @@ class RowHasher:
                 hashes[index] = self._hash_values(field.name, field.hash_key)
             elif field.kind == "cross":
                 members = list(map(self._hash_member, sort_members(field)))
-                hashes[index] = cross_hashes(field.hash_key, members)
+                hashes[index] = ColumnHashes(cross_hashes(field.hash_key, members))
             else:
                 hashes[index] = self._bin_hashes[field.name] = self._hash_numbers(field)
                 if context.columns.value_count:
                     with np.errstate(over="ignore"):
                         values[:, index] = self._convert_numbers(field.name)
+        shape = (self._row_count, len(fields))
+        rows = np.empty(shape, np.uint32) if known_hashes is None else known_hashes
+        write_columns(hashes, rows)
         lists = list(map(self._hash_list_field, context.features.list_fields))
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
         return RowBatch(
             labels,
-            column_kernels.transpose_hashes(hashes) if known_hashes is None else known_hashes,
+            rows,
             values if context.columns.options.has_numeric_values else None,
             weights=weights,
             list_lengths=list_lengths,
@@ -182,7 +184,7 @@ class RowHasher:
             self._check_values(name, is_valid, describe_invalid_number)
         return numbers
 
-    def _hash_numbers(self, field: Field) -> NDArray[np.uint32]:
+    def _hash_numbers(self, field: Field) -> ColumnHashes:
         unit = self._context.features.get_value_rules(field.name).time_unit
 
         def hash_array(array: pa.Array) -> HashedValues:
@@ -206,11 +208,12 @@ class RowHasher:
 
     def _hash_shared(self, name: str) -> NDArray[np.uint32]:
         if name not in self._shared_hashes:
-            self._shared_hashes[name] = self._hash_values(name, SHARED_HASH_KEY)
+            self._shared_hashes[name] = self._hash_values(name, SHARED_HASH_KEY).expand_hashes()
         return self._shared_hashes[name]
 
     def _hash_member(self, name: str) -> NDArray[np.uint32]:
-        return self._bin_hashes[name] if name in self._bin_hashes else self._hash_shared(name)
+        bins = self._bin_hashes.get(name)
+        return self._hash_shared(name) if bins is None else bins.expand_hashes()
 
     def _hash_list_field(self, field: Field) -> HashLists:
         """`MAX_LIST_LENGTH` bounds a worker's memory. A row to predict is never too long."""
@@ -238,7 +241,7 @@ class RowHasher:
     def _hash_list_member(self, name: str) -> HashLists:
         """A missing value counts as an empty list, because a batch of nulls may have no type."""
         if name in self._bin_hashes:
-            return wrap_in_lists(self._bin_hashes[name])
+            return wrap_in_lists(self._hash_member(name))
         return self._hash_lists(name, SHARED_HASH_KEY)
 
     def _hash_lists(self, name: str, hash_key: int) -> HashLists:
@@ -246,10 +249,12 @@ class RowHasher:
         array = self._arrays[name]
         if is_list_type(array.type):
             offsets, elements = flatten_lists(array)
-            lists = HashLists(offsets, self._hash_values(name, hash_key, elements, offsets))
+            hashes = self._hash_values(name, hash_key, elements, offsets)
+            lists = HashLists(offsets, hashes.expand_hashes())
         else:
-            lists = wrap_in_lists(self._hash_values(name, hash_key))
-        return lists.remove_hash(self._hash_values(name, hash_key, pa.nulls(1, pa.string()))[0])
+            lists = wrap_in_lists(self._hash_values(name, hash_key).expand_hashes())
+        missing = self._hash_values(name, hash_key, pa.nulls(1, pa.string()))
+        return lists.remove_hash(missing.table[0])
 
     def _hash_values(
         self,
@@ -257,7 +262,7 @@ class RowHasher:
         hash_key: int,
         array: pa.Array | None = None,
         offsets: NDArray[np.int64] | None = None,
-    ) -> NDArray[np.uint32]:
+    ) -> ColumnHashes:
         """Return the categorical hashes of `array`, which defaults to the column `name`.
 
         With `offsets`, `array` has the elements of the column's lists.
@@ -268,8 +273,8 @@ class RowHasher:
         mask = get_value_mask(features, name, refuses_lists)
         if features.get_value_rules(name).kind == "zoned_instant":
             array = replace_named_zones(array)
-        convert = partial(hash_categories, hash_key, version=features.version, mask=mask)
-        convert = partial(self._context.entry_cache.hash_array, (name, hash_key, mask), convert)
+        hash_array = partial(hash_categories, hash_key, version=features.version, mask=mask)
+        convert = partial(self._context.entry_cache.hash_array, (name, hash_key, mask), hash_array)
         hashes, is_valid = self._convert_column(name, convert, array)
         if is_valid is not None:
             self._check_text(name, array, np.flatnonzero(~is_valid), offsets)

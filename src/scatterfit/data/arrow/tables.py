@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.arrow.columns import EntryCache
+from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
     Arrays,

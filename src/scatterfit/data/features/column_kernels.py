@@ -27,11 +27,17 @@ from scatterfit.data.features.value_kernels import (
     truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_word
+from scatterfit.kernels.intrinsics import (
+    allocate_stack,
+    count_trailing_zeros,
+    load_uint32,
+    load_word,
+)
 
 _MINUS, _ZERO = b"-0"
 _MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
+_GATHERED_ROW_COUNT = 128
 _LETTER_BITS = uint64(0x4040404040404040)
 CACHE_SIZE = 1024
 
@@ -202,23 +208,18 @@ def parse_strings(
 
 
 @kernel
-def take_hashes(hashes: NDArray[np.uint32], indices: NDArray[np.uint32]) -> NDArray[np.uint32]:
-    """Like `np.take` with `mode="clip"`, which first converts the indices to 64 bits."""
-    output = np.empty(len(indices), np.uint32)
-    for row in range(len(indices)):
-        output[row] = hashes[min(uint64(indices[row]), uint64(len(hashes) - 1))]
-    return output
+def gather_hashes(columns: NDArray[np.int64], rows: NDArray[np.uint32]) -> None:
+    """Write columns of `rows`, in blocks that fit in the L1 cache.
 
-
-@kernel
-def transpose_hashes(columns: NDArray[np.uint32]) -> NDArray[np.uint32]:
-    """Return the transpose in C order, in blocks of rows that fit in the L1 cache."""
-    rows = np.empty(columns.shape[::-1], np.uint32)
-    for start in range(0, len(rows), 128):
-        for column in range(len(columns)):
-            for row in range(start, min(start + 128, len(rows))):
-                rows[uint64(row), uint64(column)] = columns[uint64(column), uint64(row)]
-    return rows
+    A row of `columns` has a column index, the address and the last index of a table of hashes, and
+    the address of an index into it for each row, or 0 for the row's own. All arrays are uint32.
+    """
+    for start in range(0, len(rows), _GATHERED_ROW_COUNT):
+        for number in range(len(columns)):
+            column, table, last_index, indices = columns[number]
+            for row in range(start, min(start + _GATHERED_ROW_COUNT, len(rows))):
+                index = min(load_uint32(indices + 4 * row) if indices else row, last_index)
+                rows[uint64(row), uint64(column)] = load_uint32(table + 4 * index)
 
 
 @kernel

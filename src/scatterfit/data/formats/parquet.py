@@ -22,7 +22,13 @@ from scatterfit.data.arrow.parquet_footer import (
 from scatterfit.data.arrow.parquet_pages import get_byte_range
 from scatterfit.data.arrow.parquet_projection import create_projection
 from scatterfit.data.arrow.tables import TableConverter
-from scatterfit.data.files.content import READ_SIZE, Content, PlainContent, SequentialContent
+from scatterfit.data.files.content import (
+    READ_SIZE,
+    WHOLE_FILE_SIZE,
+    Content,
+    PlainContent,
+    SequentialContent,
+)
 from scatterfit.data.files.reading import FileReader, ReadAhead
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.errors import InvalidInputError
@@ -78,7 +84,7 @@ class ParquetCursor:
         self._batch = pa.record_batch({})
         self._batches: Iterator[pa.RecordBatch] = iter(())
         self._span_end = self._row_index
-        self._spans = ReadAhead[_Span](READ_SIZE + 1)
+        self._spans = ReadAhead[_Span](READ_SIZE + 1 if self._size > WHOLE_FILE_SIZE else 0)
         if self._locate_row(start) < self._locate_row(end):
             self.prefetch_until(end)
 
