@@ -22,7 +22,7 @@ from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 
 INTEGER_TYPES = [pa.type_for_alias(f"{sign}int{8 << i}") for sign in ("", "u") for i in range(4)]
-TIME_TYPES = [pa.timestamp("s"), pa.timestamp("ns", "UTC"), pa.date32(), pa.time32("ms")]
+TIME_TYPES = [pa.timestamp("s"), pa.timestamp("us", "UTC"), pa.date32(), pa.time32("ms")]
 CODECS = ["none", "snappy", "zstd", "gzip", "brotli", "lz4"]
 
 
@@ -67,7 +67,6 @@ def draw_options(rng):
         "write_batch_size": rng.choice([77, 1024]),
         "write_statistics": rng.random() < 0.5,
         "write_page_checksum": rng.random() < 0.5,
-        "allow_truncated_timestamps": True,
         "store_schema": rng.random() < 0.7,
         "row_group_size": rng.choice([1100, None]),
     }

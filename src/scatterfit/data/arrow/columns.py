@@ -105,9 +105,8 @@ def view_numbers(array: pa.Array) -> NDArray[Any]:
 def _get_null_mask(array: pa.Array) -> NDArray[np.bool_]:
     """Return whether each value is null, for an array that has a validity bitmap."""
     bits = np.frombuffer(array.buffers()[0], np.uint8)
-    return (
-        np.unpackbits(bits, count=array.offset + len(array), bitorder="little")[array.offset :] == 0
-    )
+    is_valid = np.unpackbits(bits, count=array.offset + len(array), bitorder="little")
+    return ~is_valid[array.offset :].view(np.bool_)
 
 
 def get_plain_values(array: pa.Array) -> pa.Array:

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile
+from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile, open_reader
 from scatterfit.data.arrow.parquet_pages import (
     MAX_UNCHECKED_CHUNK_SIZE,
     PageDecoder,
@@ -23,7 +23,7 @@ MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
 MAX_STEP_ROW_COUNT = 1024
 """Bounds the one step in which strings suddenly become longer."""
-MIN_PAGED_ROW_COUNT = 8192
+MIN_PAGED_ROW_COUNT = 3000
 """pyarrow decodes smaller row groups faster, because its batches span several of them."""
 MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
@@ -75,21 +75,13 @@ def decode_row_groups(
     stepped_names = {
         leaf.column_name
         for leaf in chunks
-        if not _is_compact(leaf.kind)
+        if not (_is_compact(leaf.kind) or _is_tiny(chunks[leaf]))
         or _bound_list_values(chunks[leaf], row_counts, batch_size) > MAX_UNSTEPPED_VALUE_COUNT
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
     with RandomAccessFile(reader) as source:
-        file = pq.ParquetFile(
-            source,
-            metadata=footer.metadata,
-            buffer_size=buffer_size,
-            pre_buffer=False,
-            # In nanoseconds, the years after 2262 overflow silently.
-            coerce_int96_timestamp_unit="us",
-            page_checksum_verification=True,
-        ).reader
+        file = open_reader(source, footer.metadata, buffer_size)
         batches = file.iter_batches(batch_size, group_indices, compact_indices, use_threads=False)
         if stepped_indices:
             stepped = _SteppedReader(file, group_indices, stepped_indices)
@@ -128,6 +120,12 @@ def _is_compact(kind: pa.DataType) -> bool:
     if pa.types.is_fixed_size_binary(kind):  # Includes decimals.
         return bool(kind.bit_width <= _MAX_FIXED_BIT_WIDTH)
     return bool(pa.types.is_primitive(kind) or pa.types.is_dictionary(kind))
+
+
+def _is_tiny(chunks: Chunks) -> bool:
+    """No decoded value is larger than its chunk."""
+    size = sum(chunk.num_values * chunk.total_uncompressed_size for chunk in chunks)
+    return bool(size <= MAX_STRING_BATCH_SIZE // 8)
 
 
 def _check_value_size(file_name: str, leaf: Leaf, chunks: Chunks, row_counts: list[int]) -> None:

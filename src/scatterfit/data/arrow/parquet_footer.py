@@ -135,6 +135,24 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
         raise InvalidInputError(f"{name}: corrupt or truncated Parquet data: {error}") from error
 
 
+def open_reader(
+    source: "RandomAccessFile", metadata: pq.FileMetaData | None = None, buffer_size: int = 0
+) -> pq.ParquetReader:
+    """Return the reader behind `pq.ParquetFile`, whose own index of the columns is slow."""
+    reader = pq.ParquetReader()
+    reader.open(
+        source,
+        metadata=metadata,
+        buffer_size=buffer_size,
+        pre_buffer=False,
+        # In nanoseconds, the years after 2262 overflow silently.
+        coerce_int96_timestamp_unit="us",
+        page_checksum_verification=True,
+        arrow_extensions_enabled=True,
+    )
+    return reader
+
+
 def _decode_footer(reader: FileReader) -> Footer:
     file = reader.file
     tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
@@ -150,19 +168,17 @@ def _decode_footer(reader: FileReader) -> Footer:
             f"{MAX_FOOTER_SIZE}; write larger row groups, fewer columns or smaller files"
         )
     with RandomAccessFile(tail_reader) as source:
-        metadata = pq.read_metadata(source)
+        metadata = open_reader(source).metadata
     return Footer(metadata, metadata.schema.to_arrow_schema(), metadata.serialized_size < size)
 
 
 def _check_not_encrypted(reader: FileReader, footer: Footer, leaf: Leaf) -> None:
     """Decode one value. pyarrow aborts the process if asked for an encrypted column's metadata."""
     with RandomAccessFile(reader) as source:
-        file = pq.ParquetFile(
-            source, metadata=footer.metadata, buffer_size=_TAIL_SIZE, pre_buffer=False
-        )
+        file = open_reader(source, footer.metadata, _TAIL_SIZE)
         try:
             groups = range(footer.metadata.num_row_groups)
-            next(file.reader.iter_batches(1, groups, [leaf.leaf_index], use_threads=False), None)
+            next(file.iter_batches(1, groups, [leaf.leaf_index], use_threads=False), None)
         except OSError as error:
             raise InvalidInputError(
                 f"{reader.file.name}: column {leaf.name!r} is encrypted; remove it from the job, "
