@@ -1,7 +1,7 @@
 """Decodes Parquet row groups in bounded memory, however far their strings expand.
 
 The footer does not tell the decoded size of a column: dictionary and delta encodings store a
-repeated string once. So a string column is either left to `PageDecoder` or decoded in small steps.
+repeated string once. So a string column is either left as a dictionary or decoded in small steps.
 """
 
 from collections.abc import Iterator, Sequence
@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile, open_reader
 from scatterfit.data.arrow.parquet_pages import (
     MAX_UNCHECKED_CHUNK_SIZE,
@@ -25,6 +26,8 @@ MAX_STEP_ROW_COUNT = 1024
 """Bounds the one step in which strings suddenly become longer."""
 MIN_PAGED_ROW_COUNT = 3000
 """pyarrow decodes smaller row groups faster, because its batches span several of them."""
+MAX_DICTIONARY_SIZE_PER_VALUE = 4
+"""With more uncompressed bytes, a nested leaf has too many distinct values for a dictionary."""
 MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
 
@@ -72,16 +75,18 @@ def decode_row_groups(
             decoder = PageDecoder(reader, chunk, entry_type, is_optional, buffer_size)
             decoder.skip_rows(first_row)
             decoders[leaf.column_name] = decoder
+    few_valued = [leaf for leaf in chunks if is_paged and _has_few_strings(leaf, chunks[leaf][0])]
     stepped_names = {
         leaf.column_name
         for leaf in chunks
-        if not (_is_compact(leaf.kind) or _is_tiny(chunks[leaf]))
+        if not (leaf in few_valued or _is_compact(leaf.kind) or _is_tiny(chunks[leaf]))
         or _bound_list_values(chunks[leaf], row_counts, batch_size) > MAX_UNSTEPPED_VALUE_COUNT
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
     with RandomAccessFile(reader) as source:
-        file = open_reader(source, footer.metadata, buffer_size)
+        indices = [leaf.leaf_index for leaf in few_valued if leaf.column_name not in stepped_names]
+        file = open_reader(source, footer.metadata, buffer_size, indices)
         batches = file.iter_batches(batch_size, group_indices, compact_indices, use_threads=False)
         if stepped_indices:
             stepped = _SteppedReader(file, group_indices, stepped_indices)
@@ -120,6 +125,12 @@ def _is_compact(kind: pa.DataType) -> bool:
     if pa.types.is_fixed_size_binary(kind):  # Includes decimals.
         return bool(kind.bit_width <= _MAX_FIXED_BIT_WIDTH)
     return bool(pa.types.is_primitive(kind) or pa.types.is_dictionary(kind))
+
+
+def _has_few_strings(leaf: Leaf, chunk: pq.ColumnChunkMetaData) -> bool:
+    is_small = chunk.total_uncompressed_size <= MAX_DICTIONARY_SIZE_PER_VALUE * chunk.num_values
+    has_delta = any("DELTA" in encoding for encoding in chunk.encodings)
+    return leaf.kind in STRING_TYPES and chunk.has_dictionary_page and is_small and not has_delta
 
 
 def _is_tiny(chunks: Chunks) -> bool:

@@ -136,7 +136,10 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
 
 
 def open_reader(
-    source: "RandomAccessFile", metadata: pq.FileMetaData | None = None, buffer_size: int = 0
+    source: "RandomAccessFile",
+    metadata: pq.FileMetaData | None = None,
+    buffer_size: int = 0,
+    dictionary_indices: Sequence[int] = (),
 ) -> pq.ParquetReader:
     """Return the reader behind `pq.ParquetFile`, whose own index of the columns is slow."""
     reader = pq.ParquetReader()
@@ -144,6 +147,7 @@ def open_reader(
         source,
         metadata=metadata,
         buffer_size=buffer_size,
+        read_dictionary=dictionary_indices,
         pre_buffer=False,
         # In nanoseconds, the years after 2262 overflow silently.
         coerce_int96_timestamp_unit="us",
