@@ -245,3 +245,10 @@ def test_dictionary_is_hashed_once_and_unused_entries_are_not_refused():
         hashes = cache.hash_array("x", hash_array, array)[0].expand_hashes()
         assert hashes.tolist() == hash_categories(0, pa.array([2, 1, 2, 2]))[0].tolist()
     assert sizes == [2, 3, 4]
+
+
+@pytest.mark.parametrize("store_schema", [False, True])
+def test_json_column_keeps_its_type(store_schema):
+    table = pa.table({"x": pa.array(['{"id": 1}'] * 1000, pa.json_())})
+    batches = decode_file(encode_table(table, store_schema=store_schema))
+    assert pa.Table.from_batches(batches) == table

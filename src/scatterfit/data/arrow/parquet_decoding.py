@@ -33,6 +33,7 @@ MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
+_PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
 
 Chunks = Sequence[pq.ColumnChunkMetaData]
 """One column of consecutive row groups."""
@@ -66,16 +67,21 @@ def decode_row_groups(
             first_row = 0
         return
     decoders = {}
-    for leaf in leaves if is_paged else ():
+    columns = {leaf: footer.metadata.schema.column(leaf.leaf_index) for leaf in leaves if is_paged}
+    # For other annotations, such as JSON, pyarrow returns an extension type that `kind` lacks.
+    plain_leaves = [leaf for leaf in columns if columns[leaf].logical_type.type in _PLAIN_TYPES]
+    for leaf in plain_leaves:
         chunk = chunks[leaf][0]
         entry_type = get_entry_type(leaf.kind, chunk)
         if entry_type is not None and not leaf.is_nested and chunk.num_values == row_counts[0]:
             del chunks[leaf]
-            is_optional = footer.metadata.schema.column(leaf.leaf_index).max_definition_level > 0
+            is_optional = columns[leaf].max_definition_level > 0
             decoder = PageDecoder(reader, chunk, entry_type, is_optional, buffer_size)
             decoder.skip_rows(first_row)
             decoders[leaf.column_name] = decoder
-    few_valued = [leaf for leaf in chunks if is_paged and _has_few_strings(leaf, chunks[leaf][0])]
+    few_valued = [
+        leaf for leaf in plain_leaves if leaf in chunks and _has_few_strings(leaf, chunks[leaf][0])
+    ]
     stepped_names = {
         leaf.column_name
         for leaf in chunks
