@@ -125,7 +125,7 @@ def test_files_of_other_writers_are_decoded_as_by_pyarrow(writer, seed, tmp_path
     assert check_against_pyarrow(path.read_bytes(), rng) >= 8
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(6), 111])
 def test_corrupt_pages_are_refused_or_decoded_as_by_pyarrow(seed):
     rng = random.Random(seed)
     table = generate_table(seed, 300)

@@ -9,7 +9,7 @@ from scatterfit.kernels.intrinsics import load_byte, load_word, store_word
 
 Bytes = NDArray[np.uint8]
 
-FIELD_COUNT = 8
+FIELD_COUNT = 9
 """Thrift fields with a larger id are skipped."""
 _STOP, _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
 _BLOCK_ROW_COUNT = 2048

@@ -25,6 +25,7 @@ MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
 
 _MAX_HEADER_SIZE = 16 << 20
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
+_CHILD_IDS = {_DATA_PAGE: 5, _DICTIONARY_PAGE: 7, _DATA_PAGE_V2: 8}
 _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
 _ENCODINGS = {"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE"}
 _VALUE_SIZES = {"INT32": 4, "INT64": 8, "FLOAT": 4, "DOUBLE": 8}
@@ -171,6 +172,7 @@ class PageDecoder:
         (_, page_type, size, stored_size, checksum, *_), details = fields.tolist()
         end = header_size + stored_size
         is_valid = 0 < header_size <= end <= len(self._unread) and 0 <= size <= self._max_page_size
+        is_valid &= page_type not in _CHILD_IDS or fields[0, _CHILD_IDS[page_type]] != _ABSENT
         self._check(is_valid, "an invalid or missing page header")
         row_count = details[1] if page_type in (_DATA_PAGE, _DATA_PAGE_V2) else 0
         self._check(0 <= row_count <= self._unread_row_count, "more values than the footer says")
