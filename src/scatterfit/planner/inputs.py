@@ -20,7 +20,7 @@ CSV_SECONDS_PER_BYTE = 1.0e-9
 JSON_SECONDS_PER_BYTE = 3e-9
 ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 """In addition, for each value of delimited text that does not bypass Arrow."""
-PARQUET_SECONDS_PER_FIELD = 38e-9
+PARQUET_SECONDS_PER_FIELD = 13e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
 """Per byte of text."""
 PARQUET_IMPORT_SECONDS = 0.6

@@ -4,13 +4,18 @@ The footer does not tell the decoded size of a column: dictionary and delta enco
 repeated string once. So a string column is either left as a dictionary or decoded in small steps.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile
+from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile, open_reader
+from scatterfit.data.arrow.parquet_pages import (
+    MAX_UNCHECKED_CHUNK_SIZE,
+    PageDecoder,
+    get_entry_type,
+)
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
@@ -19,18 +24,16 @@ MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
 MAX_STEP_ROW_COUNT = 1024
 """Bounds the one step in which strings suddenly become longer."""
-MIN_DICTIONARY_ROW_COUNT = 8192
-"""A batch of dictionaries ends with its row group, which is slow for smaller row groups."""
-MAX_DICTIONARY_SIZE_PER_ROW = 4
-"""A column with more uncompressed bytes per row has too many distinct values for a dictionary."""
-MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
+MIN_PAGED_ROW_COUNT = 3000
+"""pyarrow decodes smaller row groups faster, because its batches span several of them."""
+MAX_DICTIONARY_SIZE_PER_VALUE = 4
+"""With more uncompressed bytes, a nested leaf has too many distinct values for a dictionary."""
 MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
 
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
-_DICTIONARY_ENCODINGS = {"PLAIN_DICTIONARY", "RLE_DICTIONARY"}
-_DELTA_ENCODINGS = {"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"}
+_PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
 
 Chunks = Sequence[pq.ColumnChunkMetaData]
 """One column of consecutive row groups."""
@@ -40,55 +43,81 @@ def decode_row_groups(
     reader: FileReader,
     footer: Footer,
     group_indices: list[int],
-    chunks: Mapping[Leaf, Chunks],
+    leaves: Sequence[Leaf],
+    first_row: int,
     batch_size: int,
     buffer_size: int,
 ) -> Iterator[pa.RecordBatch]:
-    """Yield the leaves that are the keys of `chunks`, in batches of up to `batch_size` rows.
+    """Yield `leaves` from row `first_row` of the first group on, up to `batch_size` rows at a time.
 
     With a `buffer_size` of 0, each chunk is read as a whole.
     """
-    row_counts = [footer.metadata.row_group(index).num_rows for index in group_indices]
-    for leaf, leaf_chunks in chunks.items():
-        _check_value_size(reader.file.name, leaf, leaf_chunks, row_counts)
-    dictionary_leaves = [
-        leaf for leaf in chunks if leaf.kind in STRING_TYPES and _has_few_values(chunks[leaf])
+    groups = list(map(footer.metadata.row_group, group_indices))
+    row_counts = [group.num_rows for group in groups]
+    chunks = {leaf: [group.column(leaf.leaf_index) for group in groups] for leaf in leaves}
+    for leaf in leaves:
+        _check_value_size(reader.file.name, leaf, chunks[leaf], row_counts)
+    is_paged = sum(row_counts) >= MIN_PAGED_ROW_COUNT * len(groups)
+    # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
+    if len(groups) > 1 and (is_paged or any(pa.types.is_dictionary(leaf.kind) for leaf in leaves)):
+        for index in group_indices:
+            yield from decode_row_groups(
+                reader, footer, [index], leaves, first_row, batch_size, buffer_size
+            )
+            first_row = 0
+        return
+    decoders = {}
+    columns = {leaf: footer.metadata.schema.column(leaf.leaf_index) for leaf in leaves if is_paged}
+    # For other annotations, such as JSON, pyarrow returns an extension type that `kind` lacks.
+    plain_leaves = [leaf for leaf in columns if columns[leaf].logical_type.type in _PLAIN_TYPES]
+    for leaf in plain_leaves:
+        chunk = chunks[leaf][0]
+        entry_type = get_entry_type(leaf.kind, chunk)
+        if entry_type is not None and not leaf.is_nested and chunk.num_values == row_counts[0]:
+            del chunks[leaf]
+            is_optional = columns[leaf].max_definition_level > 0
+            decoder = PageDecoder(reader, chunk, entry_type, is_optional, buffer_size)
+            decoder.skip_rows(first_row)
+            decoders[leaf.column_name] = decoder
+    few_valued = [
+        leaf for leaf in plain_leaves if leaf in chunks and _has_few_strings(leaf, chunks[leaf][0])
     ]
     stepped_names = {
         leaf.column_name
         for leaf in chunks
-        if not (leaf in dictionary_leaves or _is_compact(leaf.kind))
+        if not (leaf in few_valued or _is_compact(leaf.kind) or _is_tiny(chunks[leaf]))
         or _bound_list_values(chunks[leaf], row_counts, batch_size) > MAX_UNSTEPPED_VALUE_COUNT
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
-    dictionary_indices = [
-        leaf.leaf_index for leaf in dictionary_leaves if leaf.column_name not in stepped_names
-    ]
-    # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
-    has_nested_dictionary = any(
-        (leaf.leaf_index in dictionary_indices or pa.types.is_dictionary(leaf.kind))
-        and footer.schema.field(leaf.column_name).type.num_fields
-        for leaf in chunks
-    )
-    runs = [[index] for index in group_indices] if has_nested_dictionary else [group_indices]
     with RandomAccessFile(reader) as source:
-        file = pq.ParquetFile(
-            source,
-            metadata=footer.metadata,
-            read_dictionary=dictionary_indices,
-            buffer_size=buffer_size,
-            pre_buffer=False,
-            # In nanoseconds, the years after 2262 overflow silently.
-            coerce_int96_timestamp_unit="us",
-            page_checksum_verification=True,
-        ).reader
-        for groups in runs:
-            batches = file.iter_batches(batch_size, groups, compact_indices, use_threads=False)
-            if stepped_indices:
-                stepped = _SteppedReader(file, groups, stepped_indices)
-                batches = stepped.extend_batches(batches, batch_size)
-            yield from batches
+        indices = [leaf.leaf_index for leaf in few_valued if leaf.column_name not in stepped_names]
+        file = open_reader(source, footer.metadata, buffer_size, indices)
+        batches = file.iter_batches(batch_size, group_indices, compact_indices, use_threads=False)
+        if stepped_indices:
+            stepped = _SteppedReader(file, group_indices, stepped_indices)
+            batches = stepped.extend_batches(batches, batch_size)
+        for batch in batches:
+            yield from _add_paged_columns(batch[first_row:], decoders)
+            first_row = max(0, first_row - len(batch))
+
+
+def _add_paged_columns(
+    batch: pa.RecordBatch, decoders: dict[str, PageDecoder]
+) -> Iterator[pa.RecordBatch]:
+    """Yield `batch` with a column from each decoder, in parts if their pages are large."""
+    start = 0
+    while row_count := len(batch) - start:
+        for decoder in decoders.values():
+            row_count = decoder.load_rows(row_count)
+        part = batch.slice(start, row_count)
+        if decoders:
+            arrays = part.columns + [
+                decoder.decode_rows(row_count) for decoder in decoders.values()
+            ]
+            part = pa.RecordBatch.from_arrays(arrays, [*batch.schema.names, *decoders])
+        yield part
+        start += row_count
 
 
 def _bound_list_values(chunks: Chunks, row_counts: list[int], batch_size: int) -> int:
@@ -104,17 +133,16 @@ def _is_compact(kind: pa.DataType) -> bool:
     return bool(pa.types.is_primitive(kind) or pa.types.is_dictionary(kind))
 
 
-def _has_few_values(chunks: Chunks) -> bool:
-    row_count = sum(chunk.num_values for chunk in chunks)
-    size = sum(chunk.total_uncompressed_size for chunk in chunks)
-    return (
-        row_count >= MIN_DICTIONARY_ROW_COUNT * len(chunks)
-        and size <= MAX_DICTIONARY_SIZE_PER_ROW * row_count
-        and all(
-            _DICTIONARY_ENCODINGS & encodings and not _DELTA_ENCODINGS & encodings
-            for encodings in (set(chunk.encodings) for chunk in chunks)
-        )
-    )
+def _has_few_strings(leaf: Leaf, chunk: pq.ColumnChunkMetaData) -> bool:
+    is_small = chunk.total_uncompressed_size <= MAX_DICTIONARY_SIZE_PER_VALUE * chunk.num_values
+    has_delta = any("DELTA" in encoding for encoding in chunk.encodings)
+    return leaf.kind in STRING_TYPES and chunk.has_dictionary_page and is_small and not has_delta
+
+
+def _is_tiny(chunks: Chunks) -> bool:
+    """No decoded value is larger than its chunk."""
+    size = sum(chunk.num_values * chunk.total_uncompressed_size for chunk in chunks)
+    return bool(size <= MAX_STRING_BATCH_SIZE // 8)
 
 
 def _check_value_size(file_name: str, leaf: Leaf, chunks: Chunks, row_counts: list[int]) -> None:

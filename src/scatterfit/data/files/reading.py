@@ -39,6 +39,8 @@ class ReadAhead(Generic[Result]):
 
     def take_result(self) -> Result:
         """Remove the first call, and return its result or raise its exception."""
+        if not self._started:
+            return self._waiting.popleft()[1]()
         size, future = self._started.popleft()
         self._free_size += size
         self._start_calls()
