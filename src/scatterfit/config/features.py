@@ -120,6 +120,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""
+    object_paths: tuple[str, ...] = ()
+    """Where training had maps or NaN, which Python objects do not tell from structs and nulls.
+    Examples are `user.tags.MAP` and `prices.[].NaN`."""
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""

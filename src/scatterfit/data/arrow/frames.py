@@ -1,7 +1,7 @@
 """Converts data frames to Arrow. Only imported for such input."""
 
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import date, time, timedelta
 from itertools import accumulate
@@ -11,11 +11,15 @@ from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec
+from scatterfit.data.arrow.lists import is_list_type
+from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.arrow.selection import ColumnSelector
-from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.columns import ObjectPathError, get_features
 from scatterfit.data.files.local import translate_os_errors
 from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
@@ -60,7 +64,7 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
     # Other columns may hold objects that Arrow cannot convert.
     names = select_names(list(map(str, frame)))
-    paths = _list_map_paths(get_features(config).column_types)
+    paths = get_features(config).object_paths
     arrays = {
         str(key): _convert_column(frame[key], _select_paths(paths, key))
         for key in frame
@@ -77,66 +81,81 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
         pq.write_table(table, path)
 
 
-def _list_map_paths(column_types: Mapping[str, str]) -> list[str]:
-    """Return where expressions read maps. A dot follows each name, and a list adds none."""
-    paths = []
-    for name, type_name in column_types.items():
-        if "MAP(" in type_name:
-            from scatterfit.data.arrow.expressions.queries import parse_type
-
-            kind = parse_type(type_name)
-            paths += [f"{fold_name(name)}."] * (kind.id == "map")
-            for key, child in kind.children if kind.id in ("list", "map", "struct") else ():
-                paths += _list_map_paths({name + f".{key}" * (kind.id != "list"): str(child)})
-    return paths
+def check_object_paths(batch: pa.RecordBatch, features: FeatureSpec, has_expressions: bool) -> None:
+    """Raise `ObjectPathError` if `batch` has maps or NaN at a path that `features` lacks."""
+    paths = set(_iterate_object_paths(batch.to_struct_array()))
+    # NaN is a missing value of a feature, so only an expression tells it from null.
+    paths = {path for path in paths if has_expressions or path.endswith("MAP")}
+    if not paths.issubset(features.object_paths):
+        raise ObjectPathError(paths)
 
 
-def _select_paths(paths: list[str], key: object) -> list[str]:
+def _iterate_object_paths(array: pa.Array) -> Iterator[str]:
+    children = []
+    if pa.types.is_floating(array.type) and pc.is_nan(array.cast(pa.float64())).true_count:
+        yield "NaN"
+    elif is_map_type(array.type):
+        yield "MAP"
+        children = [("value", flatten_map(array)[2])]
+    elif is_list_type(array.type):
+        children = [("[]", array.flatten())]
+    elif pa.types.is_struct(array.type):
+        children = list(zip(array.type.names, array.flatten(), strict=True))
+    for name, child in children:
+        yield from (f"{fold_name(name)}.{path}" for path in _iterate_object_paths(child))
+
+
+def _select_paths(paths: Sequence[str], key: object) -> list[str]:
     prefix = f"{fold_name(str(key))}."
     return [path.removeprefix(prefix) for path in paths if path.startswith(prefix)]
 
 
-def _convert_column(values: Any, map_paths: list[str]) -> pa.Array:
+def _convert_column(values: Any, paths: list[str]) -> pa.Array:
     if isinstance(values, Mapping):  # The columns of a struct.
-        fields = [_convert_column(values[key], _select_paths(map_paths, key)) for key in values]
+        fields = [_convert_column(values[key], _select_paths(paths, key)) for key in values]
         return pa.table(fields, list(map(str, values))).to_struct_array()
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
     is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
         getattr(values, "dtype", object) != np.dtype(object)
     )
+    if type(values).__module__.partition(".")[0] == "pandas":  # NaN is its notation for null.
+        paths = [path for path in paths if path != "NaN"]
     if is_typed:
-        return pa.array(values, from_pandas=True)
-    return _convert_objects(list(values), map_paths)
+        return pa.array(values, from_pandas="NaN" not in paths)
+    return _convert_objects(list(values), paths)
 
 
-def _convert_objects(values: list[Any], map_paths: list[str]) -> pa.Array:
+def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
     """Convert each value as if it were alone. Values of several types become their text.
 
     Arrow would infer one type from the first values, and so round an integer among floats, cut
     a datetime among dates, and split a string among lists into its characters.
     """
     kinds = set(map(type, values)) - {NoneType}
-    if len(kinds) > 1:
-        values = [None if _is_missing(value) else value for value in values]
+    is_nan_null = "NaN" not in paths
+    if len(kinds) > 1 or "MAP" in paths:
+        values = [None if _is_missing(value, is_nan_null) else value for value in values]
         kinds = set(map(type, values)) - {NoneType}
-    if "" in map_paths and all(map(_is_map, values)):
-        return _convert_maps(values, _select_paths(map_paths, "value"))
+    has_pairs = kinds == {list} and any(values)  # pandas has lists of pairs for maps.
+    if ("MAP" in paths or has_pairs) and all(map(_is_map, values)):
+        return _convert_maps(values, _select_paths(paths, "value"))
     if kinds == {np.ndarray}:
         dtypes = {value.dtype for value in values if value is not None}
         if len(dtypes) == 1 and np.dtype(object) not in dtypes:
-            return pa.array(values, from_pandas=True)
+            return pa.array(values, from_pandas="[].NaN" not in paths)
     if any(issubclass(kind, _LIST_TYPES) for kind in kinds):
         lists = [v if isinstance(v, _LIST_TYPES) else [v] * (v is not None) for v in values]
-        elements = _convert_objects([element for value in lists for element in value], map_paths)
+        elements = [element for value in lists for element in value]
+        array = _convert_objects(elements, _select_paths(paths, "[]"))
         offsets = [0, *accumulate(map(len, lists))]
-        return pa.LargeListArray.from_arrays(offsets, elements, mask=_find_nulls(values))
+        return pa.LargeListArray.from_arrays(offsets, array, mask=_find_nulls(values))
     if kinds and all(issubclass(kind, Mapping) for kind in kinds):
         keys = list(dict.fromkeys(key for value in values for key in value or ()))
         if not keys:  # Without a field, `from_arrays` has no length.
             return pa.array([None if value is None else {} for value in values], pa.struct([]))
         fields = [
-            _convert_objects([(v or {}).get(key) for v in values], _select_paths(map_paths, key))
+            _convert_objects([(v or {}).get(key) for v in values], _select_paths(paths, key))
             for key in keys
         ]
         return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
@@ -144,7 +163,7 @@ def _convert_objects(values: list[Any], map_paths: list[str]) -> pa.Array:
         return pa.array(values, pa.float64())
     if len(kinds) <= 1:
         with suppress(OverflowError):  # An identifier can exceed int64.
-            return pa.array(values, from_pandas=True)
+            return pa.array(values, from_pandas=is_nan_null)
     return pa.array(list(map(_format_value, values)), pa.large_string())
 
 
@@ -159,13 +178,13 @@ def _convert_maps(values: list[Any], value_paths: list[str]) -> pa.Array:
     maps = [value.items() if isinstance(value, Mapping) else value or () for value in values]
     keys = _convert_objects([key for pairs in maps for key, _ in pairs], [])
     items = _convert_objects([item for pairs in maps for _, item in pairs], value_paths)
-    entries = pa.StructArray.from_arrays([keys, items], ["key", "value"])
     offsets = [0, *accumulate(map(len, maps))]
-    return pa.LargeListArray.from_arrays(offsets, entries, mask=_find_nulls(values))
+    keys = keys if len(keys) else pa.array([], pa.string())  # Keys cannot have the null type.
+    return pa.MapArray.from_arrays(offsets, keys, items, mask=_find_nulls(values))
 
 
-def _is_missing(value: Any) -> bool:
-    is_nan = isinstance(value, float | np.floating) and value != value
+def _is_missing(value: Any, is_nan_null: bool) -> bool:
+    is_nan = is_nan_null and isinstance(value, float | np.floating) and value != value
     return bool(is_nan or type(value).__name__ in ("NAType", "NaTType"))
 
 

@@ -9,19 +9,17 @@ from scatterfit.data.arrow.lists import flatten_lists, is_list_type
 
 
 def is_map_type(kind: pa.DataType) -> bool:
-    """Return whether `kind` is a map, or the list of entries that Polars or pandas has for one."""
+    """Return whether `kind` is a map, or the list of entries that Polars has for one."""
     if not is_list_type(kind):
         return bool(pa.types.is_map(kind))
     entry = kind.value_type
-    if pa.types.is_struct(entry):
-        return bool(entry.names == ["key", "value"])
-    return is_list_type(entry) and entry.value_type in (pa.string(), pa.large_string())
+    return bool(pa.types.is_struct(entry) and entry.names == ["key", "value"])
 
 
 def flatten_map(array: pa.Array) -> tuple[NDArray[np.int64], pa.Array, pa.Array]:
     """Return the offsets of each row's entries, and the keys and values of all entries.
 
-    `array` has maps, lists of pairs as in pandas and Polars, or the structs that dicts become.
+    `array` has maps, lists of entries as in Polars, or the structs that dicts become.
     """
     if pa.types.is_struct(array.type):
         names = pa.array([field.name for field in array.type], pa.string())
@@ -36,8 +34,6 @@ def flatten_map(array: pa.Array) -> tuple[NDArray[np.int64], pa.Array, pa.Array]
         offsets, entries = flatten_lists(array)
         if not len(entries) and pa.types.is_null(entries.type):
             return offsets, entries, entries
-        if is_list_type(entries.type):
-            return offsets, pc.list_element(entries, 0), pc.list_element(entries, 1)
         if entries.type.num_fields == 2:
             keys, values = entries.flatten()
             return offsets, keys, values

@@ -14,6 +14,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
+    fold_name,
     format_names,
     is_optional,
     resolve_sources,
@@ -88,10 +89,10 @@ class ColumnSelector:
                 return path, False
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
             found = ColumnFinder(names, self._file_name).find_path(field_name)
-            if found is None and is_optional(name, self._config):
-                return path, False
             if found is None:
                 parent_name = name.removesuffix(f".{field_name}")
+                if is_optional(name, self._config) or (names and self._is_map(parent_name)):
+                    return path, False
                 content = f"the fields {format_names(names)}" if names else f"type {kind}"
                 raise InvalidInputError(
                     f"{self._file_name}: no column is named {name!r}: {parent_name!r} has {content}"
@@ -100,6 +101,11 @@ class ColumnSelector:
             kind = kind.field(found.column_index).type
             field_name = found.field_name
         return path, True
+
+    def _is_map(self, name: str) -> bool:
+        """Return whether `name` had maps in training. A struct from dicts has only their keys."""
+        paths = get_features(self._config).object_paths
+        return f"{fold_name(name)}.MAP" in (path.replace("[].", "") for path in paths)
 
     def _extract_field(self, array: pa.Array, path: FieldPath, is_complete: bool) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list."""

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.arrow.frames import read_frame, translate_conversion_errors
+from scatterfit.data.arrow.frames import check_object_paths, read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
     HashingContext,
@@ -101,6 +101,8 @@ class TableConverter:
 
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
+        if self._context.features.is_provisional:
+            check_object_paths(batch, self._context.features, bool(self._evaluator))
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
         if self._evaluator is None:

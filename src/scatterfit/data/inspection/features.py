@@ -12,6 +12,7 @@ from scatterfit.data.features.bin_choice import choose_bins
 from scatterfit.data.features.columns import (
     ExpressionError,
     ListColumnError,
+    ObjectPathError,
     get_columns,
     get_features,
 )
@@ -57,6 +58,7 @@ def _sample_with_lists(
     it starts again whenever rows suggest other types for the columns of expressions.
     """
     list_names: set[str] = set()
+    object_paths: set[str] = set()
     typed = FeatureSpec(fields=())
     failures: list[ExpressionError] = []
     while True:
@@ -64,6 +66,7 @@ def _sample_with_lists(
             create_feature_spec(config, base, list_names),
             column_types=typed.column_types,
             expression_types=typed.expression_types,
+            object_paths=tuple(sorted(object_paths)),
             is_provisional=True,
         )
         try:
@@ -73,6 +76,8 @@ def _sample_with_lists(
             if list_names.issuperset(error.column_names):
                 raise
             list_names.update(error.column_names)
+        except ObjectPathError as error:
+            object_paths.update(error.paths)
         except ExpressionError as error:
             from scatterfit.data.arrow.expressions.inference import infer_types
 

@@ -122,6 +122,8 @@ class _Converter:
         children: dict[str, Any] = dict(target.children)
         mask = array.is_null() if array.null_count else None
         if target.id == "list":
+            if pa.types.is_map(array.type):
+                array = array.cast(pa.list_(array.type.field(0)))
             _check_type(array, is_list_type(array.type))
             offsets, elements = flatten_lists(array)
             values = self.convert(elements, children["child"])
