@@ -304,3 +304,34 @@ def test_sorted_logs_train_as_well_as_mixed_ones(
     assert "labels interleaved" in caplog.text
     assert compute_loss(sort_rows(rows, CAMPAIGN)) < 1.005 * mixed_loss
     assert scatterfit.plan(job).row_order == "shuffled (rows are grouped by 'campaign')"
+
+
+@pytest.mark.parametrize("template", ["dt=2026-03-0{}/part", "part-{}"])
+def test_label_directories_with_a_time_feature_train_as_well_as_mixed_logs(tmp_path, template):
+    config = replace(CONFIG, categorical=("campaign", "ad", "site", "hour"))
+
+    def generate_day(seed):
+        rows = generate_rows(12_000, click_rate=0.3, seed=seed)
+        hours = np.arange(len(rows)) * 24 // len(rows)
+        rows[:, LABEL] &= np.random.default_rng([seed, 1]).random(len(rows)) < (hours + 4) / 28
+        return np.column_stack([rows, hours])
+
+    def compute_loss(name, files):
+        for path, rows in files.items():
+            (tmp_path / name / path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name / path).write_bytes(encode_rows(rows, config=config))
+        data = {"train": str(tmp_path / name), "holdout": str(tmp_path / "holdout")}
+        job = {
+            "data": data | {"categorical": config.categorical},
+            "model": {"parameter_count": 40_000},
+        }
+        return scatterfit.train_reference(job).metrics.log_loss
+
+    (tmp_path / "holdout").write_bytes(encode_rows(generate_day(0), config=config))
+    days = {template.format(day): generate_day(day) for day in range(1, 5)}
+    separated = {
+        f"label={label}/{path}": rows[rows[:, LABEL] == label]
+        for label in (0, 1)
+        for path, rows in days.items()
+    }
+    assert compute_loss("separated", separated) < 1.005 * compute_loss("mixed", days)

@@ -23,6 +23,8 @@ class GroupingResult(NamedTuple):
     is_grouped: bool = False
     reason: str = ""
     are_files_periods: bool = False
+    time_name: str | None = None
+    """A time feature that changes within a period, if nothing else sorts the rows."""
 
 
 def detect_grouping(
@@ -60,7 +62,8 @@ def detect_grouping(
     is_clustered = is_clustered_in_files | agreements.find_clustered_fields(pairs & ~same_file)
     is_key = is_clustered & ~is_time
     if not is_key.any():
-        return GroupingResult()
+        time_name = names[is_clustered.argmax()] if is_clustered.any() else None
+        return GroupingResult(time_name=time_name)
     within_blocks = agreements.compute_mean(np.eye(len(blocks), dtype=bool))
     key_index = int(np.argmax(is_key * (within_blocks - agreements.compute_mean(pairs))))
     result = GroupingResult(True, f"rows are grouped by {names[key_index]!r}")

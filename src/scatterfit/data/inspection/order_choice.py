@@ -60,6 +60,11 @@ def choose_order(
         is_resident |= _fits_in_memory(dataset)
     if grouping.is_grouped and is_label_sorted and not (is_resident or config.shuffle):
         raise _create_order_error(dataset, "the label and by another column", MAX_RESIDENT_SIZE)
+    if is_label_sorted and grouping.time_name and is_resident:
+        # The click rate varies with time, so equal fractions of each label's rows have different
+        # times. Side by side, a value of the feature would get one label first, and then the other.
+        # Shuffled blocks would make that worse. See journal/labels-and-time-features.md.
+        grouping = GroupingResult(True, f"each label is sorted by {grouping.time_name!r}")
     if grouping.is_grouped:
         labels = (
             values
