@@ -10,10 +10,7 @@ import pytest
 
 import scatterfit
 from scatterfit.config.model_types import BUILT_IN_TYPES, ENTRY_POINT_GROUP, load_model_type
-from scatterfit.core.rows import InputSummary
-from scatterfit.data.formats.interface import Layout
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.models.defaults import choose_shard_count
 
 
 @pytest.fixture
@@ -69,25 +66,3 @@ for name in {list(BUILT_IN_TYPES)}:
 print(*(name for name in ("numba", "torch") if name in sys.modules))
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True).split() == []
-
-
-@pytest.mark.parametrize(
-    ("model_type", "row_count", "is_compressed", "deadline_seconds", "expected"),
-    [
-        ("fm", 100_000, False, 1, 1),
-        ("fm", 10_000_000, False, 300, 4),
-        ("fm", 100_000_000, False, 300, 8),
-        ("fm", 1_680_000_000, False, 300, 24),
-        ("fm", 1_680_000_000, True, 300, 32),
-        ("fm", 1_680_000_000, False, 100, 81),
-        ("dcn", 300_000_000, False, 300, 32),
-    ],
-)
-def test_default_shard_count_is_that_of_the_first_release(
-    model_type, row_count, is_compressed, deadline_seconds, expected
-):
-    tables = {"model": {"type": model_type}, "limits": {"deadline_seconds": deadline_seconds}}
-    job = scatterfit.load_job({"data": {"train": "logs"}, **tables})
-    summary = InputSummary(39, 13, row_count, 0.034)
-    layout = Layout(unit_size=10**8 if is_compressed else 0)
-    assert choose_shard_count(job, summary, layout) == expected

@@ -3,8 +3,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.planner.environment import Environment
-from tests.planner.datasets import CALDER_MODEL, CALDER_ROW_COUNT, describe_logs, plan_logs
+from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
+from tests.planner.datasets import (
+    CALDER_MODEL,
+    CALDER_ROW_COUNT,
+    describe_logs,
+    describe_parquet,
+    plan_logs,
+)
 
 CALDER = describe_logs(CALDER_ROW_COUNT)
 
@@ -93,3 +99,32 @@ def test_every_plan_is_consistent(row_count, model_type, shard_count, is_compres
     assert sum(plan.step_seconds.values()) == pytest.approx(plan.wall_seconds, abs=0.02)
     assert 0 < plan.cost_usd.total < 10**4
     assert plan.requests.put >= 2 * plan.shard_count * plan.round_count
+
+
+@pytest.mark.parametrize("row_count", [100_000, 4_000_000])
+def test_small_input_gets_one_shard(row_count):
+    assert plan_logs(describe_logs(row_count)).shard_count == 1
+
+
+@pytest.mark.parametrize("deadline_seconds", [100, 300])
+@pytest.mark.parametrize(
+    "dataset",
+    [
+        describe_logs(CALDER_ROW_COUNT, 4200),
+        describe_logs(CALDER_ROW_COUNT, 4200, is_compressed=True),
+        describe_parquet(CALDER_ROW_COUNT, 400_000),
+    ],
+)
+def test_default_shard_count_meets_the_deadline_at_nearly_the_lowest_cost(
+    dataset, deadline_seconds
+):
+    def plan_shards(shard_count):
+        tables = {"limits": {"deadline_seconds": deadline_seconds}, "model": CALDER_MODEL}
+        training = {"shard_count": shard_count}
+        return plan_logs(dataset, LAMBDA_ENVIRONMENT, training=training, **tables)
+
+    default = plan_shards(None)
+    plans = map(plan_shards, (8, 16, 24, 48, 81, 144))
+    costs = [plan.cost_usd.total for plan in plans if plan.wall_seconds <= deadline_seconds]
+    assert default.wall_seconds <= deadline_seconds
+    assert default.cost_usd.total <= 1.1 * min(costs)

@@ -1,5 +1,7 @@
 """The `scatterfit` command."""
 
+import atexit
+import gc
 import logging
 import sys
 import time
@@ -7,6 +9,7 @@ import time
 from scatterfit.cli.escaping import EscapingFormatter, escape_stream, print_error
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS, ScatterfitError
 
+GC_THRESHOLD = 200_000
 START_TIME = time.monotonic()
 """The start of the command, before its slow imports."""
 
@@ -16,6 +19,9 @@ def main() -> None:
     sys.stderr = escape_stream(sys.stderr)
     assert logging.lastResort  # It prints the notes, since the command configures no handler.
     logging.lastResort.setFormatter(EscapingFormatter())
+    # Collections that traverse the imported modules take a tenth of a small job's time.
+    gc.set_threshold(GC_THRESHOLD)
+    atexit.register(gc.freeze)
     try:
         from scatterfit.cli.commands import app  # Slow, so Ctrl-C often arrives here.
 

@@ -32,7 +32,8 @@ def deploy_stack(
         list[Path] | None, typer.Option(metavar="FILE", help="A job to schedule. Repeatable.")
     ] = None,
     memory_mb: Annotated[
-        list[int] | None, typer.Option(help="A worker size. Repeatable. Default: 1769 and 3008.")
+        list[int] | None,
+        typer.Option(help="A worker size. Repeatable. Default: 768, 1024, 1769, 3008."),
     ] = None,
     lifetime_seconds: Annotated[
         list[int] | None, typer.Option(help="A worker lifetime. Repeatable. Default: 900.")

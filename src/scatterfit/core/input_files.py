@@ -7,7 +7,7 @@ import msgspec
 from scatterfit.core.buffers import Buffer
 
 
-class InputFile(msgspec.Struct, frozen=True, array_like=True):
+class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One input file, frozen at submission."""
 
     name: str

@@ -31,9 +31,6 @@ class Predictor(Protocol):
 class ModelFamily(ModelType, ABC):
     """A model type. The methods after `resolve_defaults` get the tables that it returned."""
 
-    values_per_shard_second = 10_000_000
-    """The hashed values that the default shard count gives a shard per second of the deadline.
-    Unlike the planner's times, this is never recalibrated, since it changes the model's bits."""
     has_known_size = True
     """False if the model is the user's code, which the client does not run to plan a job."""
     has_positional_fields = True

@@ -1,8 +1,8 @@
 """The properties of a platform that decide how long a job takes."""
 
 import math
-from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import lru_cache
 
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.core.billing import AWS_PRICES, Prices
@@ -10,6 +10,8 @@ from scatterfit.core.latency import READ_QUANTILES_MS, WRITE_QUANTILES_MS, inter
 
 LAMBDA_CPU_TIME_FACTOR = 1.5
 """An assumption: a Lambda vCPU is a hyperthread of an older CPU than the calibration machine's."""
+TLS_SECONDS_PER_BYTE = 0.56e-9
+"""The additional CPU time of the store client, measured against MinIO."""
 HEDGE_PROBABILITY = 0.95
 
 
@@ -19,6 +21,7 @@ class Environment:
 
     config: EmulatorConfig = EmulatorConfig()  # noqa: RUF009 (immutable)
     cpu_time_factor: float = 1.0
+    tls_seconds_per_byte: float = 0.0
     core_count: int | None = None
     """The cores that all workers and the emulator share, if they run on this machine."""
     memory_sizes_mb: tuple[int, ...] = ()
@@ -37,11 +40,11 @@ class Environment:
 
     def estimate_read_seconds(self, request_count: float = 1) -> float:
         """Return the latency of the slowest of `request_count` concurrent reads."""
-        return self._estimate_latency(READ_QUANTILES_MS, request_count)
+        return _estimate_latency(READ_QUANTILES_MS.get(self.config.latency), request_count)
 
     def estimate_write_seconds(self, request_count: float = 1) -> float:
         """Return the latency of the slowest of `request_count` concurrent writes."""
-        return self._estimate_latency(WRITE_QUANTILES_MS, request_count)
+        return _estimate_latency(WRITE_QUANTILES_MS.get(self.config.latency), request_count)
 
     def estimate_throttled_seconds(self, get_count: float, put_count: float) -> float:
         """Return the time in which the buckets' rate limits admit these requests."""
@@ -50,15 +53,21 @@ class Environment:
         write_seconds = put_count / (config.writes_per_second or math.inf)
         return max(read_seconds, write_seconds) / config.bucket_count
 
-    def _estimate_latency(self, profiles: Mapping[str, tuple[float, ...]], count: float) -> float:
-        """A request that exceeds the 95th percentile is hedged, which shortens the tail."""
-        if self.config.latency == "none":
-            return 0.0
-        quantiles = profiles[self.config.latency]
 
-        def estimate_maximum(count: float) -> float:
-            return interpolate_quantile(quantiles, 1 - 0.4 / max(count, 1))
+@lru_cache(maxsize=1024)
+def _estimate_latency(quantiles: tuple[float, ...] | None, count: float) -> float:
+    """A request that exceeds the 95th percentile is hedged, which shortens the tail."""
+    if quantiles is None:
+        return 0.0
 
-        hedged = estimate_maximum(count * (1 - HEDGE_PROBABILITY))
-        hedged += interpolate_quantile(quantiles, HEDGE_PROBABILITY)
-        return min(estimate_maximum(count), hedged) / 1000
+    def estimate_maximum(count: float) -> float:
+        return interpolate_quantile(quantiles, 1 - 0.4 / max(count, 1))
+
+    hedged = estimate_maximum(count * (1 - HEDGE_PROBABILITY))
+    hedged += interpolate_quantile(quantiles, HEDGE_PROBABILITY)
+    return min(estimate_maximum(count), hedged) / 1000
+
+
+LAMBDA_ENVIRONMENT = Environment(
+    cpu_time_factor=LAMBDA_CPU_TIME_FACTOR, tls_seconds_per_byte=TLS_SECONDS_PER_BYTE
+)

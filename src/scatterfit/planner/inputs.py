@@ -23,6 +23,11 @@ ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 PARQUET_SECONDS_PER_FIELD = 38e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
 """Per byte of text."""
+EXPRESSION_SECONDS_PER_ROW = 60e-9
+"""For the filter and for each derived column."""
+EXPRESSION_IMPORT_SECONDS = 0.25
+FILE_SECONDS = 4e-6
+"""For a worker to decode a file's entry in the spec, and to plan its ranges."""
 PARQUET_IMPORT_SECONDS = 0.6
 """To import pyarrow, read the first footers and fault in the decoder's memory."""
 
@@ -33,6 +38,7 @@ class DatasetProfile:
 
     row_count: int = 0
     record_size: int = 0
+    file_count: int = 0
     stored_bytes: int = 0
     read_bytes: float = 0.0
     """The stored bytes of the job's columns."""
@@ -48,6 +54,12 @@ class DatasetProfile:
     is_resident: bool = False
     download_count: int = 1
     """How often each byte of a file is downloaded."""
+
+    @property
+    def start_seconds(self) -> float:
+        """The CPU time that a worker spends before it reads the first row."""
+        seconds = self.file_count * FILE_SECONDS + self.uses_arrow * PARQUET_IMPORT_SECONDS
+        return seconds + self.has_expressions * EXPRESSION_IMPORT_SECONDS
 
 
 @dataclass(frozen=True)
@@ -78,6 +90,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     layout = dataset.layout
     order = dataset.order
     size = dataset.size
+    expression_count = bool(dataset.config.filter) + len(dataset.config.derived)
+    row_seconds = _estimate_row_seconds(dataset) + expression_count * EXPRESSION_SECONDS_PER_ROW
     stream_count = 1
     get_count = sum(_count_gets(dataset, file.size) for file in dataset.files)
     if order.is_mixed and not dataset.is_resident:
@@ -87,14 +101,15 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     return DatasetProfile(
         row_count=dataset.summary.row_count,
         record_size=dataset.parsed_row_size,
+        file_count=len(dataset.files),
         stored_bytes=size,
         read_bytes=size * layout.read_fraction,
         get_count=get_count,
-        parse_seconds=size / layout.row_size * _estimate_row_seconds(dataset),
+        parse_seconds=size / layout.row_size * row_seconds,
         unit_fraction=min(1, layout.unit_size / size),
         stream_count=stream_count,
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
-        has_expressions=bool(dataset.config.filter or dataset.config.derived),
+        has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,
     )
 

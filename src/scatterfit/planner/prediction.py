@@ -16,7 +16,7 @@ from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
-from scatterfit.planner.inputs import PARQUET_IMPORT_SECONDS, InputProfile
+from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.rows import SKIPPED_UNIT_FRACTION, RowPipeline, estimate_resident_load
 from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
@@ -102,8 +102,7 @@ class _RunModel:
         self._pipeline = RowPipeline(
             self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
         )
-        self._import_seconds = model.import_seconds
-        self._import_seconds += inputs.train.uses_arrow * PARQUET_IMPORT_SECONDS
+        self._import_seconds = model.import_seconds + inputs.train.start_seconds
         self._launch = self._fleet.estimate_launch(self._import_seconds)
         fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
         self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 2)

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from functools import lru_cache
 
 from scatterfit.core.grid import Grid
 from scatterfit.data.plan import WINDOW_SIZE
@@ -16,6 +17,8 @@ RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
+FILE_BYTES = 1000
+"""A file's entry in the spec, as stored and decoded, and its range in the plan."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
 """DuckDB's library and its database."""
 
@@ -40,6 +43,7 @@ class Payloads:
     """All slices, with their deltas."""
 
 
+@lru_cache(maxsize=64)
 def estimate_payloads(
     model: ModelProfile, inputs: InputProfile, grid: Grid, fraction: float
 ) -> Payloads:
@@ -114,4 +118,4 @@ def estimate_peak_bytes(
     round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
     runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES
-    return runtime_bytes + round_bytes
+    return runtime_bytes + train.file_count * FILE_BYTES + round_bytes

@@ -68,7 +68,7 @@ class FleetModel:
         self._is_polling_eager = is_polling_eager(grid, fleet.worker_count)
         quota = fleet.memory_mb / MEMORY_MB_PER_VCPU
         self.vcpu_count = min(quota, (environment.core_count or math.inf) / fleet.worker_count)
-        self.byte_seconds = TRANSFER_SECONDS_PER_BYTE
+        self.byte_seconds = TRANSFER_SECONDS_PER_BYTE + environment.tls_seconds_per_byte
         """The CPU time per transferred byte, with the emulator's if it competes for the cores."""
         self.byte_seconds += EMULATOR_SECONDS_PER_BYTE * (self.vcpu_count < min(quota, 1))
         read_count = min(self.worker_shard_count * self.fan_in, MAX_CONCURRENT_READ_COUNT)

@@ -3,15 +3,19 @@
 import asyncio
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from importlib import import_module
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, JobSource
 from scatterfit.config.platform import check_function_exists
-from scatterfit.core.concurrency import ThreadBridge, run_coroutine
+from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
+from scatterfit.data import warmup
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
+from scatterfit.models import factory
 from scatterfit.models.export import check_export_directory
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
@@ -47,7 +51,6 @@ from scatterfit.service.runs.status import (
     describe_settings,
     summarize_history,
 )
-from scatterfit.warmup import compile_kernels
 
 OutputDirectory = str | os.PathLike[str] | None
 
@@ -73,7 +76,12 @@ def train(
         run = await submit_job(connection, loaded_job)
         return await finish_run(connection, run, output_directory, on_progress)
 
-    with open_job(job) as loaded_job, open_connection(platform, loaded_job) as connection:
+    with ExitStack() as stack:
+        loaded_job = stack.enter_context(open_job(job))
+        with ThreadPoolExecutor(1) as executor:  # The emulator takes as long to start.
+            executor.submit(import_module, "boto3")
+            executor.submit(warmup.compile_kernels)
+            connection = stack.enter_context(open_connection(platform, loaded_job))
         return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
 
 
@@ -165,8 +173,9 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
     if connection.platform.shares_client_disk:
-        wait_for_compilation(job.model)
-        compile_kernels(job)  # Local workers share this machine's kernel cache.
+        warmup.compile_kernels()  # Local workers share this machine's kernel cache.
+        if not wait_for_compilation(job.model):
+            factory.compile_kernels(job.model)
     while True:
         run_id = create_run_id(job)
         if copies := await upload_inputs(connection, KeyLayout(run_id, connection.buckets), inputs):
@@ -188,15 +197,18 @@ async def finish_run(
             fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
             result = await add_platform_failures(run, result, fleet)
     on_progress(result)
-    await wait_for_workers(connection.platform, run.spec.run_id)
     run.client = connection.client
-    if result.state == "succeeded" and run.spec.job.registry is not None:
-        result = replace(result, promotion=await repair_and_promote(launcher, run))
+    async with TaskScope() as scope:
+        exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
+        if result.state == "succeeded" and run.spec.job.registry is not None:
+            await exits
+            result = replace(result, promotion=await repair_and_promote(launcher, run))
+        if result.state == "succeeded" and output_directory is not None:
+            await export_run(run, Path(output_directory))
+        await exits
     with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
         usage = await connection.platform.read_usage(run)
         result = add_bill(result, usage, connection.platform.prices)
-    if result.state == "succeeded" and output_directory is not None:
-        await export_run(run, Path(output_directory))
     return result
 
 

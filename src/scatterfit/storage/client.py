@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from random import Random
 from typing import Literal, TypeVar
 
@@ -188,14 +188,23 @@ class StoreClient:
             raise
 
     async def _retry_batch(self, request: Callable[[], Awaitable[Result]]) -> Result:
-        """Like `retry`, for a request of unknown length. One that hangs is sent again."""
+        """Like `retry`, for a request of unknown length. One that hangs is sent again.
+
+        The earlier attempts continue, because a listing of many pages may be nearly complete.
+        """
 
         async def send_request() -> Result:
-            for timeout in BATCH_TIMEOUTS_SECONDS:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(timeout):
-                        return await request()
-            return await request()
+            attempts: list[asyncio.Future[Result]] = []
+            try:
+                for timeout in (*BATCH_TIMEOUTS_SECONDS, None):
+                    attempts.append(asyncio.ensure_future(request()))
+                    await asyncio.wait(attempts, timeout=timeout, return_when="FIRST_COMPLETED")
+                    if any(attempt.done() for attempt in attempts):
+                        break
+                return next(attempt for attempt in attempts if attempt.done()).result()
+            finally:
+                for attempt in attempts:
+                    attempt.cancel()
 
         return await self.retry(send_request)
 

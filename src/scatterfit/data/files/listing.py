@@ -5,6 +5,7 @@ import os
 import stat
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
@@ -51,15 +52,14 @@ def _list_pattern(pattern: str) -> Listing:
         root = next(ancestor for ancestor in (path, *path.parents) if ancestor.exists())
         key_pattern = "/".join(path.relative_to(root).parts)
         keys = select_keys(key_pattern, _iterate_candidates(root, key_pattern))
-        paths = [root / key for key in keys]
-        # A symbolic link may lead into a table.
-        parents = {parent: parent.resolve() for parent in {path.parent for path in paths}}
+        resolve_directory = cache(os.path.realpath)  # A symbolic link may lead into a table.
         files: dict[str, InputFile] = {}
-        for path in paths:
-            name = str(parents[path.parent] / path.name)
-            if name in files:
-                raise create_repetition_error(files[name].name, str(path))
-            files[name] = _describe_file(path)
+        for key in keys:
+            file = _describe_file(f"{str(root).rstrip('/')}/{key}")
+            parent, _, base_name = file.name.rpartition("/")
+            name = f"{resolve_directory(parent + '/').rstrip('/')}/{base_name}"
+            if files.setdefault(name, file) is not file:
+                raise create_repetition_error(files[name].name, file.name)
         return Listing(pattern, str(root.resolve()).rstrip("/") + "/", key_pattern, files)
 
 
@@ -90,15 +90,16 @@ def _iterate_candidates(root: Path, key_pattern: str) -> Iterator[str]:
                 root / match, onerror=_raise_error, followlinks=True
             ):
                 children[:] = [child for child in children if not is_hidden(child)]
-                yield from (Path(directory, name).relative_to(root).as_posix() for name in names)
+                parent = Path(directory).relative_to(root)
+                yield from (f"{parent}/{name}" for name in names)
 
 
 def _raise_error(error: OSError) -> NoReturn:
     raise error
 
 
-def _describe_file(path: Path) -> InputFile:
-    status = path.stat()
+def _describe_file(path: Path | str) -> InputFile:
+    status = os.stat(path)  # noqa: PTH116 (a Path for each file is much slower)
     if not stat.S_ISREG(status.st_mode):
         raise InvalidInputError(f"{path}: not a regular file")
     return InputFile(name=str(path), size=status.st_size)

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 
 _WILDCARD = re.compile(r"[*?\[]")
-_DIGITS = re.compile(r"([0-9]+)")
+_NUMBER = re.compile(r"0*([0-9]+)")
 
 
 def get_listing_prefix(key_pattern: str) -> str:
@@ -58,8 +58,6 @@ def is_hidden(component: str) -> bool:
     return component.startswith(".") or (component.startswith("_") and "=" not in component)
 
 
-def get_natural_sort_key(key: str) -> tuple[list[list[int | str]], str]:
-    components = [_DIGITS.split(component) for component in key.split("/")]
-    return [
-        [int(run) if index % 2 else run for index, run in enumerate(runs)] for runs in components
-    ], key
+def get_natural_sort_key(key: str) -> tuple[str, str]:
+    """Order by component, and numbers by value. One string compares far faster than lists."""
+    return _NUMBER.sub(lambda m: f"\1{chr(len(m[1]))}{m[1]}", key.replace("/", "\0")), key

@@ -121,7 +121,7 @@ class FileSelector:
         candidates = list(filter(has_sidecar_name, files))
         results = map_in_threads(lambda file: is_sidecar(file, self._file_system), candidates)
         sidecars = {file for file, result in zip(candidates, results, strict=True) if result}
-        return [file for file in files if file not in sidecars]
+        return [file for file in files if file not in sidecars] if sidecars else files
 
     def _select_live_files(self, table: Table, listing: Listing) -> list[InputFile]:
         if table not in self._open_tables:

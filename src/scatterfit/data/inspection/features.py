@@ -9,6 +9,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.features.bin_choice import choose_bins
+from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import (
     ExpressionError,
     ListColumnError,
@@ -37,8 +38,15 @@ def inspect_features(
     features, is_affected = choose_value_rules(provisional, batches, numeric_values)
     features = choose_bins(features, numeric_values)
     config = replace(config, features=replace(features, has_provisional_types=False))
-    if is_affected or _list_boundaries(features) != _list_boundaries(provisional):
+    pairs = enumerate(zip(provisional.fields, features.fields, strict=True))
+    rebinned = {index: new for index, (old, new) in pairs if new.boundaries != old.boundaries}
+    if is_affected or (rebinned and config.crosses):
         return config, _read_samples(sampler, config, options)
+    for index, field in rebinned.items():
+        for rows in batches:
+            assert rows.numeric_values is not None
+            values = rows.numeric_values[:, index].astype(np.float64)
+            rows.hashes[:, index] = hash_numeric_field(field, values)
     return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
 
 
@@ -81,7 +89,3 @@ def _sample_with_lists(
             typed = infer_types(features, config, base, failures)
             if typed == features:
                 raise
-
-
-def _list_boundaries(features: FeatureSpec) -> list[tuple[float, ...]]:
-    return [field.boundaries for field in features.fields]

@@ -26,6 +26,7 @@ def inspect_files(
     options: RowOptions = DEFAULT_OPTIONS,
     order_seed: int | None = None,
     base: DataConfig | None = None,
+    effort: float = 1,
 ) -> tuple[Dataset, RowBatch]:
     """Describe `files`, and return the rows that were read: all of a small input, or a sample.
 
@@ -34,7 +35,7 @@ def inspect_files(
     has one that follows from those rows and from `base`, the table of the warm-start base.
     Without `order_seed`, the order is file order.
     """
-    sampler = Sampler(files, source)
+    sampler = Sampler(files, source, effort)
     config, samples = inspect_features(sampler, config, options, base)
     columns = get_columns(config, options)
     rows = collect_batches([sample.rows for sample in samples], columns)

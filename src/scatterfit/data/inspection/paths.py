@@ -15,8 +15,8 @@ _TIME_NAME = re.compile(
 )
 _TIME_KEYS = ("y", "m", "d", "h")
 _TIME_VALUE = re.compile(r"(19|20)[0-9]{2}-?(0[1-9]|1[0-2])(-?[0-3][0-9]([-T _]?[0-9:.+Z-]*)?)?")
-_YEAR = r"(?<![0-9])((?:19|20)[0-9]{2})"
-_HOUR = r"(?:.*?/(?:hour|hr|h)=([0-9]+))?"
+_YEAR = r"((?:19|20)(?<![0-9]{3})[0-9]{2})"
+_HOUR = r"(?:(?:[^/]*+/)+?(?:hour|hr|h)=([0-9]+))?"
 """Only a named hour counts: two digits after a date may as well be a part number."""
 _PATTERNS = (
     re.compile(rf"{_YEAR}[-_/.]?(0[1-9]|1[0-2])[-_/.]?([0-3][0-9])(?![0-9]){_HOUR}"),

@@ -8,7 +8,7 @@ import math
 import statistics
 import threading
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, chain
 from random import Random
@@ -40,8 +40,8 @@ MAX_DOWNLOAD_SIZE = 192 << 20
 """Limits the number of sampled units, but not below `MIN_UNIT_COUNT`."""
 MIN_UNIT_COUNT = 2
 MIN_KEPT_ROW_COUNT = 4096
-EFFORT_FACTORS = (1, 8)
-"""The second applies if the first gives too few rows, as under a selective filter."""
+MAX_EFFORT = 8
+"""Applies if the first samples have too few rows, as under a selective filter."""
 
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
@@ -72,7 +72,8 @@ class _SizeLimitError(Exception):
 class Sampler:
     """Decodes the same rows of `files` for each request. It downloads them once."""
 
-    def __init__(self, files: Sequence[InputFile], source: FileSource) -> None:
+    def __init__(self, files: Sequence[InputFile], source: FileSource, effort: float = 1) -> None:
+        """`effort` scales the number of samples and their download."""
         self.files = files
         self.source = CachingSource(source, 2 * MAX_DOWNLOAD_SIZE)
         self.layout = Layout()
@@ -82,7 +83,7 @@ class Sampler:
         self.is_exact = self.size <= SMALL_INPUT_SIZE
         """Whether the samples are all rows."""
         self._is_described = not self.size
-        self._effort_index = 0
+        self._efforts = [effort, MAX_EFFORT]
 
     def read_samples(self, request: RowRequest) -> list[RowSample]:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
@@ -99,12 +100,12 @@ class Sampler:
             except _SizeLimitError:
                 self.is_exact = False
         while True:
-            units = self._choose_units(EFFORT_FACTORS[self._effort_index])
+            units = self._choose_units(self._efforts[0])
             samples = self._read_units(units, request, math.inf)
             row_count = sum(sample.rows.row_count for sample in samples)
-            if row_count >= MIN_KEPT_ROW_COUNT or self._effort_index + 1 == len(EFFORT_FACTORS):
+            if row_count >= MIN_KEPT_ROW_COUNT or len(self._efforts) == 1:
                 return samples
-            self._effort_index += 1
+            del self._efforts[0]
 
     def _describe_layout(self, request: RowRequest) -> Layout:
         """Check the columns of evenly spaced files, which include the first and the last."""
@@ -125,17 +126,23 @@ class Sampler:
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
         return replace(typical, expansion=statistics.median(expansions or [1]))
 
-    def _choose_units(self, effort_factor: int) -> list[_Unit]:
+    def _choose_units(self, effort: float) -> list[_Unit]:
         """Return units at jittered offsets, which no periodic input can alias with."""
         layout = self.layout
-        sample_count = SAMPLE_COUNT * effort_factor
+        sample_count = math.ceil(SAMPLE_COUNT * effort)
         sample_size = math.ceil(SAMPLE_ROW_COUNT * layout.row_size)
         unit_size = max(layout.unit_size, sample_size)
-        affordable_count = MAX_DOWNLOAD_SIZE * effort_factor / (unit_size * layout.read_fraction)
+        affordable_count = MAX_DOWNLOAD_SIZE * effort / (unit_size * layout.read_fraction)
         count = min(sample_count, max(MIN_UNIT_COUNT, int(affordable_count)))
         generator = Random(0)
-        offsets = (int(self.size * (index + generator.random()) / count) for index in range(count))
-        draw_counts = Counter(self._locate_unit(offset, unit_size) for offset in offsets)
+        # Daily files repeat the same hours, so the units also cover the positions in a file evenly.
+        order = sorted(range(count), key=lambda index: index * _GOLDEN_RATIO % 1)
+        draws = []
+        for rank, index in enumerate(order):
+            offset = int(self.size * (index + generator.random()) / count)
+            position = (rank + (generator.random() if count == sample_count else 0.5)) / count
+            draws.append(self._locate_unit(offset, position, unit_size))
+        draw_counts = Counter(sorted(draws))
         units = []
         for index, (unit, draw_count) in enumerate(draw_counts.items()):
             # With these phases, the samples of all units together cover a unit evenly.
@@ -152,12 +159,12 @@ class Sampler:
             units.append(_Unit([FileRange(last_index, 0, end)], 0))
         return units
 
-    def _locate_unit(self, offset: int, unit_size: int) -> FileRange:
-        """Return about the unit that contains an offset into the concatenated files."""
+    def _locate_unit(self, offset: int, position: float, unit_size: int) -> FileRange:
+        """Return about the unit at `position`, from 0 to 1, in the file that contains `offset`."""
         index = bisect_right(self._offsets, offset) - 1
         size = self.files[index].size
         count = max(1, round(size / unit_size))
-        rank = (offset - self._offsets[index]) * count // size
+        rank = int(position * count)
         return FileRange(index, size * rank // count, size * (rank + 1) // count)
 
     def _read_units(
@@ -165,6 +172,8 @@ class Sampler:
     ) -> list[RowSample]:
         reader = RangeReader(self.files, request, self.source)
         lock = threading.Lock()
+        # A short sample takes many short calls, for which threads would only contend for the GIL.
+        decoders = threading.Semaphore(len(units) if self.is_exact else 1)
 
         def count_batches(batches: Iterator[RowBatch]) -> Iterator[RowBatch]:
             nonlocal max_size
@@ -180,7 +189,9 @@ class Sampler:
             scale = unit.represented_size / sum(file_range.size for file_range in unit.ranges)
             samples = []
             for file_index, start, end in unit.ranges:
-                batches = list(count_batches(cursor.read_rows(start, end)))
+                deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
+                with decoders:
+                    batches = list(count_batches(cursor.read_rows(start, end)))
                 position = (self._offsets[file_index] + start) / self.size
                 rows = collect_batches(batches, request.columns)
                 samples.append(RowSample(file_index, position, scale, rows))

@@ -13,11 +13,14 @@ from scatterfit.models.defaults import resolve_parameter_count
 MIN_DEFAULT_HASH_BUCKET_COUNT = 4096
 MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
 FEATURES_PER_HASH_BUCKET = 4
+LARGE_HASH_BUCKET_COUNT = 1_000_000
+FEATURES_PER_LARGE_HASH_BUCKET = 16
+"""A larger table mostly stays unused, yet every version stores it. See journal/user-wait.md."""
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
-MIN_COMMITTED_PARAMETER_COUNT = 60_000_000
+MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
 """One shard's rounds are only checkpoints. These limit the parameters that an epoch commits."""
 MIN_ROWS_PER_CONTRIBUTION = 600
 MIN_DEFAULT_ROUND_COUNT = 6
@@ -53,7 +56,9 @@ def resolve_hashed_defaults(
     width: int,
 ) -> tuple[ModelConfig, ResolvedTraining]:
     """Like `ModelFamily.resolve_defaults`, for `width` parameters per hash bucket."""
-    count = int(summary.row_count * summary.mean_value_count) // FEATURES_PER_HASH_BUCKET
+    value_count = int(summary.row_count * summary.mean_value_count)
+    count = min(value_count // FEATURES_PER_HASH_BUCKET, LARGE_HASH_BUCKET_COUNT)
+    count = max(count, value_count // FEATURES_PER_LARGE_HASH_BUCKET)
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)

@@ -41,7 +41,6 @@ TORCH_RELOAD_SECONDS_PER_PARAMETER = 1e-9
 class NetworkFamily(ModelFamily):
     """Embedding tables and dense layers in an `nn.Module`."""
 
-    values_per_shard_second = 1_250_000
     has_fast_import = False
 
     @abstractmethod

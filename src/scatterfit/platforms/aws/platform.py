@@ -7,7 +7,7 @@ import msgspec
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.fleet.invoker import LambdaLauncher
-from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
+from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, TLS_SECONDS_PER_BYTE, Environment
 from scatterfit.platforms.interface import Platform
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.multipart import Uploader
@@ -43,5 +43,6 @@ class AwsPlatform(Platform):
         return dataclasses.replace(
             super().describe_environment(config),
             cpu_time_factor=LAMBDA_CPU_TIME_FACTOR,
+            tls_seconds_per_byte=0 if is_plain_http else TLS_SECONDS_PER_BYTE,
             confirms_local_files=is_plain_http and not self.config.has_emulated_store,
         )

@@ -10,7 +10,7 @@ from scatterfit.config.section import ConfigSection
 
 DEFAULT_NAME = "scatterfit"
 DEFAULT_BUCKET_COUNT = 8
-DEFAULT_MEMORY_SIZES_MB = (1769, 3008)
+DEFAULT_MEMORY_SIZES_MB = (768, 1024, 1769, 3008)
 DEFAULT_LIFETIMES_SECONDS = (900,)
 MAX_FUNCTION_COUNT = 12
 """The template must fit CloudFormation's 51,200 bytes, and the role's policy IAM's 10,240."""

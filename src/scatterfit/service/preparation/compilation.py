@@ -29,10 +29,10 @@ def start_compilation(model: ModelConfig) -> None:
     )
 
 
-def wait_for_compilation(model: ModelConfig) -> None:
-    """Wait for the child, if any. A kernel that it failed to cache compiles on its first call."""
-    if process := _processes.get(model.type):
-        process.wait()
+def wait_for_compilation(model: ModelConfig) -> bool:
+    """Wait for the child, and return whether there was one that succeeded."""
+    process = _processes.get(model.type)
+    return process is not None and process.wait() == 0
 
 
 @atexit.register

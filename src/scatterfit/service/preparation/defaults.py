@@ -11,8 +11,8 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.errors import InvalidJobError
-from scatterfit.models.defaults import choose_shard_count, resolve_model
-from scatterfit.planner.choice import choose_workers
+from scatterfit.models.defaults import resolve_model
+from scatterfit.planner.choice import choose_shard_count, choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
 from scatterfit.protocol.inputs import Inputs
@@ -26,11 +26,18 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
 
     These never depend on `[workers]`, the holdout, the platform or this machine.
     """
-    shard_count = job.training.shard_count or choose_shard_count(job, train.summary, train.layout)
-    training = replace(job.training, shard_count=shard_count)
-    model, training = resolve_model(job.model, training, train.summary)
-    _check_epochs(training, train)
-    return extend_section(job, ResolvedJob, model=model, training=training)
+
+    def resolve_tables(shard_count: int) -> ResolvedJob:
+        training = replace(job.training, shard_count=shard_count)
+        model, training = resolve_model(job.model, training, train.summary)
+        return extend_section(job, ResolvedJob, model=model, training=training)
+
+    resolved = resolve_tables(
+        job.training.shard_count
+        or choose_shard_count(resolve_tables, profile_inputs(Inputs(train, None)))
+    )
+    _check_epochs(resolved.training, train)
+    return resolved
 
 
 def _check_epochs(training: ResolvedTraining, train: Dataset) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+from functools import cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,13 +17,14 @@ from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.errors import (
-    InvalidJobError,
-)
+from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.service.preparation.listing import URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
+
+HOLDOUT_EFFORT = 0.25
+"""Without segments, the samples of the holdout give only its size and notes."""
 
 _logger = logging.getLogger(__name__)
 
@@ -102,7 +104,13 @@ def _inspect_selection(
     holdout = None
     holdout_rows = rows if job.data.holdout_fraction else None
     if selection.holdout:
-        holdout, holdout_rows = inspect_files(selection.holdout, train.config, source, options)
+        holdout, holdout_rows = inspect_files(
+            selection.holdout,
+            train.config,
+            source,
+            options,
+            effort=1 if job.data.segments else HOLDOUT_EFFORT,
+        )
         # How the holdout is divided does not affect the model, and ranges download less.
         holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
     if job.data.shuffle is None and train.order.is_mixed:
@@ -113,8 +121,13 @@ def _inspect_selection(
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
     """Return `files` by their URL or by their path without symbolic links, which must be unique."""
     selection: dict[str, InputFile] = {}
+    resolve_path = cache(os.path.realpath)
     for file in files:
-        name = file.name if file.bucket else os.path.realpath(file.path)
+        name = file.name
+        if not file.bucket:
+            parent, base_name = os.path.split(file.path)
+            name = f"{resolve_path(parent).rstrip('/')}/{base_name}"
+            name = resolve_path(name) if os.path.islink(name) else name  # noqa: PTH114 (faster)
         if name in selection:
             raise create_repetition_error(selection[name].name, file.name)
         selection[name] = file

@@ -1,8 +1,9 @@
 """Expands the paths and s3:// URLs of a job to files."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 
 from scatterfit.config.job import CATALOG_URL
@@ -10,7 +11,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.listing import list_local_patterns
-from scatterfit.data.files.patterns import get_listing_prefix, select_keys
+from scatterfit.data.files.patterns import get_listing_prefix, has_wildcard, select_keys
 from scatterfit.data.files.selection import (
     FileSelector,
     Listing,
@@ -36,6 +37,11 @@ from scatterfit.storage.interface import Location, ObjectInfo
 
 URL_PREFIX = "s3://"
 LISTING_CONCURRENCY = 128
+MIN_SIBLING_COUNT = 8
+"""This many URLs in one directory are looked up in its listing, instead of by a request each."""
+SIBLING_TIMEOUT_SECONDS = 2.0
+SIBLING_TIMEOUT_SECONDS_PER_URL = 0.001
+"""The listing is abandoned when it takes longer than the requests, as in a far larger directory."""
 
 
 async def list_input_files(
@@ -75,6 +81,7 @@ async def _list_urls(
     urls: Sequence[str], client: StoreClient, table_schemas: dict[str, bytes]
 ) -> list[list[InputFile]]:
     lister = _ObjectLister(client)
+    await lister.list_siblings(urls)
     listings = await map_concurrently(lister.list_pattern, urls, LISTING_CONCURRENCY)
     listed_urls = await lister.list_markers(listings)
     with ThreadBridge() as bridge:
@@ -89,12 +96,41 @@ class _ObjectLister:
         self._client = client
         self._listed_urls: list[str] = []
         self._listed_prefixes: set[str] = set()
+        self._siblings: dict[str, InputFile] = {}
+
+    async def list_siblings(self, urls: Sequence[str]) -> None:
+        """List the directories that have many of `urls`. `list_pattern` requests what is missed."""
+        names: dict[str, set[str]] = defaultdict(set)
+        for url in urls:
+            bucket, key = _split_url(url)
+            if not (has_wildcard(key) or key.endswith("/")):
+                names[f"{URL_PREFIX}{bucket}/{key[: key.rfind('/') + 1]}"].add(url)
+
+        async def list_files(directory: str) -> list[InputFile]:
+            files = await _list_directory(self._client, directory)
+            return [file for file in files if file.name in names[directory]]
+
+        async def add_directory(directory: str) -> None:
+            seconds = SIBLING_TIMEOUT_SECONDS_PER_URL * len(names[directory])
+            # The credentials may allow reading the objects, but not listing them.
+            with suppress(InvalidInputError, TimeoutError):
+                async with asyncio.timeout(SIBLING_TIMEOUT_SECONDS + seconds):
+                    files = await _confirm_listing(
+                        self._client, directory, partial(list_files, directory)
+                    )
+                    self._siblings.update((file.name, file) for file in files)
+
+        directories = [name for name in names if len(names[name]) >= MIN_SIBLING_COUNT]
+        await map_concurrently(add_directory, directories, LISTING_CONCURRENCY)
 
     async def list_pattern(self, url: str) -> Listing:
         if listing := create_metadata_listing(url):
             return listing
         bucket, pattern = _split_url(url)
-        files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
+        if url in self._siblings:
+            files = [self._siblings[url]]
+        else:
+            files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
         by_name = {file.name: file for file in files}
         return Listing(url, f"{URL_PREFIX}{bucket}/", pattern, by_name, url in by_name)
 
