@@ -11,7 +11,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
-from scatterfit.worker.prefetch import Prefetcher
+from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Progress, Timeline
@@ -38,6 +38,8 @@ class WorkerContext:
     """Held by the task that consumes rows."""
     slice_states: dict[int, tuple[str, SliceState]] = field(default_factory=dict)
     """The digest and the state of the slices that this worker merged last."""
+    last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)
+    """What the last task set aside. In a job of one round, this is the whole sample."""
 
     def get_shards(self, worker_index: int) -> range:
         worker_count = self.supervisor.control.launched_count

@@ -41,11 +41,15 @@ async def iterate_set_aside(
     read_count = min(max(MAX_TASK_SIZE // plan.task_size, 1), MAX_READ_COUNT)
     for start in range(0, plan.round_count, read_count):
         indices = round_indices[start : start + read_count]
-        payloads = await gather(read_set_aside(worker.run, index, shard_index) for index in indices)
+        payloads = await gather(_get_payload(worker, RowKey(i, shard_index)) for i in indices)
         for index, payload in zip(indices, payloads, strict=True):
             yield decode_set_aside(
                 payload or await _recompute_rows(worker, shard_index, history[: index - 1])
             )
+
+
+async def _get_payload(worker: WorkerContext, key: RowKey) -> Buffer | None:
+    return worker.last_set_aside.pop(key, None) or await read_set_aside(worker.run, *key)
 
 
 async def _recompute_rows(

@@ -21,6 +21,7 @@ from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSize
 from scatterfit.protocol.set_aside import write_set_aside
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import open_version
+from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import create_splitter
@@ -66,6 +67,7 @@ class TrainingRound(Round):
         statistics = dropped.add_counts(contribution.statistics)
         writes = [self._operations.write_shard_output(task, contribution.sections, statistics)]
         if set_aside:
+            self._worker.last_set_aside = {RowKey(self._index, shard_index): set_aside}
             writes.insert(0, write_set_aside(run, self._index, shard_index, set_aside))
         await gather(writes)
 
