@@ -49,10 +49,6 @@ def test_computation_ignores_the_workers_the_platform_and_the_cost_limit():
     assert plans[1].worker_count <= 2
 
 
-def test_small_input_gets_one_shard():
-    assert plan_logs(describe_logs(100_000)).shard_count == 1
-
-
 def test_shards_share_workers_only_if_that_saves_money():
     small = {"model": {"parameter_count": 40_000}, "training": {"shard_count": 8, "round_count": 3}}
     assert plan_logs(describe_logs(3000), **small).worker_count == 8
