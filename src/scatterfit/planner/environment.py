@@ -21,7 +21,6 @@ class Environment:
 
     config: EmulatorConfig = EmulatorConfig()  # noqa: RUF009 (immutable)
     cpu_time_factor: float = 1.0
-    tls_seconds_per_byte: float = 0.0
     core_count: int | None = None
     """The cores that all workers and the emulator share, if they run on this machine."""
     memory_sizes_mb: tuple[int, ...] = ()
@@ -33,6 +32,7 @@ class Environment:
     confirms_local_files: bool = False
     """Whether the copies of local input files are read twice, because the store is plain HTTP."""
     prices: Prices = AWS_PRICES
+    tls_seconds_per_byte: float = 0.0
 
     @property
     def bytes_per_second(self) -> float:

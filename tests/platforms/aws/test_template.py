@@ -33,13 +33,15 @@ def test_printed_template_passes_cfn_lint(tmp_path):
 def test_functions_allow_recursion_and_are_not_retried():
     functions = [resource["Properties"] for resource in list_resources("Lambda::Function")]
     assert {f["FunctionName"]: (f["MemorySize"], f["Timeout"]) for f in functions} == {
+        "scatterfit-worker-768mb-900s": (768, 900),
+        "scatterfit-worker-1024mb-900s": (1024, 900),
         "scatterfit-worker-1769mb-900s": (1769, 900),
         "scatterfit-worker-3008mb-900s": (3008, 900),
         "scatterfit-watchdog": (512, 300),
     }
     assert all(f["RecursiveLoop"] == "Allow" and "VpcConfig" not in f for f in functions)
     configs = list_resources("Lambda::EventInvokeConfig")
-    assert [config["Properties"]["MaximumRetryAttempts"] for config in configs] == [0, 0, 0]
+    assert [config["Properties"]["MaximumRetryAttempts"] for config in configs] == [0] * 5
 
 
 def test_buckets_outlive_the_stack():

@@ -135,13 +135,19 @@ class Sampler:
         affordable_count = MAX_DOWNLOAD_SIZE * effort / (unit_size * layout.read_fraction)
         count = min(sample_count, max(MIN_UNIT_COUNT, int(affordable_count)))
         generator = Random(0)
-        # Daily files repeat the same hours, so the units also cover the positions in a file evenly.
+        offsets = [int(self.size * (index + generator.random()) / count) for index in range(count)]
+        # Daily files repeat the same hours, so few units must cover the positions in a file evenly.
         order = sorted(range(count), key=lambda index: index * _GOLDEN_RATIO % 1)
         draws = []
         for rank, index in enumerate(order):
-            offset = int(self.size * (index + generator.random()) / count)
-            position = (rank + (generator.random() if count == sample_count else 0.5)) / count
-            draws.append(self._locate_unit(offset, position, unit_size))
+            file_index = bisect_right(self._offsets, offsets[index]) - 1
+            size = self.files[file_index].size
+            position = (offsets[index] - self._offsets[file_index]) / size
+            position = position if count == sample_count else (rank + 0.5) / count
+            unit_count = max(1, round(size / unit_size))
+            unit_index = int(position * unit_count)
+            start, end = (size * (unit_index + shift) // unit_count for shift in (0, 1))
+            draws.append(FileRange(file_index, start, end))
         draw_counts = Counter(sorted(draws))
         units = []
         for index, (unit, draw_count) in enumerate(draw_counts.items()):
@@ -158,14 +164,6 @@ class Sampler:
             end = min(sample_size, self.files[last_index].size)
             units.append(_Unit([FileRange(last_index, 0, end)], 0))
         return units
-
-    def _locate_unit(self, offset: int, position: float, unit_size: int) -> FileRange:
-        """Return about the unit at `position`, from 0 to 1, in the file that contains `offset`."""
-        index = bisect_right(self._offsets, offset) - 1
-        size = self.files[index].size
-        count = max(1, round(size / unit_size))
-        rank = int(position * count)
-        return FileRange(index, size * rank // count, size * (rank + 1) // count)
 
     def _read_units(
         self, units: Sequence[_Unit], request: RowRequest, max_size: float
