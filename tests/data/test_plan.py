@@ -41,7 +41,7 @@ trainings = st.builds(
 def reduce_sizes():
     with (
         patch("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0),
-        patch("scatterfit.data.inspection.sampling.EFFORT_FACTORS", (1,)),
+        patch("scatterfit.data.inspection.sampling.MAX_EFFORT", 1),
         patch("scatterfit.data.inspection.sampling.SAMPLE_COUNT", 4),
         patch("scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE", 300),
         patch("scatterfit.data.files.content.READ_SIZE", 700),
