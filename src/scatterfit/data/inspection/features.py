@@ -37,7 +37,7 @@ def inspect_features(
     batches = [sample.rows for sample in samples]
     features, is_affected = choose_value_rules(provisional, batches, numeric_values)
     features = choose_bins(features, numeric_values)
-    config = replace(config, features=replace(features, has_provisional_types=False))
+    config = replace(config, features=features)
     pairs = enumerate(zip(provisional.fields, features.fields, strict=True))
     rebinned = {index: new for index, (old, new) in pairs if new.boundaries != old.boundaries}
     if is_affected or (rebinned and config.crosses):
@@ -72,7 +72,6 @@ def _sample_with_lists(
             create_feature_spec(config, base, list_names),
             column_types=typed.column_types,
             expression_types=typed.expression_types,
-            has_provisional_types=True,
             is_provisional=True,
         )
         try:
