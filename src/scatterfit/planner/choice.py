@@ -51,8 +51,9 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
         job = replace(resolve_job(count), workers=WorkersConfig())
         deadline_seconds = job.limits.deadline_seconds
         jobs = (assign_workers(job, count, memory_mb) for memory_mb in MEMORY_SIZES_MB)
-        added = _predict_candidates(jobs, inputs, LAMBDA_ENVIRONMENT)
+        added = _filter_by_limits(_predict_candidates(jobs, inputs, LAMBDA_ENVIRONMENT), math.inf)
         timely = [c for c in candidates if c.prediction.wall_seconds <= deadline_seconds]
+        timely = list(filter(_is_within_limits, timely))
         if timely and min(map(compute_price, added)) > min(map(compute_price, timely)):
             break  # Further shards only add requests and waiting.
         candidates += added
@@ -91,7 +92,7 @@ def _predict_candidates(
     for job in jobs:
         candidate = Candidate(job, predict_run(job, inputs, environment))
         candidates.append(candidate)
-        if max(_get_memory_utilization(candidate), _get_lifetime_utilization(candidate)) <= 1:
+        if _is_within_limits(candidate):
             seconds = candidate.prediction.wall_seconds
             if seconds > (1 - MIN_MEMORY_GAIN) * min_seconds:
                 break
@@ -113,6 +114,10 @@ def _filter_by_limits(candidates: list[Candidate], machine_memory_mb: float) -> 
         limit = max(1.0, (1 + TIME_TOLERANCE) * min(map(get_utilization, candidates)))
         candidates = [candidate for candidate in candidates if get_utilization(candidate) <= limit]
     return candidates
+
+
+def _is_within_limits(candidate: Candidate) -> bool:
+    return max(_get_memory_utilization(candidate), _get_lifetime_utilization(candidate)) <= 1
 
 
 def _get_memory_utilization(candidate: Candidate) -> float:
