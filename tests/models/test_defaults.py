@@ -26,7 +26,7 @@ def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
 
 @pytest.mark.parametrize(
     ("row_count", "parameter_count", "expected"),
-    [(900, 5_000_000, 12), (900, 10**8, 1), (2 * 10**7, 5 * 10**7, 4), (10**9, 5 * 10**7, 12)],
+    [(900, 300_000, 12), (900, 5_000_000, 1), (2 * 10**7, 5 * 10**7, 4), (10**9, 5 * 10**7, 12)],
 )
 def test_one_shard_commits_a_large_table_less_often(row_count, parameter_count, expected):
     model = ModelConfig(parameter_count=parameter_count)
@@ -45,3 +45,12 @@ def test_one_shard_commits_a_large_table_less_often(row_count, parameter_count, 
 def test_invalid_settings_are_rejected(settings, message):
     with pytest.raises(InvalidJobError, match=message):
         resolve_configs(**settings)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "expected"), [(10_000, 97_500), (400_000, 10**6), (10**6, 2_437_500)]
+)
+def test_large_default_table_has_more_values_per_hash_bucket(row_count, expected):
+    summary = replace(SUMMARY, row_count=row_count, field_count=39)
+    model, _ = resolve_model(ModelConfig(type="linear"), TrainingConfig(), summary)
+    assert model.parameter_count == expected
