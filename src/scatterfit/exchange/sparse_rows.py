@@ -2,6 +2,7 @@
 
 A block is its entry count and the size of its gaps, the gaps between its ascending row indices,
 and its rows: either float32, or the maximum of each field and then one plane per byte of a row.
+The gaps and the planes are entropy-coded.
 """
 
 import struct
@@ -16,6 +17,7 @@ from scatterfit.errors import ModelError
 from scatterfit.exchange import quantization
 from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, Kind, count_columns
 from scatterfit.exchange.float32_rows import scatter_rows
+from scatterfit.exchange.packing import pack_planes, unpack_planes
 from scatterfit.kernels.arrays import (
     Bytes,
     Floats,
@@ -52,6 +54,15 @@ class PayloadReader:
             raise ModelError(f"a payload of {len(self._data)} bytes is truncated")
         return self._data[start : self._offset]
 
+    def read_planes(self, plane_count: int, length: int) -> Bytes:
+        """Return the next result of `pack_planes`, unpacked."""
+        planes = np.empty((plane_count, length), np.uint8)
+        size = unpack_planes(self._data[self._offset :], planes)
+        if size < 0:
+            raise ModelError(f"a payload of {len(self._data)} bytes is truncated or malformed")
+        self._offset += size
+        return planes
+
     def check_consumed(self) -> None:
         if self._offset != len(self._data):
             raise ModelError(f"a payload has {len(self._data)} bytes, expected {self._offset}")
@@ -85,10 +96,10 @@ class RowCodec:
             return EMPTY_BLOCK
         gaps = np.empty(len(indices) + int(indices[-1]) // quantization.LONG_GAP, np.uint8)
         gaps = gaps[: quantization.encode_gaps(indices, gaps)]
-        header = HEADER.pack(len(indices), len(gaps))
+        header = HEADER.pack(len(indices), len(gaps)) + pack_planes(gaps[np.newaxis]).data
         if not self._is_quantized:
             check_finite(rows, description)
-            return b"".join((header, gaps.data, view_bytes(rows)))
+            return b"".join((header, view_bytes(rows)))
         maxima = np.zeros(2 * len(self._fields), np.uint8)
         planes = np.zeros((self._plane_count, len(indices)), np.uint8)
         columns = np.ascontiguousarray(rows.T)
@@ -97,12 +108,13 @@ class RowCodec:
             columns, fields, self._bit_count, seed, maxima, planes
         ):
             raise create_non_finite_error(description)
-        return b"".join((header, gaps.data, maxima.data, planes.data))
+        return b"".join((header, maxima.data, pack_planes(planes).data))
 
     def join_blocks(self, blocks: Sequence[range], encode: Callable[[range], bytes]) -> Buffer:
         """Return the payload of `encode(block)` for each range of table rows, called in order."""
         row_size = 1 + (self._plane_count if self._is_quantized else 4 * self.column_count)
-        max_size = sum(HEADER.size + 2 * len(self._fields) + len(b) * row_size for b in blocks)
+        header_size = HEADER.size + 2 * len(self._fields) + row_size  # One byte for each plane.
+        max_size = sum(header_size + len(block) * row_size for block in blocks)
         if max_size <= MAX_COPIED_SIZE:
             return b"".join(map(encode, blocks))
         payload = map_pages(max_size)
@@ -119,7 +131,7 @@ class RowCodec:
             scatter_rows(table, *self.read_float32_block(len(table), reader), True)
         elif len(indices := _read_indices(len(table), reader)):
             maxima = reader.read_bytes(2 * len(self._fields))
-            planes = reader.read_bytes(self._plane_count * len(indices)).reshape(-1, len(indices))
+            planes = reader.read_planes(self._plane_count, len(indices))
             quantization.add_quantized_rows(
                 table, indices, self._fields, self._bit_count, maxima, planes, 16 * is_bfloat16
             )
@@ -133,9 +145,9 @@ class RowCodec:
 
 def _read_indices(row_count: int, reader: PayloadReader) -> Indices:
     entry_count, size = HEADER.unpack(reader.read_bytes(HEADER.size).data)
-    gaps = reader.read_bytes(size)
     if size > row_count:
         raise ModelError(f"a block has {size} bytes of gaps for a range of {row_count} rows")
+    gaps = reader.read_planes(int(size > 0), size).ravel()
     indices = np.empty(size, np.uint32)
     if quantization.decode_gaps(gaps, indices) != entry_count:
         raise ModelError(f"the gaps of a block do not encode {entry_count} row indices")

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from scatterfit.exchange.columns import EncodingSettings
 
 MB = 2**20
+PACKED_FRACTION = 0.75
+"""What entropy coding leaves of a quantized payload."""
 
 
 @dataclass(frozen=True)
@@ -58,10 +60,13 @@ class ModelProfile(ModelSizes):
     """Notes for the plan."""
 
     @property
-    def update_size(self) -> int:
+    def update_size(self) -> float:
         """The bytes of one entry of a contribution or a partial sum, with its index."""
-        return 1 + (self.quantized_update_size if self.is_quantized else 4 * self.update_count)
+        return self._get_entry_size(self.quantized_update_size, self.update_count)
 
     @property
-    def delta_size(self) -> int:
-        return 1 + (self.quantized_delta_size if self.is_quantized else 4 * self.value_count)
+    def delta_size(self) -> float:
+        return self._get_entry_size(self.quantized_delta_size, self.value_count)
+
+    def _get_entry_size(self, quantized_size: int, value_count: int) -> float:
+        return PACKED_FRACTION * (1 + quantized_size) if self.is_quantized else 1 + 4 * value_count

@@ -9,8 +9,8 @@ from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.worker.budget import MemoryBudget
 
 # CPU times on the calibration machine, per value of a hash bucket.
-ENCODING_SECONDS = 5e-9
-DECODING_SECONDS = 1.8e-9
+ENCODING_SECONDS = 6e-9
+DECODING_SECONDS = 2.8e-9
 MERGE_SECONDS = 19e-9
 RESTORE_SECONDS = 20e-9
 """Per touched hash bucket: to sort it and to undo its change."""
