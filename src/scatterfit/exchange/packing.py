@@ -153,7 +153,7 @@ def pack_planes(planes: Bytes) -> Bytes:
 
 @kernel
 def unpack_planes(data: Bytes, planes: Bytes) -> int:
-    """Fill the rows of `planes` from the start of `data`. Return the size read, or -1 if invalid."""
+    """Fill the rows of `planes` from the start of `data`. Return the size read, or -1."""
     size = 0
     for index in range(len(planes)):
         plane_size = _unpack_plane(data[size:], planes[index])
