@@ -39,6 +39,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     history: tuple[Statistics, ...] = ()
     """The totals of each training round so far."""
     payload_sizes: PayloadSizes = PayloadSizes()
+    """Predicted for the next round."""
+    measured_sizes: PayloadSizes = PayloadSizes()
     staged: tuple[bytes, ...] = ()
     """Only in version 0 of a run with a `kernel_version` below 4. Its digest covers this."""
     evaluation: Evaluation | None = None

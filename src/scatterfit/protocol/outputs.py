@@ -1,5 +1,6 @@
 """Reading and encoding the task outputs of one round."""
 
+import math
 from contextlib import suppress
 from itertools import accumulate
 
@@ -8,7 +9,7 @@ from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.schedule import get_round_fraction
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
-from scatterfit.protocol.manifest import Commit
+from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import (
@@ -30,6 +31,7 @@ from scatterfit.storage.interface import Location
 
 DIGEST_SIZE = 32
 MIN_SLOT_SIZE = 1024
+DEFAULT_GROWTH_EXPONENT = 0.8
 MAX_READ_SIZE = 8 * 2**20
 """A larger payload is read in ranges of this size, which bounds the memory that a hedge takes."""
 RANGE_CONCURRENCY = 2
@@ -179,19 +181,34 @@ def check_digest(section: Section, expected_digest: str) -> Section:
     return section
 
 
-def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, round_index: int) -> PayloadSizes:
-    """Return the sizes for the round after `round_index`, which may have more or fewer rows."""
+def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, parent: Manifest) -> PayloadSizes:
+    """Return the sizes for the next round, given the `sizes` of the round after `parent`.
+
+    A slot that is too large is transferred with its padding, and one that is too small takes a
+    second request. More rows repeat more features, so each size follows a power of the rows, with
+    the exponent that it had between the last two rounds.
+    """
+    round_index = parent.round_index + 1
     if get_round_kind(round_index + 1, spec.round_count) is not RoundKind.TRAINING:
         return sizes
-    current, following = (
-        get_round_fraction(spec.job.training, index) for index in (round_index, round_index + 1)
+    previous, current, following = (
+        get_round_fraction(spec.job.training, max(round_index + step, 1)) for step in (-1, 0, 1)
     )
-    # More rows repeat more features, so a payload grows more slowly than its rows.
-    growth = float(following / current) ** (0.9 if following > current else 0.5)
+    # A round that predicted no contribution is no reference either.
+    has_reference = parent.payload_sizes.contribution > 0 and previous != current
+
+    def predict_size(size: int, previous_size: int) -> int:
+        exponent = DEFAULT_GROWTH_EXPONENT
+        if has_reference and size and previous_size:
+            exponent = math.log(size / previous_size, current / previous)
+        return int(size * float(following / current) ** min(max(exponent, 0.0), 1.0))
+
+    previous_sizes = parent.measured_sizes
     return PayloadSizes(
-        contribution=int(sizes.contribution * growth),
-        partial_sum=int(sizes.partial_sum * growth),
-        delta=int(sizes.delta * max(1.0, growth)),
+        contribution=predict_size(sizes.contribution, previous_sizes.contribution),
+        partial_sum=predict_size(sizes.partial_sum, previous_sizes.partial_sum),
+        # The residuals keep a delta from shrinking.
+        delta=max(sizes.delta, predict_size(sizes.delta, previous_sizes.delta)),
         parameters=sizes.parameters,
     )
 

@@ -147,13 +147,16 @@ class TrainingRound(Round):
             self._keep_deltas(task, headers, payloads)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
+        assert self._parent is not None
+        sizes = get_max_payload_sizes(headers)
         manifest_write = self._operations.write_manifest(
             sum_first_epoch(history, spec.job.training).skipped_row_count,
             slice_digests=slice_digests,
             update_digests=update_digests,
             contribution_hash=coverage.contribution_hash,
             history=history,
-            payload_sizes=predict_payload_sizes(get_max_payload_sizes(headers), spec, self._index),
+            payload_sizes=predict_payload_sizes(sizes, spec, self._parent),
+            measured_sizes=sizes,
         )
         # The other workers read these records while they wait for the manifest. Reading them
         # afterwards would make this worker the last to start the next round.
