@@ -32,6 +32,7 @@ DEVIATION = math.sqrt(Workload().click_rate * (1 - Workload().click_rate))
 VARIANTS = {
     "float32": EncodingSettings(is_quantized=False),
     **{f"bits-{count}": EncodingSettings(vector_bit_count=count) for count in (8, 4, 2)},
+    "short-mantissas": EncodingSettings(has_short_mantissas=True),
     "bfloat16": EncodingSettings(has_bfloat16_values=True),
     **{f"sample-{k}": EncodingSettings(sampling_threshold=k * DEVIATION) for k in (0.5, 1, 2)},
     **{f"delta-{k}": EncodingSettings(delta_row_fraction=k) for k in (0.2, 0.1, 0.05)},

@@ -14,6 +14,7 @@ ENCODINGS = (
     ColumnGroup(Kind.NON_NEGATIVE, 2),
 )
 QUANTIZED = EncodingSettings()
+SHORT_MANTISSAS = EncodingSettings(has_short_mantissas=True)
 FLOAT32 = EncodingSettings(is_quantized=False)
 GROUPS = st.builds(ColumnGroup, st.sampled_from(Kind), st.integers(1, 19))
 
@@ -60,10 +61,22 @@ def test_error_is_within_one_level(encodings, gaps, repeat_count, bit_count, mag
         assert not np.delete(table, indices, axis=0).any()
 
 
-def test_stochastic_rounding_is_unbiased():
-    codec = RowCodec(ENCODINGS, QUANTIZED)
+def test_short_mantissas_are_within_one_level_and_take_fewer_bytes():
+    matrix = np.random.default_rng(0).lognormal(size=(5000, 10)).astype(np.float32)
+    matrix[::2, 0] *= -1
+    short = RowCodec(ENCODINGS, SHORT_MANTISSAS)
+    block = encode_matrix(short, matrix)
+    ratios = decode_block(short, block, len(matrix)) / matrix
+    assert (abs(np.log(ratios[:, 0])) < np.log(1.26)).all()
+    assert (abs(np.log(ratios[:, 8:])) < np.log(2.01)).all()
+    assert len(block) < 0.9 * len(encode_matrix(RowCodec(ENCODINGS, QUANTIZED), matrix))
+
+
+@pytest.mark.parametrize(("encoding", "row_count"), [(QUANTIZED, 40_000), (SHORT_MANTISSAS, 10**6)])
+def test_stochastic_rounding_is_unbiased(encoding, row_count):
+    codec = RowCodec(ENCODINGS, encoding)
     row = np.array([-0.3, 0.11, -0.7, 0.02, 0, 0.5, -0.33, 0.61, 0.013, 3e-9], np.float32)
-    matrix = np.tile(row, (40_001, 1))
+    matrix = np.tile(row, (1 + row_count, 1))
     matrix[0] = 1
     table = decode_block(codec, encode_matrix(codec, matrix), len(matrix))
     errors = table[1:].mean(axis=0, dtype=np.float64) - row

@@ -38,6 +38,8 @@ class EncodingSettings:
     is_quantized: bool = True
     """If false, every value is a float32 and the other settings have no effect."""
     vector_bit_count: Literal[2, 4, 8] = 4
+    has_short_mantissas: bool = False
+    """Whether a scalar has fewer than 3 mantissa bits. Entropy coding removes the unused ones."""
     has_bfloat16_values: bool = False
     """Whether the values of a version are rounded to bfloat16, which halves a stored version's
     parameters. The owner's residual keeps the lower bits."""

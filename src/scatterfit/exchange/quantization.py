@@ -1,9 +1,9 @@
 """The kernels of the quantized block format, which `docs/reference/encoding.md` specifies.
 
-A *field* is one scalar column or one vector. `fields` has a row (kind, first column, width) for
-each. A magnitude `x`, relative to its field's maximum, is coded by the exponent and the first 3
-mantissa bits of the float32 `1 + x`. That scale is linear near 0 and logarithmic above, and adding
-a uniform dither to the discarded bits rounds without bias.
+A *field* is one scalar column or one vector. `fields` has a row (kind, first column, width,
+mantissa bit count) for each. A magnitude `x`, relative to its field's maximum, is coded by the
+exponent and up to 3 mantissa bits of the float32 `1 + x`. That scale is linear near 0 and
+logarithmic above, and adding a uniform dither to the discarded bits rounds without bias.
 """
 
 import numpy as np
@@ -24,8 +24,7 @@ VECTOR = int(Kind.VECTOR)
 ONE_BITS = 0x3F800000
 INFINITY_BITS = 0x7F800000
 MIN_MAXIMUM_BITS = 0x20000000
-DISCARDED_BIT_COUNT = 20
-MAX_DITHER = 2**DISCARDED_BIT_COUNT - 1
+MAX_DITHER = 2**20 - 1
 
 
 @inline_kernel
@@ -35,19 +34,30 @@ def compute_dither(seed: int, counter: int) -> np.uint32:
 
 
 @inline_kernel
-def _decode_magnitude(code: int) -> np.float32:
-    return np.uint32((code << DISCARDED_BIT_COUNT) + ONE_BITS).view(np.float32) - np.float32(1)
+def _get_max_code(kind: int, mantissa_bit_count: int) -> int:
+    """The sign of a `SIGNED` value is the next higher bit."""
+    return ((16 if kind == SIGNED else 32) << mantissa_bit_count) - 1
 
 
 @inline_kernel
-def _encode_magnitude(magnitude: np.float32, dither: np.uint32, max_code: int) -> int:
+def _decode_magnitude(code: int, mantissa_bit_count: int) -> np.float32:
+    bits = np.uint32((code << (23 - mantissa_bit_count & 31)) + ONE_BITS)
+    return bits.view(np.float32) - np.float32(1)
+
+
+@inline_kernel
+def _encode_magnitude(
+    magnitude: np.float32, dither: np.uint32, max_code: int, mantissa_bit_count: int
+) -> int:
     bits = int(np.float32(magnitude + np.float32(1)).view(np.int32))
-    return min(int(np.int32(bits - ONE_BITS + dither)) >> DISCARDED_BIT_COUNT, max_code)
+    bits += (dither << (3 - mantissa_bit_count & 31)) - ONE_BITS
+    return min(int(np.int32(bits)) >> (23 - mantissa_bit_count & 31), max_code)
 
 
 @inline_kernel
-def _compute_unit(maximum_bits: int, max_code: int) -> np.float32:
-    return np.uint32(maximum_bits << 16).view(np.float32) / _decode_magnitude(max_code)
+def _compute_unit(maximum_bits: int, max_code: int, mantissa_bit_count: int) -> np.float32:
+    maximum = np.uint32(maximum_bits << 16).view(np.float32)
+    return maximum / _decode_magnitude(max_code, mantissa_bit_count)
 
 
 @kernel
@@ -104,6 +114,7 @@ def quantize_columns(
         kind = fields[field, 0]
         first = fields[field, 1]
         width = fields[field, 2]
+        mantissa_bit_count = fields[field, 3]
         maximum_bits = 0
         for column in range(first, first + width):
             maximum_bits = max(maximum_bits, _find_maximum_bits(columns[column]))
@@ -111,28 +122,30 @@ def quantize_columns(
             return False
         maxima[2 * field] = maximum_bits
         maxima[2 * field + 1] = maximum_bits >> 8
-        max_code = 127 if kind == SIGNED else 255
-        unit = _compute_unit(maximum_bits, max_code)
+        max_code = _get_max_code(kind, mantissa_bit_count)
+        unit = _compute_unit(maximum_bits, max_code, mantissa_bit_count)
         factor = np.float32(1) / unit
         values = columns[first]
         codes = planes[plane]
         plane += 1
         if kind != VECTOR:
+            sign_flag = (max_code + 1) * (kind == SIGNED)
             for entry in range(entry_count):
                 value = values[entry] * factor
                 magnitude = abs(value) if kind == SIGNED else max(value, np.float32(0))
                 dither = compute_dither(seed, first * entry_count + entry)
-                code = _encode_magnitude(magnitude, dither, max_code)
-                codes[entry] = code | (255 - max_code if value < 0 else 0)
+                code = _encode_magnitude(magnitude, dither, max_code, mantissa_bit_count)
+                codes[entry] = code | (sign_flag if value < 0 else 0)
             continue
         for lane in range(width):
             values = columns[first + lane]
             for entry in range(entry_count):
                 factors[entry] = max(factors[entry] if lane else np.float32(0), abs(values[entry]))
         for entry in range(entry_count):
-            code = _encode_magnitude(factors[entry] * factor, np.uint32(MAX_DITHER), max_code)
+            magnitude = factors[entry] * factor
+            code = _encode_magnitude(magnitude, np.uint32(MAX_DITHER), max_code, mantissa_bit_count)
             codes[entry] = code
-            factors[entry] = midpoint / (_decode_magnitude(max(code, 1)) * unit)
+            factors[entry] = midpoint / (_decode_magnitude(max(code, 1), mantissa_bit_count) * unit)
         for lane in range(width):
             values = columns[first + lane]
             codes = planes[plane + (lane * bit_count >> 3)]
@@ -184,12 +197,14 @@ def add_quantized_rows(
             kind = fields[field, 0]
             first = fields[field, 1]
             width = fields[field, 2]
-            max_code = 127 if kind == SIGNED else 255
-            unit = _compute_unit(maxima[2 * field] + 256 * maxima[2 * field + 1], max_code)
+            mantissa_bit_count = fields[field, 3]
+            max_code = _get_max_code(kind, mantissa_bit_count)
+            maximum_bits = maxima[2 * field] + 256 * maxima[2 * field + 1]
+            unit = _compute_unit(maximum_bits, max_code, mantissa_bit_count)
             codes = planes[plane, start:]
             plane += 1
             for entry in range(len(tile)):
-                magnitude = _decode_magnitude(codes[entry] & max_code) * unit
+                magnitude = _decode_magnitude(codes[entry] & max_code, mantissa_bit_count) * unit
                 steps[entry] = -magnitude if codes[entry] > max_code else magnitude
             if kind != VECTOR:
                 for entry in range(len(tile)):

@@ -31,6 +31,7 @@ from scatterfit.kernels.pages import map_pages
 
 HEADER = struct.Struct("<II")
 EMPTY_BLOCK = HEADER.pack(0, 0)
+SHORT_MANTISSA_BIT_COUNTS = {Kind.SIGNED: 2, Kind.NON_NEGATIVE: 0, Kind.VECTOR: 3}
 MAX_COPIED_SIZE = 16 * 2**20
 """A payload that can be larger gets pages of its own, into which its blocks are written."""
 
@@ -75,13 +76,14 @@ class RowCodec:
         self.column_count = count_columns(encodings)
         self._is_quantized = settings.is_quantized
         self._bit_count = settings.vector_bit_count
-        fields: list[tuple[int, int, int]] = []
+        fields: list[tuple[int, int, int, int]] = []
         starts = accumulate((group.width for group in encodings), initial=0)
         for (kind, width, _), start in zip(encodings, starts, strict=False):
+            bit_count = SHORT_MANTISSA_BIT_COUNTS[kind] if settings.has_short_mantissas else 3
             if kind is Kind.VECTOR:
-                fields.append((kind, start, width))
+                fields.append((kind, start, width, bit_count))
             else:
-                fields += [(kind, column, 1) for column in range(start, start + width)]
+                fields += [(kind, column, 1, bit_count) for column in range(start, start + width)]
         self._fields = np.array(fields, np.int64)
         widths = (group.width for group in encodings if group.kind is Kind.VECTOR)
         self._plane_count = len(fields) + sum(-(-width * self._bit_count // 8) for width in widths)

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from scatterfit.exchange.columns import EncodingSettings
 
 MB = 2**20
-PACKED_FRACTION = 0.75
-"""What entropy coding leaves of a quantized payload."""
+PACKED_FRACTION = 0.66
+"""What entropy coding leaves of a quantized payload with short mantissas."""
 
 
 @dataclass(frozen=True)

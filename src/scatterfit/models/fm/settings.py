@@ -95,6 +95,7 @@ def derive_encoding_settings(
     label_deviation = math.sqrt(summary.positive_rate * (1 - summary.positive_rate))
     return EncodingSettings(
         training.is_quantized,
+        has_short_mantissas=True,
         has_bfloat16_values=True,
         sampling_threshold=SAMPLING_THRESHOLD * label_deviation,
         delta_row_fraction=max(DELTA_ROW_FRACTION, MIN_SPARSIFIED_ROW_COUNT / row_count),

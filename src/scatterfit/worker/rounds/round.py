@@ -16,6 +16,8 @@ from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.rounds.waiting import Waiter, is_polling_eager
 from scatterfit.worker.timing import ROUND
 
+MAX_CHECK_INTERVAL_SECONDS = 6.0
+
 
 class Round(ABC):
     """The open round in the current generation. A subclass supplies the tasks and the manifest."""
@@ -92,14 +94,16 @@ class Round(ABC):
             )
 
     async def _watch_for_changes(self) -> None:
-        """Poll for changes only while the round takes longer than usual."""
+        """Poll for changes often only while the round takes longer than usual."""
         typical_seconds = self._worker.durations.get_latest(ROUND, default=1.0)
-        delay_seconds = min(1.3 * typical_seconds + 0.3, 6.0)
-        await asyncio.sleep(0.5 if self._scheduler.is_repeat else delay_seconds)
+        overdue_seconds = 0.5 if self._scheduler.is_repeat else 1.3 * typical_seconds + 0.3
+        await asyncio.sleep(min(overdue_seconds, MAX_CHECK_INTERVAL_SECONDS))
         while True:
             await self._check_for_changes()
             waited_seconds = get_monotonic_time() - self._start_time
-            await asyncio.sleep(min(0.3 + 0.5 * math.sqrt(waited_seconds), 5.0))
+            interval = min(0.3 + 0.5 * math.sqrt(waited_seconds), 5.0)
+            interval = max(interval, overdue_seconds - waited_seconds)
+            await asyncio.sleep(min(interval, MAX_CHECK_INTERVAL_SECONDS))
 
     async def _check_for_changes(self) -> None:
         """Raise if this worker's tasks in this round and generation have become pointless."""
