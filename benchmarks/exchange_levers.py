@@ -20,6 +20,8 @@ LEVERS = {
     "none": ("", {}),
     "two-levels": ("--max-one-level-shards 300", {}),
     "quantization": (FLOAT32, {}),
+    "entropy-coding": ("--contribution-mb 6 --partial-sum-mb 2.4 --delta-mb 11.3", {}),
+    "bundle-copies": ("", {"protocol.topology.READERS_PER_BUNDLE": 300}),
     "striping": ("--buckets 1", {}),
     "hedging": ("", {"storage.hedging.MAX_HEDGE_BURST": 0}),
     "fixed-slots": ("", {"protocol.outputs._add_margin": lambda size: 0}),

@@ -29,6 +29,7 @@ RECORD_KEYS = (
 OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
+BUNDLE_READERS = "scatterfit.protocol.topology.READERS_PER_BUNDLE"
 SMALL_INPUT_SIZES = (
     "scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE",
     "scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE",
@@ -89,7 +90,10 @@ def _draw_fleet(seed: int, random: Random) -> Scenario:
         memory_mb=random.choice([1769, 3008, 10240]),
         latency_profile=random.choice(["standard", "standard", "express"]),
         constants=random.choice(
-            [{}, {SECTION_READ_SIZE: 64, MIN_SLOT_SIZE: random.choice([8, 1024])}]
+            [
+                {},
+                {SECTION_READ_SIZE: 64, MIN_SLOT_SIZE: random.choice([8, 1024]), BUNDLE_READERS: 1},
+            ]
         ),
     )
 

@@ -71,6 +71,8 @@ class Scenario:
     latency_profile: Literal["standard", "express"] = "standard"
     reads_per_second: float = 5500
     writes_per_second: float = 3500
+    bucket_bytes_per_second: float = 0.0
+    """What the server of one bucket sends at most, or 0 for no limit."""
     concurrency_quota: int = 1000
     cold_start_seconds: tuple[float, float] = (0.3, 0.9)
     """The bounds of the time from an event to the handler's first line."""

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 import xxhash
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import gather
 from scatterfit.core.latency import READ_QUANTILES_MS, WRITE_QUANTILES_MS, interpolate_quantile
 from scatterfit.errors import (
     ObjectChangedError,
@@ -25,7 +26,7 @@ from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_p
 from simulation.damage import flip_bit
 from simulation.faults import ERROR_FAULTS, LATE_FAULTS, READS, WRITES, Fault
 from simulation.history import Method, Request
-from simulation.resources import RateLimit
+from simulation.resources import Link, RateLimit
 
 if TYPE_CHECKING:
     from simulation.runtime import SimulatedRuntime
@@ -78,6 +79,9 @@ class SimulatedStore:
         self.corrupts_bodies = any(fault.kind == "corrupt_body" for fault in scenario.faults)
         self._corrupt_body_hashes: set[int] = set()
         self._scale = scenario.workload.byte_scale
+        self.bucket_links: dict[str, Link] = defaultdict(
+            lambda: Link(world.loop, scenario.bucket_bytes_per_second)
+        )
         self._read_limits: dict[str, RateLimit] = defaultdict(
             lambda: RateLimit(scenario.reads_per_second)
         )
@@ -262,7 +266,11 @@ class StoreConnection:
         self, location: Location, byte_range: range | None = None, if_match: str | None = None
     ) -> Buffer:
         body, size = await self._send(self._agent, "get", location, (byte_range, if_match))
-        await self._agent.downlink.transfer(size)
+        if self._agent.world.scenario.bucket_bytes_per_second:
+            links = self._server.bucket_links[location.bucket], self._agent.downlink
+            await gather(link.transfer(size) for link in links)
+        else:
+            await self._agent.downlink.transfer(size)
         return cast(Buffer, body)
 
     async def head(self, location: Location) -> ObjectInfo:

@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 
 from scatterfit.core.grid import create_grid
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
+from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.topology import Step, Task, Topology
 
 
@@ -34,6 +35,25 @@ def test_each_input_is_a_section_of_a_task_of_an_earlier_step(shard_count, thres
             assert source in tasks
             assert steps.index(source.step) < steps.index(task.step)
             assert topology.get_input_section_index(task) < topology.get_section_count(source)
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(st.integers(1, 1200), st.sampled_from([1, 48]), st.integers(0, 1200))
+def test_every_worker_reads_each_delta_once(shard_count, threshold, worker_index):
+    topology = Topology(create_grid(shard_count, threshold), round_count=1)
+    tasks = topology.list_update_inputs(1, worker_index)
+    slices = [index for task in tasks for index in topology.get_updated_slices(task)]
+    assert slices == list(topology.shards)
+    assert all(task in topology.list_tasks(1, task.shard_index) for task in tasks)
+
+
+def test_copies_of_a_bundle_are_in_different_buckets_and_share_its_readers():
+    topology = Topology(create_grid(300), round_count=1)
+    keys = KeyLayout("run", [f"bucket-{index}" for index in range(8)], 300)
+    for group_index in range(18):
+        tasks = Counter(topology.list_update_inputs(1, index)[group_index] for index in range(300))
+        assert list(tasks.values()) == [75] * 4
+        assert len({keys.get_output(task, 0).bucket for task in tasks}) == 4
 
 
 @settings(derandomize=True)

@@ -157,3 +157,12 @@ def test_a_reader_outlasts_an_outage_that_the_run_outlasts():
     world.run_to_end()
     assert reader.result().number == 3
     assert world.commit_snapshots[-1].time > 55
+
+
+@pytest.mark.parametrize("kind", ["kill", "deleted_object", "corrupt_object"])
+def test_a_worker_whose_copy_of_a_bundle_is_lost_reads_the_slices(kind):
+    constants = {"scatterfit.protocol.topology.READERS_PER_BUNDLE": 1}
+    changes = {"shard_count": 4, "worker_count": 4, "constants": constants, "max_resume_count": 0}
+    world = simulate_and_check(TWO_LEVELS, Fault(kind, "0001/0/bundle-0003"), **changes)
+    assert world.faults.counts[kind]
+    assert world.history.final_state == "succeeded"

@@ -28,7 +28,7 @@ def test_a_warm_started_replica_loads_one_version(version, expected, monkeypatch
     async def load_replica():
         async with asyncio.timeout(30), TaskScope() as scope:
             model = scope.start(load_model())
-            keeper = replica.ReplicaLoader(runtime, run, model, scope, MagicMock())
+            keeper = replica.ReplicaLoader(runtime, run, model, scope, MagicMock(), 0)
             return await keeper.get_replica(version)
 
     assert asyncio.run(load_replica()).load_slice.mock_calls == [

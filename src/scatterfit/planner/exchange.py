@@ -6,6 +6,7 @@ from scatterfit.core.grid import Grid
 from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.protocol.topology import count_bundle_copies
 from scatterfit.worker.budget import MemoryBudget
 
 # CPU times on the calibration machine, per value of a hash bucket.
@@ -105,11 +106,14 @@ def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> lis
     """The manifest is committed while the workers read the deltas."""
     count = len(grid.slice_groups)
     size = payloads.delta_bytes
+    task_count = count * count_bundle_copies(grid)
     steps = []
     if grid.is_two_level:
         steps = [
-            fleet.estimate_read("read for bundle", count, grid.shard_count / count, size / count),
-            fleet.estimate_write("write bundle", count, size / count),
+            fleet.estimate_read(
+                "read for bundle", task_count, grid.shard_count / count, size / count
+            ),
+            fleet.estimate_write("write bundle", task_count, size / count),
         ]
     deltas = fleet.estimate_read("read deltas", fleet.fleet.worker_count, count, size)
     return [*steps, deltas, fleet.estimate_commit(count, concurrent_seconds=deltas.seconds)]

@@ -106,7 +106,7 @@ class KeyLayout:
         directory = "versions" if task.step is Step.SLICE else "rounds"
         key = f"{directory}/{task.round_index:04}/{generation}/{task.step}-{task.shard_index:04}"
         if task.step is Step.BUNDLE:
-            # Every worker reads every bundle, so they spread evenly, away from the records.
+            # Many workers read each bundle, so they spread evenly, away from the records.
             index = -1 - task.shard_index * max(1, len(self.buckets) - 1) // self._shard_count
             return Location(self.buckets[index], self.prefix + key)
         return self._get_striped(key)

@@ -7,9 +7,11 @@ evaluates the last version and commits the result.
 from enum import StrEnum
 from typing import NamedTuple
 
-from scatterfit.core.grid import Grid
+from scatterfit.core.grid import Grid, split_evenly
 
 DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
+READERS_PER_BUNDLE = 64
+"""All readers request a bundle at once, so more of them would queue at its store server."""
 
 
 class RoundKind(StrEnum):
@@ -55,6 +57,11 @@ class Task(NamedTuple):
         return f"{self.step} {self.shard_index} of round {self.round_index}"
 
 
+def count_bundle_copies(grid: Grid) -> int:
+    """Return how many tasks write the same bundle. Each shard runs at most one bundle task."""
+    return max(1, grid.shard_count // max(READERS_PER_BUNDLE, len(grid.slice_groups)))
+
+
 class Topology:
     """Which tasks exist and what each one reads."""
 
@@ -67,6 +74,13 @@ class Topology:
         self._slice_group_index_of = [
             index for index, group in enumerate(grid.slice_groups) for _ in group
         ]
+        group_count = len(grid.slice_groups)
+        self._bundle_copy_count = count_bundle_copies(grid)
+        owners = split_evenly(grid.shard_count, group_count * self._bundle_copy_count)
+        # An owner's index selects the bucket, so the copies of a bundle have distant owners.
+        self._update_groups = {
+            part.start: grid.slice_groups[index % group_count] for index, part in enumerate(owners)
+        }
 
     def get_round_kind(self, round_index: int) -> RoundKind:
         return get_round_kind(round_index, self.round_count)
@@ -78,8 +92,9 @@ class Topology:
     def get_commit_task(self, round_index: int) -> Task:
         return Task(round_index, Step.MANIFEST, 0)
 
-    def get_slice_group(self, slice_index: int) -> range:
-        return self.grid.slice_groups[self._slice_group_index_of[slice_index]]
+    def get_updated_slices(self, task: Task) -> range:
+        """Return the slices whose deltas are in the output of one of `list_update_inputs`."""
+        return self._update_groups[task.shard_index]
 
     def list_tasks(self, round_index: int, shard_index: int) -> list[Task]:
         """Return the tasks that belong to a shard, each after those that it depends on."""
@@ -89,7 +104,7 @@ class Topology:
             if is_two_level and self._get_column(shard_index) < len(self.grid.slice_groups):
                 steps.append(Step.PARTIAL_SUM)
             steps.append(Step.SLICE)
-            if is_two_level and shard_index == self.get_slice_group(shard_index).start:
+            if is_two_level and shard_index in self._update_groups:
                 steps.append(Step.BUNDLE)
         if shard_index == 0:
             steps.append(Step.MANIFEST)
@@ -106,9 +121,10 @@ class Topology:
             groups = self.grid.shard_groups
             return [Task(round_index, Step.PARTIAL_SUM, group[column]) for group in groups]
         if step is Step.BUNDLE:
-            return [Task(round_index, Step.SLICE, owner) for owner in self.get_slice_group(index)]
+            return [Task(round_index, Step.SLICE, owner) for owner in self.get_updated_slices(task)]
         if step is Step.MANIFEST and first_step is Step.CONTRIBUTION:
-            return self.list_update_inputs(round_index)
+            # A worker whose copy of a bundle is missing after the commit reads the slices.
+            return self.list_update_inputs(round_index, worker_index=0)
         if step is first_step:
             return []
         return [Task(round_index, first_step, shard) for shard in self.shards]
@@ -118,7 +134,8 @@ class Topology:
         if task.step is Step.PARTIAL_SUM:
             return self._get_column(task.shard_index)
         if task.step is Step.SLICE and self.grid.is_two_level:
-            return task.shard_index - self.get_slice_group(task.shard_index).start
+            group = self.grid.slice_groups[self._slice_group_index_of[task.shard_index]]
+            return task.shard_index - group.start
         return task.shard_index if task.step is Step.SLICE else 0
 
     def get_section_count(self, task: Task) -> int:
@@ -128,13 +145,15 @@ class Topology:
         if task.step is Step.PARTIAL_SUM:
             return len(self.grid.slice_groups[self._get_column(task.shard_index)])
         if task.step is Step.BUNDLE:
-            return 1 + len(self.get_slice_group(task.shard_index))
+            return 1 + len(self.get_updated_slices(task))
         return 3 if task.step is Step.SLICE else 1
 
-    def list_update_inputs(self, round_index: int) -> list[Task]:
-        """Return the tasks whose outputs hold the deltas of a round, in slice order."""
+    def list_update_inputs(self, round_index: int, worker_index: int) -> list[Task]:
+        """Return the tasks from whose outputs a worker reads a round's deltas, in slice order."""
         step = Step.BUNDLE if self.grid.is_two_level else Step.SLICE
-        return [Task(round_index, step, group.start) for group in self.grid.slice_groups]
+        count = len(self.grid.slice_groups)
+        owners = list(self._update_groups)[worker_index % self._bundle_copy_count * count :]
+        return [Task(round_index, step, owner) for owner in owners[:count]]
 
     def _get_column(self, shard_index: int) -> int:
         return shard_index - self._shard_group_of[shard_index].start

@@ -30,6 +30,7 @@ class ReplicaLoader:
         model: asyncio.Task[Model],
         scope: TaskScope,
         timeline: Timeline,
+        worker_index: int,
     ) -> None:
         self.prefetched_deltas: dict[Task, list[Section]] = {}
         """Bundles or slices that were read before their manifest. They are not trusted yet."""
@@ -38,6 +39,7 @@ class ReplicaLoader:
         self._model = model
         self._scope = scope
         self._timeline = timeline
+        self._worker_index = worker_index
         self._replica: asyncio.Task[Replica] | None = None
         self._version: int | None = None
         self._advance: asyncio.Task[None] | None = None
@@ -118,7 +120,7 @@ class ReplicaLoader:
 
         async def apply_group(source: tuple[Task, str]) -> None:
             task, digest = source
-            slices = self._run.topology.get_slice_group(task.shard_index)
+            slices = self._run.topology.get_updated_slices(task)
             sections = prefetched.pop(task, None)
             if sections is None or sections[0].header.object_digest != digest:
                 sections = None
@@ -140,7 +142,7 @@ class ReplicaLoader:
 
             await self._runtime.run_serially(apply_all)
 
-        tasks = self._run.topology.list_update_inputs(round_index)
+        tasks = self._run.topology.list_update_inputs(round_index, self._worker_index)
         with self._timeline.record_span(round_index + 1, "apply deltas"):
             sources = zip(tasks, version.manifest.update_digests, strict=True)
             await map_concurrently(apply_group, sources)

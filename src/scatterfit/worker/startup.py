@@ -57,7 +57,8 @@ class Startup:
         durations = Durations(self.invocation.durations)
         supervisor, claim_manager = await self._join_run(run, durations)
         prefetcher = await rows
-        replica = ReplicaLoader(self.runtime, run, model, self.scope, self.timeline)
+        own_index = claim_manager.own_index
+        replica = ReplicaLoader(self.runtime, run, model, self.scope, self.timeline, own_index)
         if not run.is_finished():
             replica.start_advance(run.get_open_round_index() - 1)
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])

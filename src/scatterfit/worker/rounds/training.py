@@ -170,7 +170,7 @@ class TrainingRound(Round):
 
     async def _read_deltas_and_manifest(self) -> None:
         worker = self._worker
-        tasks = self._topology.list_update_inputs(self._index)
+        tasks = self._topology.list_update_inputs(self._index, worker.claim_manager.own_index)
         if not all(task in worker.replica.prefetched_deltas for task in tasks):
             with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
                 await self._waiter.read_all("read deltas", tasks, self._prefetch_deltas)
@@ -179,7 +179,7 @@ class TrainingRound(Round):
     async def _prefetch_deltas(self, task: Task) -> Task | None:
         """Return `task` if its deltas need no further poll."""
         if (sections := await self.outputs.read_deltas(task)) is None:
-            # `prune` deletes the bundles of a committed round. The replica then reads the slices.
+            # A committed round may lack a bundle: the replica then reads the slices.
             return task if self._worker.run.get_open_round_index() > self._index else None
         self._worker.replica.prefetched_deltas[task] = sections
         return task
