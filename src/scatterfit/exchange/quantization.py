@@ -50,7 +50,7 @@ def _encode_magnitude(
     magnitude: np.float32, dither: np.uint32, max_code: int, mantissa_bit_count: int
 ) -> int:
     bits = int(np.float32(magnitude + np.float32(1)).view(np.int32))
-    bits += (dither << (3 - mantissa_bit_count & 31)) - ONE_BITS
+    bits += (int(dither) << (3 - mantissa_bit_count & 31)) - ONE_BITS
     return min(int(np.int32(bits)) >> (23 - mantissa_bit_count & 31), max_code)
 
 
