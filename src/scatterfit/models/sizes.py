@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from scatterfit.exchange.columns import EncodingSettings
 
 MB = 2**20
-PACKED_FRACTION = 0.66
-"""What entropy coding leaves of a quantized payload with short mantissas."""
+PACKED_FRACTION = 0.7
+"""What entropy coding leaves of quantized values, with the padding of their slots."""
 
 
 @dataclass(frozen=True)
@@ -69,4 +69,4 @@ class ModelProfile(ModelSizes):
         return self._get_entry_size(self.quantized_delta_size, self.value_count)
 
     def _get_entry_size(self, quantized_size: int, value_count: int) -> float:
-        return PACKED_FRACTION * (1 + quantized_size) if self.is_quantized else 1 + 4 * value_count
+        return 1 + (PACKED_FRACTION * quantized_size if self.is_quantized else 4 * value_count)
