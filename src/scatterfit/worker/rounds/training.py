@@ -149,13 +149,16 @@ class TrainingRound(Round):
             self._keep_deltas(task, headers, payloads)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
+        assert self._parent is not None
+        sizes = get_max_payload_sizes(headers)
         manifest_write = self._operations.write_manifest(
             sum_first_epoch(history, spec.job.training).skipped_row_count,
             slice_digests=slice_digests,
             update_digests=update_digests,
             contribution_hash=coverage.contribution_hash,
             history=history,
-            payload_sizes=predict_payload_sizes(get_max_payload_sizes(headers), spec, self._index),
+            payload_sizes=predict_payload_sizes(sizes, spec, self._parent),
+            measured_sizes=sizes,
         )
         # The other workers read these records while they wait for the manifest. Reading them
         # afterwards would make this worker the last to start the next round.
@@ -169,7 +172,7 @@ class TrainingRound(Round):
 
     async def _read_deltas_and_manifest(self) -> None:
         worker = self._worker
-        tasks = self._topology.list_update_inputs(self._index)
+        tasks = self._topology.list_update_inputs(self._index, worker.claim_manager.own_index)
         if not all(task in worker.replica.prefetched_deltas for task in tasks):
             with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
                 await self._waiter.read_all("read deltas", tasks, self._prefetch_deltas)
@@ -178,7 +181,7 @@ class TrainingRound(Round):
     async def _prefetch_deltas(self, task: Task) -> Task | None:
         """Return `task` if its deltas need no further poll."""
         if (sections := await self.outputs.read_deltas(task)) is None:
-            # `prune` deletes the bundles of a committed round. The replica then reads the slices.
+            # A committed round may lack a bundle: the replica then reads the slices.
             return task if self._worker.run.get_open_round_index() > self._index else None
         self._worker.replica.prefetched_deltas[task] = sections
         return task
