@@ -19,18 +19,23 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
 
     Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
-    their share of every shard's block. So sorted input still gives them similar rows.
+    their share of every shard's block. So sorted input still gives them similar rows. A pilot
+    round precedes either schedule, and gives every shard but the first an empty interval.
     """
-    segment, part = _locate_round(training, round_index)
-    return _select_part(_select_part(segment, _get_part(training.shard_count, shard_index)), part)
+    _, part = _locate_round(training, round_index)
+    return _select_part(_get_shard_block(training, round_index, shard_index), part)
+
+
+def is_pilot_round(training: ResolvedTraining, round_index: int) -> bool:
+    """Return whether shard 0 trains alone in a round, like the sequential learner."""
+    return round_index == 1 and training.has_pilot_round
 
 
 def get_shard_span(training: ResolvedTraining, round_index: int, shard_index: int) -> Interval:
     """Return the interval that a shard reads without a jump, in this round and adjacent ones."""
     if training.shard_count == 1:
         return _get_part(1, 0)
-    segment, _ = _locate_round(training, round_index)
-    return _select_part(segment, _get_part(training.shard_count, shard_index))
+    return _get_shard_block(training, round_index, shard_index)
 
 
 def get_round_fraction(training: ResolvedTraining, round_index: int) -> Fraction:
@@ -55,15 +60,35 @@ def sum_first_epoch(history: Sequence[Statistics], training: ResolvedTraining) -
     return sum_statistics(history[: count_rounds(training, 1)])
 
 
+def _get_shard_block(training: ResolvedTraining, round_index: int, shard_index: int) -> Interval:
+    """Return a shard's part of the segment of a round."""
+    segment, _ = _locate_round(training, round_index)
+    if is_pilot_round(training, round_index):
+        return (segment[1], segment[1]) if shard_index else segment
+    return _select_part(segment, _get_part(training.shard_count, shard_index))
+
+
 def _locate_round(training: ResolvedTraining, round_index: int) -> tuple[Interval, Interval]:
     """Return the segment that the shards divide, and the part of its block that each one reads."""
+    if training.has_pilot_round:
+        pilot_end = Fraction(training.pilot_fraction or 0)
+        if round_index == 1:
+            return (Fraction(0), pilot_end), _get_part(1, 0)
+        segment, part = _locate_in_epoch(training, training.round_count - 1, round_index - 2)
+        return _select_part((pilot_end, Fraction(1)), segment), part
     epoch_index = (round_index - 1) * training.epoch_count // training.round_count
     first, end = (count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
-    index = round_index - 1 - first
+    return _locate_in_epoch(training, end - first, round_index - 1 - first)
+
+
+def _locate_in_epoch(
+    training: ResolvedTraining, round_count: int, index: int
+) -> tuple[Interval, Interval]:
+    """Like `_locate_round`, for the `index` from 0 among `round_count` rounds."""
     whole = _get_part(1, 0)
     if training.schedule != "strided":
-        return _get_part(end - first, index), whole
-    bounds = _list_round_bounds(end - first)
+        return _get_part(round_count, index), whole
+    bounds = _list_round_bounds(round_count)
     strided_end = bounds[bisect_right(bounds, MAX_STRIDED_FRACTION) - 1]
     if bounds[index] >= strided_end:
         return (bounds[index], bounds[index + 1]), whole

@@ -121,6 +121,8 @@ class RowReader:
         """Yield the rows that a shard trains on in a round."""
         interval = get_shard_interval(training, round_index, shard_index)
         span = get_shard_span(training, round_index, shard_index)
+        if interval[0] == interval[1]:
+            return iter(())
         return self.read_rows(interval, span, shard_index)
 
     def read_rows(

@@ -5,7 +5,7 @@ from itertools import accumulate
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.core.schedule import get_round_fraction
+from scatterfit.core.schedule import get_round_fraction, is_pilot_round
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
 from scatterfit.protocol.manifest import Commit
@@ -183,6 +183,8 @@ def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, round_index: int) 
     """Return the sizes for the round after `round_index`, which may have more or fewer rows."""
     if get_round_kind(round_index + 1, spec.round_count) is not RoundKind.TRAINING:
         return sizes
+    if is_pilot_round(spec.job.training, round_index):  # One shard's rows predict no other round.
+        return PayloadSizes(delta=sizes.delta, parameters=sizes.parameters)
     current, following = (
         get_round_fraction(spec.job.training, index) for index in (round_index, round_index + 1)
     )

@@ -5,6 +5,9 @@ the distance to its optimum: its *convergence fraction*. A shard divides its cha
 fraction, and its local update is this distance times its curvature. The owner moves toward the
 curvature-weighted mean of these optima by the convergence fraction of one learner that sees the
 rows of all shards. Momentum follows.
+
+A linearization cannot grow the factors from near 0 in one step. So a *pilot round* can come first,
+in which one shard descends the log loss itself, and the owner adds its changes as they are.
 """
 
 import math
@@ -16,7 +19,7 @@ import numpy as np
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Statistics
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.schedule import list_round_positions
+from scatterfit.core.schedule import is_pilot_round, list_round_positions
 from scatterfit.kernels.arithmetic import compute_exp
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel, kernel
@@ -69,6 +72,7 @@ class GaussNewtonRule:
         self.squared_error_column: int | None = shape.value_count
         self.state_column_count = shape.parameter_count
         self._steps = steps
+        self._training = training
         # What a logit gains if every linear weight gains 1. A list of length `n` adds `sqrt(n)`.
         list_value_sum = math.sqrt(summary.list_count * summary.mean_list_value_count)
         self._value_sum = max(summary.field_count + list_value_sum, 1.0)
@@ -93,10 +97,21 @@ class GaussNewtonRule:
     ) -> None:
         if len(history) == 1:  # A warm start must not inherit a velocity.
             state[:] = 0
+        if is_pilot_round(self._training, len(history)):
+            values += totals
+            return
         settings = derive_round_settings(
             history, self._positions, self._click_weights, self._value_sum
         )
         _merge_rows(values, state, totals, self._groups, settings)
+
+
+def compute_pilot_update(changes: LocalChanges) -> Floats:
+    """Return the change of each value, and a sampling weight at which every row is reported."""
+    old_values, new_values, round_curvatures = changes
+    row_count, group_count = round_curvatures.shape
+    distances = (new_values - old_values)[:, :-group_count]
+    return np.hstack([distances, round_curvatures, np.ones((row_count, 1), np.float32)])
 
 
 def _derive_group_settings(

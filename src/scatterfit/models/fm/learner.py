@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -9,10 +10,12 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Statistics, sum_statistics
 from scatterfit.core.rows import RowBatch
+from scatterfit.core.schedule import is_pilot_round
 from scatterfit.exchange.partition import TablePartition, split_into_blocks
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.models.fm.divergence import check_progressive_loss
+from scatterfit.models.fm.gauss_newton import compute_pilot_update
 from scatterfit.models.fm.lazy_table import LazyTable
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.merge_rule import MergeRule
@@ -20,6 +23,7 @@ from scatterfit.models.fm.shape import RowShape
 from scatterfit.models.fm.step_sizes import StepSettings, derive_shard_settings
 from scatterfit.models.fm.training import train_batch
 from scatterfit.models.fm.undo_log import (
+    LocalChanges,
     create_undo_log,
     find_saved,
     flush_undo_log,
@@ -40,6 +44,7 @@ class HashedSpec:
     shape: RowShape
     partition: TablePartition
     step_settings: StepSettings
+    pilot_settings: StepSettings
     training: ResolvedTraining
     rule: MergeRule
     exchange: TableExchange
@@ -69,6 +74,10 @@ class HashedLearner:
         table = self._table.rows
         shape = self._spec.shape
         settings = self._spec.step_settings
+        compute_update = self._spec.rule.compute_local_update
+        if is_pilot_round(self._spec.training, len(history) + 1):
+            settings = self._spec.pilot_settings
+            compute_update = compute_pilot_update
         check_progressive_loss(history, self._spec.training, settings)
         log = self._log
         settings = derive_shard_settings(settings, shard_index)
@@ -84,7 +93,8 @@ class HashedLearner:
                 part = train_batch(table, shape, batch, settings, row_index, log)
                 flush_undo_log(log)
                 statistics = sum_statistics((statistics, part))
-            sections = self._spec.exchange.stream_sections(self._extract_block, shard_index)
+            extract_block = partial(self._extract_block, compute_update)
+            sections = self._spec.exchange.stream_sections(extract_block, shard_index)
         except BaseException:
             flush_undo_log(log)
             for block in split_into_blocks(range(len(table)), RESTORED_BLOCK_ROW_COUNT):
@@ -108,7 +118,9 @@ class HashedLearner:
             "parameters": self.arrays[0][:, : self._spec.shape.parameter_count],
         }
 
-    def _extract_block(self, block: range) -> tuple[Indices, Floats] | None:
+    def _extract_block(
+        self, compute_update: Callable[[LocalChanges], Floats], block: range
+    ) -> tuple[Indices, Floats] | None:
         """Restore the hash buckets among `block`. Return the touched ones and their update."""
         shape = self._spec.shape
         log = self._log
@@ -121,6 +133,4 @@ class HashedLearner:
             touched = rows = list_touched_hash_buckets(log, block)
         if not len(touched):
             return None
-        return touched, self._spec.rule.compute_local_update(
-            undo_changes(self._table.rows, shape, log, rows)
-        )
+        return touched, compute_update(undo_changes(self._table.rows, shape, log, rows))

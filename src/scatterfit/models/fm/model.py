@@ -52,6 +52,7 @@ def create_hashed_model(
         shape=shape,
         partition=partition,
         step_settings=step_settings,
+        pilot_settings=derive_step_settings(training, summary, is_pilot=True),
         training=training,
         rule=rule,
         exchange=exchange,

@@ -92,10 +92,10 @@ def load_parents(
     sums = squares = fill_vector(ZERO, ZERO)
     for field in range(len(row.hash_buckets)):
         hash_bucket = row.hash_buckets[field]
-        if settings.is_sequential:
-            parent = load_parameters(table, has_factors, hash_bucket)
-        else:
+        if settings.is_linearized:
             parent = load_saved_parameters(has_factors, log, hash_bucket)
+        else:
+            parent = load_parameters(table, has_factors, hash_bucket)
         store_vector(fields.base_parameters, field, 0, parent)
         if lists is None or field < row.field_count:
             sums = sums + parent
@@ -200,7 +200,7 @@ def sum_fields(
     changes = fill_vector(ZERO, ZERO)
     for field in range(len(hash_buckets)):
         response += fields.logit_sensitivities[0, field]
-        if not settings.is_sequential:
+        if settings.is_linearized:
             parameters = load_parameters(table, has_factors, hash_buckets[field])
             change = parameters - load_vector(fields.base_parameters, field, 0)
             if has_factors:

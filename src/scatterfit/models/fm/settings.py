@@ -37,6 +37,7 @@ class LinearSettings(TypeSettings, frozen=True):
     l2_regularization: float
     negative_sampling_rate: float
     divergence_check_fraction: float
+    pilot_fraction: float
 
 
 class FmSettings(LinearSettings, frozen=True):
@@ -67,6 +68,7 @@ def resolve_hashed_defaults(
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
         schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=_choose_check_fraction(summary),
+        pilot_fraction=0.0,
     )
 
 

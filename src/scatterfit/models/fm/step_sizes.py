@@ -34,6 +34,8 @@ class StepSize(NamedTuple):
 class StepSettings(NamedTuple):
     bias: np.float32
     is_sequential: bool
+    is_linearized: bool
+    """Whether the steps descend the Gauss-Newton approximation instead of the log loss."""
     amplification: np.float32
     """A shard's row stands for this many rows, so that it moves about as far as all shards."""
     linear: StepSize
@@ -55,11 +57,14 @@ def compute_inverse_step(size: StepSize, accumulator: Any) -> Any:
     return np.sqrt(size.scale * accumulator + size.offset)
 
 
-def derive_step_settings(training: ResolvedTraining, summary: InputSummary) -> StepSettings:
-    """Return the settings for a resolved `training` table."""
+def derive_step_settings(
+    training: ResolvedTraining, summary: InputSummary, is_pilot: bool = False
+) -> StepSettings:
+    """Return the settings of the pilot round if `is_pilot`, or else those of the other rounds."""
     rates = FmSettings.read(training)
     is_sequential = training.shard_count == 1
-    amplification = max(1.0, AMPLIFICATION_PER_SHARD * training.shard_count)
+    is_linearized = not (is_sequential or is_pilot)
+    amplification = AMPLIFICATION_PER_SHARD * training.shard_count if is_linearized else 1.0
     high_weight = summary.high_weight / summary.unit_weight
     curvature = high_weight * compute_sampled_curvature(training, summary)
     row_curvature = summary.total_field_count * curvature
@@ -68,13 +73,14 @@ def derive_step_settings(training: ResolvedTraining, summary: InputSummary) -> S
         rate = amplification * learning_rate
         inverse_max_step = row_curvature / max_response
         scale = 1 / (rate * rate)
-        offset = 0 if is_sequential else inverse_max_step * inverse_max_step
+        offset = inverse_max_step * inverse_max_step if is_linearized else 0
         return StepSize(np.float32(scale), np.float32(scale * prior + offset))
 
     row_count = training.epoch_count * summary.row_count
     return StepSettings(
         bias=np.float32(compute_bias(summary.positive_rate)),
         is_sequential=is_sequential,
+        is_linearized=is_linearized,
         amplification=np.float32(amplification),
         linear=derive_size(rates.linear_learning_rate, LINEAR_PRIOR, MAX_LINEAR_RESPONSE),
         factor=derive_size(

@@ -3,7 +3,7 @@
 The accumulators sum the curvature `p * (1 - p)`, which is the expected squared error. It does not
 depend on the label, so it does not bias a step.
 
-The sequential learner descends the log loss. One of several shards descends the loss's
+The sequential learner and a pilot round descend the log loss. Otherwise a shard descends the loss's
 Gauss-Newton approximation at the parent version. That is linear in the shard's changes, so the
 noise of its large steps cancels in the sum over the shards.
 
@@ -145,7 +145,7 @@ def _load_block(
     block = workspace.block[: len(hashes)]
     prefetch_block(table, hashes, block)
     save_values(table, has_factors, log, block, workspace.unsaved)
-    if not settings.is_sequential:
+    if settings.is_linearized:
         prefetch_saved_parameters(log, block)
 
 
@@ -219,7 +219,7 @@ def _train_rows(
         prediction_sum += int(row_weight * prediction / rate * LOSS_SCALE + 0.5)
         error = np.float32(probability - label) + curvature * change
         stiffness = step_curvature + max(row_weight, high_weight) * l2
-        if row_weight > high_weight and settings.is_sequential:
+        if row_weight > high_weight and not settings.is_linearized:
             stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
         decay = (settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
