@@ -167,6 +167,7 @@ def _draw_training(random: Random, model_type: str) -> Table:
         choices["l2_regularization"] = [1e-6, 1e-3]
         choices["negative_sampling_rate"] = [0.2, 0.7]
         choices["divergence_check_fraction"] = [0.0, 0.5]
+        choices["pilot_fraction"] = [0.01, 0.3]
     if model_type == "fm":
         choices["factor_learning_rate"] = [0.005, 0.02]
     return draw_optional_keys(random, **choices)

@@ -53,7 +53,8 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """How rounds divide the input: equal segments in order, or growing samples of it."""
     pilot_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] | None = None
     """For types `fm` and `linear`: the first part of the input, which shard 0 trains on alone in
-    round 1. The other rounds then need fewer merges. 0 disables this pilot round."""
+    round 1. 0 disables this pilot round, and a job of one shard, one round or several epochs has
+    none."""
     divergence_check_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     """For types `fm` and `linear`: the last part of the input, which the final model must fit at
     least as well as a constant. 0 disables the divergence guard."""
@@ -74,12 +75,6 @@ class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
 
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=4096)]
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)]
-
-    @property
-    def has_pilot_round(self) -> bool:
-        """A single shard needs none, and the rounds of several epochs must be alike."""
-        is_possible = self.shard_count > 1 and self.round_count > 1 and self.epoch_count == 1
-        return is_possible and bool(self.pilot_fraction)
 
     @property
     def is_quantized(self) -> bool:

@@ -28,7 +28,13 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
 
 def is_pilot_round(training: ResolvedTraining, round_index: int) -> bool:
     """Return whether shard 0 trains alone in a round, like the sequential learner."""
-    return round_index == 1 and training.has_pilot_round
+    return round_index == 1 and get_pilot_fraction(training) > 0
+
+
+def get_pilot_fraction(training: ResolvedTraining) -> Fraction:
+    """Return the share of the pilot round, or 0. Several epochs must all have the same rounds."""
+    is_possible = min(training.shard_count, training.round_count) > 1 and training.epoch_count == 1
+    return Fraction((is_possible and training.pilot_fraction) or 0)
 
 
 def get_shard_span(training: ResolvedTraining, round_index: int, shard_index: int) -> Interval:
@@ -70,8 +76,7 @@ def _get_shard_block(training: ResolvedTraining, round_index: int, shard_index: 
 
 def _locate_round(training: ResolvedTraining, round_index: int) -> tuple[Interval, Interval]:
     """Return the segment that the shards divide, and the part of its block that each one reads."""
-    if training.has_pilot_round:
-        pilot_end = Fraction(training.pilot_fraction or 0)
+    if pilot_end := get_pilot_fraction(training):
         if round_index == 1:
             return (Fraction(0), pilot_end), _get_part(1, 0)
         segment, part = _locate_in_epoch(training, training.round_count - 1, round_index - 2)

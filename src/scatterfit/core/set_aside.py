@@ -7,7 +7,7 @@ import msgspec
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.schedule import count_rounds
+from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
 SAMPLE_ROW_COUNT = 400_000
 FINGERPRINT_COUNT = 500_000
@@ -46,6 +46,7 @@ def plan_set_aside(
     round_count = count_rounds(training, 1)
     input_size = row_count * row_size / training.shard_count
     input_size *= min(1, MAX_ROUND_SIZE_RATIO / round_count)
+    input_size = max(input_size, row_count * row_size * float(get_pilot_fraction(training)))
     stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
     return SetAsidePlan(

@@ -112,6 +112,9 @@ def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
     """
     job = _adopt_layout(job, base)
     _log_feature_changes(job, base)
+    has_pilot_key = "pilot_fraction" in load_family(job.model).settings_type.__struct_fields__
+    if has_pilot_key and job.training.pilot_fraction is None:  # The base has trained factors.
+        job = replace(job, training=replace(job.training, pilot_fraction=0.0))
     # A model's constant bias follows from this rate, and is not part of any slice.
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
     summary = replace(inputs.train.summary, positive_rate=base_summary.positive_rate)

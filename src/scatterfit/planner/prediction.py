@@ -10,7 +10,12 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
-from scatterfit.core.schedule import count_rounds, get_round_fraction, get_shard_span
+from scatterfit.core.schedule import (
+    count_rounds,
+    get_pilot_fraction,
+    get_round_fraction,
+    get_shard_span,
+)
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
@@ -111,6 +116,9 @@ class _RunModel:
         self._load = self._fleet.estimate_read(
             "load version", worker_count, shard_count, version_size
         )
+        self._pilot_seconds = self._pipeline.estimate_single_shard_seconds(
+            inputs.train, float(get_pilot_fraction(job.training)), model.train_seconds_per_row
+        )
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
 
@@ -164,6 +172,8 @@ class _RunModel:
         model = self._model
         inputs = self._inputs
         jump_count = _count_jumps(self._job.training)
+        if self._pilot_seconds:
+            self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
         for count, fraction in self._rounds:
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
             exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
@@ -226,6 +236,7 @@ class _RunModel:
         share = self._max_fraction / fleet.shard_count
         read_share = 1 if train.is_resident else min(1, share + train.unit_fraction)
         row_seconds = max(
+            self._pilot_seconds,
             fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),
             fleet.estimate_cpu_time(SKIPPED_UNIT_FRACTION * read_share * train.parse_seconds),
             fleet.estimate_transfer_time(read_share * train.read_bytes * train.download_count),

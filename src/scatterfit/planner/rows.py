@@ -105,6 +105,24 @@ class RowPipeline:
         cpu_seconds = serial_seconds + read_seconds + poll_seconds
         return Step(name, seconds, cpu_seconds, size, get_count + poll_count)
 
+    def estimate_single_shard_seconds(
+        self, dataset: DatasetProfile, fraction: float, row_seconds: float
+    ) -> float:
+        """Return the time in which one shard reads and processes `fraction` of `dataset`."""
+        fleet = self._fleet
+        read_fraction = 0.0 if dataset.is_resident else fraction
+        cpu_seconds = (
+            fraction * dataset.row_count * row_seconds,
+            read_fraction * dataset.parse_seconds,
+        )
+        return max(
+            fleet.estimate_cpu_time(max(cpu_seconds)),
+            fleet.estimate_cpu_time(sum(cpu_seconds), MAX_THREAD_COUNT),
+            fleet.estimate_transfer_time(
+                read_fraction * dataset.read_bytes * dataset.download_count
+            ),
+        )
+
     def _share_link(self, step: Step) -> Step:
         fleet = self._fleet
         missing_bytes = max(0.0, self._target_bytes - self._buffered_bytes)

@@ -15,6 +15,11 @@ MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
 FEATURES_PER_HASH_BUCKET = 4
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
+PILOTED_ROUND_COUNTS = ((2_000_000, 6), (500_000, 16), (0, 24))
+"""The same for a job with a pilot round, which they include."""
+PILOT_ROW_COUNT = 1_000_000
+MAX_PILOT_FRACTION = 0.1
+MIN_PILOT_ROW_COUNT = 50_000
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
 MIN_COMMITTED_PARAMETER_COUNT = 60_000_000
@@ -57,7 +62,11 @@ def resolve_hashed_defaults(
     count = int(summary.row_count * summary.mean_value_count) // FEATURES_PER_HASH_BUCKET
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
-    epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
+    pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
+    has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
+    epoch_round_count = _choose_round_count(
+        summary.row_count, shard_count, parameter_count, has_pilot
+    )
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
@@ -68,7 +77,7 @@ def resolve_hashed_defaults(
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
         schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=_choose_check_fraction(summary),
-        pilot_fraction=0.0,
+        pilot_fraction=pilot_fraction if has_pilot else 0.0,
     )
 
 
@@ -78,13 +87,24 @@ def _choose_check_fraction(summary: InputSummary) -> float:
     return min(1.0, row_count / max(summary.row_count, 1))
 
 
-def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:
+def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count: int) -> float:
+    if shard_count == 1 or training.epoch_count > 1:
+        return 0.0
+    if training.pilot_fraction is not None:
+        return training.pilot_fraction
+    return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(row_count, 1))
+
+
+def _choose_round_count(
+    row_count: int, shard_count: int, parameter_count: int, has_pilot: bool
+) -> int:
     """Return the rounds of one epoch."""
     if shard_count == 1:
         limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, MIN_COMMITTED_PARAMETER_COUNT)
         return min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
     shard_row_count = row_count // shard_count
-    count = next(count for minimum, count in ROUND_COUNTS if shard_row_count >= minimum)
+    counts = PILOTED_ROUND_COUNTS if has_pilot else ROUND_COUNTS
+    count = next(count for minimum, count in counts if shard_row_count >= minimum)
     return min(count, max(shard_row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
 
 

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.core.schedule import is_pilot_round
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.budget import STEP_CONCURRENCY
@@ -114,6 +115,8 @@ class ShardScheduler:
     def _record_row_phase(self) -> None:
         worker = self._worker
         self.row_phase_end_time = get_monotonic_time()
+        if is_pilot_round(worker.run.spec.job.training, self._round_index):
+            return  # A shard without rows says nothing about the duration of shard 0's task.
         own_shards = worker.get_shards(worker.claim_manager.own_index)
         if not any(shard in own_shards for shard in self._unread_shards):
             worker.durations.add_sample(ROW_PHASE, self.row_phase_end_time - self._start_time)
