@@ -24,14 +24,21 @@ def list_round_intervals(training, round_index):
 
 @settings(deadline=None, derandomize=True)
 @given(
-    st.integers(1, 9), st.integers(0, 20), st.integers(1, 4), st.sampled_from(["equal", "strided"])
+    st.integers(1, 9),
+    st.integers(0, 20),
+    st.integers(1, 4),
+    st.sampled_from(["equal", "strided"]),
+    st.sampled_from([None, 0.0, 1e-9, 0.1, 0.5]),
 )
-def test_each_epoch_covers_the_input_once(shard_count, extra_count, epoch_count, schedule):
+def test_each_epoch_covers_the_input_once(
+    shard_count, extra_count, epoch_count, schedule, pilot_fraction
+):
     training = TrainingConfig(
         shard_count=shard_count,
         round_count=epoch_count + extra_count,
         epoch_count=epoch_count,
         schedule=schedule,
+        pilot_fraction=pilot_fraction,
     )
     epochs = []
     intervals = []
@@ -53,6 +60,11 @@ def test_strided_rounds_sample_the_start_and_end_with_the_latest_rows():
     assert first[-1][0] > Fraction(1, 2)
     assert last[0][0] > Fraction(9, 10)
     assert last[-1][1] == 1
+
+
+def test_only_the_first_shard_has_rows_in_the_pilot_round():
+    training = TrainingConfig(shard_count=3, round_count=4, pilot_fraction=0.25)
+    assert list_round_intervals(training, 1) == [(0, 0.25), (0.25, 0.25), (0.25, 0.25)]
 
 
 def test_holdout_is_covered_once():
