@@ -15,8 +15,11 @@ MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
 FEATURES_PER_HASH_BUCKET = 4
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
-PILOTED_ROUND_COUNTS = ((2_000_000, 6), (500_000, 16), (0, 24))
-"""The same for a job with a pilot round, which they include."""
+TAPERED_ROUND_COUNT = 6
+MAX_TAPERED_ROUND_COUNT = 8
+MIN_TAPERED_SHARD_ROW_COUNT = 4_000_000
+MIN_TAPERED_CLICK_COUNT = 3_000_000
+"""After a pilot round, a large job needs only a few merges: see journal/pilot-round.md."""
 PILOT_ROW_COUNT = 1_000_000
 MAX_PILOT_FRACTION = 0.1
 MIN_PILOT_ROW_COUNT = 50_000
@@ -64,9 +67,11 @@ def resolve_hashed_defaults(
     parameter_count = resolve_parameter_count(model, width, width * count)
     pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
-    epoch_round_count = _choose_round_count(
-        summary.row_count, shard_count, parameter_count, has_pilot
-    )
+    epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
+    schedule = "equal" if shard_count == 1 else "strided"
+    if has_pilot and _is_tapered(training, summary, shard_count):
+        epoch_round_count = TAPERED_ROUND_COUNT
+        schedule = "tapered"
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
@@ -75,7 +80,7 @@ def resolve_hashed_defaults(
         round_count=min(epoch_round_count * training.epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
-        schedule="equal" if shard_count == 1 else "strided",
+        schedule=schedule,
         divergence_check_fraction=_choose_check_fraction(summary),
         pilot_fraction=pilot_fraction if has_pilot else 0.0,
     )
@@ -95,16 +100,22 @@ def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count
     return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(row_count, 1))
 
 
-def _choose_round_count(
-    row_count: int, shard_count: int, parameter_count: int, has_pilot: bool
-) -> int:
+def _is_tapered(training: TrainingConfig, summary: InputSummary, shard_count: int) -> bool:
+    return (
+        training.schedule in (None, "tapered")
+        and (training.round_count or 0) <= MAX_TAPERED_ROUND_COUNT
+        and summary.row_count >= MIN_TAPERED_SHARD_ROW_COUNT * shard_count
+        and summary.effective_row_count * summary.positive_rate >= MIN_TAPERED_CLICK_COUNT
+    )
+
+
+def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:
     """Return the rounds of one epoch."""
     if shard_count == 1:
         limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, MIN_COMMITTED_PARAMETER_COUNT)
         return min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
     shard_row_count = row_count // shard_count
-    counts = PILOTED_ROUND_COUNTS if has_pilot else ROUND_COUNTS
-    count = next(count for minimum, count in counts if shard_row_count >= minimum)
+    count = next(count for minimum, count in ROUND_COUNTS if shard_row_count >= minimum)
     return min(count, max(shard_row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
 
 

@@ -23,12 +23,15 @@ class ClickCountWeights(NamedTuple):
         return self.low_weight * low + self.medium_weight * medium + self.high_weight * high
 
 
+HIGH_CLICK_COUNT_WEIGHTS = ClickCountWeights(0.0, 0.0, 1.0)
+
+
 def derive_click_count_weights(summary: InputSummary, round_count: int) -> ClickCountWeights:
     """Return weights that are linear in the logarithm of the click count, and constant outside."""
     low_count, medium_count, high_count = CLICK_COUNTS
     click_count = max(summary.effective_row_count * summary.positive_rate, low_count)
     if click_count >= high_count or round_count < MIN_SCALED_ROUND_COUNT:
-        return ClickCountWeights(0.0, 0.0, 1.0)
+        return HIGH_CLICK_COUNT_WEIGHTS
     if click_count < medium_count:
         fraction = compute_log(click_count / low_count) / compute_log(medium_count / low_count)
         return ClickCountWeights(1 - fraction, fraction, 0.0)
