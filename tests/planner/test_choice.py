@@ -50,7 +50,7 @@ def test_small_input_gets_one_shard():
 def test_shards_share_workers_only_if_that_saves_money():
     small = {"model": {"parameter_count": 40_000}, "training": {"shard_count": 8, "round_count": 3}}
     assert plan_logs(describe_logs(3000), **small).worker_count == 8
-    tables = {"model": CALDER_MODEL, "training": {"shard_count": 300}}
+    tables = {"model": CALDER_MODEL, "training": {"shard_count": 300, "round_count": 12}}
     chosen = plan_logs(CALDER, **tables)
     full = plan_logs(CALDER, workers={"count": 300}, **tables)
     assert chosen.worker_count < 300

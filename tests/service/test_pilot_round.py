@@ -24,7 +24,7 @@ def test_a_job_has_a_pilot_round_unless_it_is_a_warm_start(monkeypatch, tmp_path
     monkeypatch.setattr("scatterfit.models.fm.settings.MIN_PILOT_ROW_COUNT", 1000)
     rows = generate_day(0, ROW_COUNT)
     parquet.write_table(rows, tmp_path / "train.parquet", row_group_size=3000)
-    job = create_job(str(tmp_path / "train.parquet"), generate_day(1), shard_count=3, round_count=3)
+    job = create_job(str(tmp_path / "train.parquet"), generate_day(1), shard_count=3, round_count=4)
     first = scatterfit.train(job, platform=platform)
     assert first.settings["training"]["pilot_fraction"] > 0
     assert (first.row_count, first.positive_count) == (ROW_COUNT, np.sum(rows["label"]))

@@ -23,6 +23,8 @@ MIN_TAPERED_CLICK_COUNT = 3_000_000
 PILOT_ROW_COUNT = 1_000_000
 MAX_PILOT_FRACTION = 0.1
 MIN_PILOT_ROW_COUNT = 50_000
+MIN_PILOTED_ROUND_COUNT = 4
+"""A job of fewer rounds needs all of them for merges."""
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
 MIN_COMMITTED_PARAMETER_COUNT = 60_000_000
@@ -97,6 +99,8 @@ def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count
         return 0.0
     if training.pilot_fraction is not None:
         return training.pilot_fraction
+    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
+        return 0.0
     return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(row_count, 1))
 
 
