@@ -53,7 +53,7 @@ Stationary rows hid a loss. With 6 growing rounds, the last two hold half of the
 | **3, 5, 6, 4, 2** | **0.8, 0.4** | 99.3 | 102.7 |
 | 25, 32, 27, 16, 5 | 0.8, 0.4 | 98.9 | 103.9 |
 
-`tapered` has the sizes 10, 12, 12, 10, 6, the nearest simple formula to the row in bold.
+With 5 merges, `tapered` has the sizes 10, 12, 12, 10, 6, the nearest simple formula to the row in bold.
 
 ## Smaller jobs keep their rounds
 
@@ -69,4 +69,10 @@ The cells are relative to the same job without a pilot, in 12 rounds on 8 shards
 | `forty-fields` | 100.1 | 100.3 | 100.3 | 100.1 | 100.1 |
 | `low-skew` | 98.3 | 99.3 | 100.7 | 100.9 | 100.5 |
 
-So six rounds are the default only from 4M rows a shard and 3M clicks, the size of the first study. These workloads have now decided defaults. On the retail logs of `benchmarks.order.calibration` at 32 shards, the pilot changes nothing visible: 97.2%.
+So fewer rounds are the default only from 4M rows a shard and 3M clicks, the size of the first study. These workloads have now decided defaults. On the retail logs of `benchmarks.order.calibration` at 32 shards, the pilot takes 96.8% to 97.2%.
+
+## The main job
+
+I expected the 20-shard study to carry over, and it did not. On the main job's 1.68 billion rows and 300 shards (seed 20270107), 6 tapered rounds give a holdout log loss of 0.131227, which retains 98.1%. The progressive loss hardly falls from round 3 to round 4 (0.13449, 0.13438), so the doubled trust region may overshoot there.
+
+The default is therefore 9 rounds. In an earlier study with a sequential start and 300 shards on 240M rows, 8 merges lost about 0.4 times as much as 5, which **projects** 99.2% for 9 rounds and 99.0% for 8.

@@ -17,7 +17,7 @@ def test_defaults_are_filled_and_explicit_values_are_kept():
 
 @pytest.mark.parametrize(
     ("row_count", "expected"),
-    [(1_650_000_000, 6), (900_000_000, 12), (240_000_000, 16), (30_000_000, 24), (900, 6)],
+    [(1_650_000_000, 9), (900_000_000, 12), (240_000_000, 16), (30_000_000, 24), (900, 6)],
 )
 def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
     summary = replace(SUMMARY, row_count=row_count)
@@ -28,7 +28,7 @@ def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
 @pytest.mark.parametrize(
     ("positive_rate", "keys", "expected"),
     [
-        (0.03, {}, (0.001, "tapered", 6)),
+        (0.03, {}, (0.001, "tapered", 9)),
         (0.001, {}, (0.001, "strided", 12)),
         (0.03, {"round_count": 12}, (0.001, "strided", 12)),
         (0.03, {"schedule": "equal"}, (0.001, "equal", 12)),

@@ -15,8 +15,8 @@ MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
 FEATURES_PER_HASH_BUCKET = 4
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
-TAPERED_ROUND_COUNT = 6
-MAX_TAPERED_ROUND_COUNT = 8
+TAPERED_ROUND_COUNT = 9
+MAX_TAPERED_ROUND_COUNT = 10
 MIN_TAPERED_SHARD_ROW_COUNT = 4_000_000
 MIN_TAPERED_CLICK_COUNT = 3_000_000
 """After a pilot round, a large job needs only a few merges: see journal/pilot-round.md."""
