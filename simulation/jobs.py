@@ -157,7 +157,7 @@ def _draw_model(random: Random) -> Table:
 
 def _draw_training(random: Random, model_type: str) -> Table:
     """Return the keys that depend on the model's type. The step sizes are small enough to learn."""
-    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided"]}
+    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided", "tapered"]}
     if model_type in TORCH_TYPES:
         choices["batch_size"] = [16, 100]
         choices["dense_learning_rate"] = [0.0005, 0.003]
@@ -167,6 +167,7 @@ def _draw_training(random: Random, model_type: str) -> Table:
         choices["l2_regularization"] = [1e-6, 1e-3]
         choices["negative_sampling_rate"] = [0.2, 0.7]
         choices["divergence_check_fraction"] = [0.0, 0.5]
+        choices["pilot_fraction"] = [0.01, 0.3]
     if model_type == "fm":
         choices["factor_learning_rate"] = [0.005, 0.02]
     return draw_optional_keys(random, **choices)

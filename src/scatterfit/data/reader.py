@@ -155,9 +155,12 @@ class RowReader:
             arguments = (training, index, shard_index)
             return get_shard_interval(*arguments), get_shard_span(*arguments)
 
+        interval, span = locate_task(round_index)
+        if interval[0] == interval[1]:
+            return iter(())
         has_next = reads_ahead and round_index < training.round_count
         next_task = locate_task(round_index + 1) if has_next else None
-        return self.read_rows(*locate_task(round_index), shard_index, next_task)
+        return self.read_rows(interval, span, shard_index, next_task)
 
     def read_rows(
         self,

@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.core.schedule import get_round_fraction
+from scatterfit.core.schedule import get_round_fraction, is_pilot_round
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
 from scatterfit.protocol.manifest import Commit, Manifest
@@ -191,6 +191,8 @@ def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, parent: Manifest) 
     round_index = parent.round_index + 1
     if get_round_kind(round_index + 1, spec.round_count) is not RoundKind.TRAINING:
         return sizes
+    if is_pilot_round(spec.job.training, round_index):  # One shard's rows predict no other round.
+        return PayloadSizes(delta=sizes.delta, parameters=sizes.parameters)
     previous, current, following = (
         get_round_fraction(spec.job.training, max(round_index + step, 1)) for step in (-1, 0, 1)
     )

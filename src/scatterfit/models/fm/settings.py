@@ -18,6 +18,16 @@ FEATURES_PER_LARGE_HASH_BUCKET = 16
 """A larger table mostly stays unused, yet every version stores it. See journal/user-wait.md."""
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
+TAPERED_ROUND_COUNT = 9
+MAX_TAPERED_ROUND_COUNT = 10
+MIN_TAPERED_SHARD_ROW_COUNT = 4_000_000
+MIN_TAPERED_CLICK_COUNT = 3_000_000
+"""After a pilot round, a large job needs only a few merges: see journal/pilot-round.md."""
+PILOT_ROW_COUNT = 1_000_000
+MAX_PILOT_FRACTION = 0.1
+MIN_PILOT_ROW_COUNT = 50_000
+MIN_PILOTED_ROUND_COUNT = 4
+"""A job of fewer rounds needs all of them for merges."""
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
 MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
@@ -40,6 +50,7 @@ class LinearSettings(TypeSettings, frozen=True):
     l2_regularization: float
     negative_sampling_rate: float
     divergence_check_fraction: float
+    pilot_fraction: float
 
 
 class FmSettings(LinearSettings, frozen=True):
@@ -61,7 +72,13 @@ def resolve_hashed_defaults(
     count = max(count, value_count // FEATURES_PER_LARGE_HASH_BUCKET)
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
+    pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
+    has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
+    schedule = "equal" if shard_count == 1 else "strided"
+    if has_pilot and _is_tapered(training, summary, shard_count):
+        epoch_round_count = TAPERED_ROUND_COUNT
+        schedule = "tapered"
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
@@ -70,8 +87,9 @@ def resolve_hashed_defaults(
         round_count=min(epoch_round_count * training.epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
-        schedule="equal" if shard_count == 1 else "strided",
+        schedule=schedule,
         divergence_check_fraction=_choose_check_fraction(summary),
+        pilot_fraction=pilot_fraction if has_pilot else 0.0,
     )
 
 
@@ -79,6 +97,25 @@ def _choose_check_fraction(summary: InputSummary) -> float:
     row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
     row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)
     return min(1.0, row_count / max(summary.row_count, 1))
+
+
+def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count: int) -> float:
+    if shard_count == 1 or training.epoch_count > 1:
+        return 0.0
+    if training.pilot_fraction is not None:
+        return training.pilot_fraction
+    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
+        return 0.0
+    return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(row_count, 1))
+
+
+def _is_tapered(training: TrainingConfig, summary: InputSummary, shard_count: int) -> bool:
+    return (
+        training.schedule in (None, "tapered")
+        and (training.round_count or 0) <= MAX_TAPERED_ROUND_COUNT
+        and summary.row_count >= MIN_TAPERED_SHARD_ROW_COUNT * shard_count
+        and summary.effective_row_count * summary.positive_rate >= MIN_TAPERED_CLICK_COUNT
+    )
 
 
 def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:
