@@ -47,6 +47,8 @@ OPTIONS = {
     "kill_window_seconds": (35.0, "a kill comes at a uniform time up to this long after the start"),
     "pause_seconds": (0.0, "pauses one worker for this long"),
     "pause_at_seconds": (20.0, "the time of the pause"),
+    "fault": ("", "one more fault, such as slow_cpu, slow_link or kill_all"),
+    "fault_at_seconds": (10.0, "the time of that fault"),
 }
 
 
@@ -71,6 +73,9 @@ def create_scenario(options):
         max_delay_seconds=options.kill_window_seconds,
     )
     pause = Fault("pause", seconds=options.pause_seconds, at_seconds=options.pause_at_seconds)
+    faults = [kills, pause] if options.pause_seconds else [kills]
+    if options.fault:
+        faults.append(Fault(options.fault, at_seconds=options.fault_at_seconds))
     return Scenario(
         seed=options.seed,
         model="sized",
@@ -85,7 +90,7 @@ def create_scenario(options):
         bucket_count=options.buckets,
         input_bucket_count=options.input_buckets,
         concurrency_quota=options.quota,
-        faults=(kills, pause) if options.pause_seconds else (kills,),
+        faults=tuple(faults),
         fault_end_seconds=float("inf"),
         max_resume_count=0,
     )

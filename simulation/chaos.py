@@ -52,6 +52,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     faults = [fault for fault in candidates if random.random() < FAULT_PROBABILITY]
     faults = faults or [random.choice(candidates)]
     faults += _draw_orphaned_writes(Random(f"{seed}/orphaned writes"))
+    faults += _draw_slow_workers(Random(f"{seed}/slow workers"))
 
     def draw_times(probability: float) -> tuple[float, ...]:
         return tuple(
@@ -180,6 +181,14 @@ def _draw_orphaned_writes(random: Random) -> list[Fault]:
     return [
         Fault("orphaned_write", key, seconds=random.uniform(0, 20), probability=0.5, max_count=2)
         for key in ("manifests/*", random.choice(["result.json", "control/*", "backups/*"]))
+        if random.random() < FAULT_PROBABILITY
+    ]
+
+
+def _draw_slow_workers(random: Random) -> list[Fault]:
+    return [
+        Fault("slow_cpu", at_seconds=random.uniform(0, ACTIVE_SECONDS))
+        for _ in range(2)
         if random.random() < FAULT_PROBABILITY
     ]
 

@@ -18,10 +18,11 @@ WRITES = ("create", "put")
 READS = ("get", "head", "list")
 STORE_METHODS = (*WRITES, *READS, "delete")
 
-FAULT_KINDS = (*FAULT_METHODS, "kill_all", "orphaned_write")
-"""The emulator's faults, the death of all invocations, and a dead worker's late write whose key is
-deleted just before it arrives. See docs/design/fault-testing.md."""
-PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew"}
+FAULT_KINDS = (*FAULT_METHODS, "kill_all", "orphaned_write", "slow_cpu", "slow_link")
+"""The emulator's faults, the death of all invocations, a dead worker's late write whose key is
+deleted just before it arrives, and a slow invocation. See docs/design/fault-testing.md."""
+SLOW_SPEED_FACTOR = 0.1
+PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew", "slow_cpu", "slow_link"}
 WORKER_FAULTS = {*PROCESS_FAULTS, "kill_all", "orphaned_write"}
 PLATFORM_FAULTS = {
     "kill_all",
@@ -135,6 +136,11 @@ class FaultInjector:
                 agent.pause(fault.seconds)
             case "cut_off":
                 agent.cut_off_end_time = self._world.loop.now + fault.seconds
+            case "slow_cpu":
+                agent.processor.scale_speed(SLOW_SPEED_FACTOR)
+            case "slow_link":
+                agent.uplink.scale_speed(SLOW_SPEED_FACTOR)
+                agent.downlink.scale_speed(SLOW_SPEED_FACTOR)
             case "clock_skew":
                 agent.clock_offset_seconds += fault.seconds
 

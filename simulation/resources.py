@@ -41,6 +41,16 @@ class SharedResource:
                 heapq.heapify(self._users)
                 self._set_timer()
 
+    def get_consumed_amount(self) -> float:
+        self._advance()
+        return self.total_amount - sum(user[0] - self._served for user in self._users)
+
+    def scale_speed(self, factor: float) -> None:
+        self._advance()
+        self._capacity *= factor
+        self._max_rate *= factor
+        self._set_timer()
+
     def _advance(self) -> None:
         self._served += self._rate * (self._loop.now - self._update_time)
         self._update_time = self._loop.now

@@ -78,6 +78,9 @@ class SimulatedRuntime(Process):
     def get_peak_memory_mb(self) -> float:
         return 0.0
 
+    def get_cpu_seconds(self) -> float:
+        return self.processor.get_consumed_amount()
+
     def free_unreachable_objects(self) -> None:
         pass
 
