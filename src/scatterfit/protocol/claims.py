@@ -26,6 +26,8 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     """The round that was open when the claim was made."""
     round_attempt_count: int
     """The number of claims in `round_index` that followed a failure, this one included."""
+    is_eviction: bool = False
+    """Whether this takeover replaces a live but slow holder, which then does not reclaim."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
@@ -43,6 +45,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The writer's claim, whose time on the store's clock dates a heartbeat that arrives late."""
     claim_age_seconds: float = 0.0
     """The time since the writer began to store that claim."""
+    utilization: float | None = None
+    """The writer's recent use of its CPU and link. None if unknown, or if the store limited it."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:

@@ -11,6 +11,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
+from scatterfit.worker.liveness.utilization import UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
@@ -27,6 +28,7 @@ class WorkerContext:
     scope: TaskScope
     timeline: Timeline
     progress: Progress
+    utilization: UtilizationMeter
     supervisor: Supervisor
     claim_manager: ClaimManager
     budget: MemoryBudget

@@ -6,6 +6,7 @@ import itertools
 import os
 import resource
 import sys
+import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
@@ -89,6 +90,9 @@ class LambdaRuntime(LambdaLauncher):
 
     def get_peak_memory_mb(self) -> float:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+
+    def get_cpu_seconds(self) -> float:
+        return time.process_time()
 
     def free_unreachable_objects(self) -> None:
         gc.collect()

@@ -36,6 +36,9 @@ class Runtime(WorkerLauncher, Protocol):
 
     def get_peak_memory_mb(self) -> float: ...
 
+    def get_cpu_seconds(self) -> float:
+        """Return the CPU time of all threads since an arbitrary origin."""
+
     def free_unreachable_objects(self) -> None:
         """Run Python's cycle collector, whose own schedule ignores the size of buffers."""
 

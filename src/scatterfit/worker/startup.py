@@ -21,6 +21,7 @@ from scatterfit.worker.exceptions import RunComplete
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
 from scatterfit.worker.liveness.supervisor import Supervisor
+from scatterfit.worker.liveness.utilization import MeteredRowSource, UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
@@ -41,6 +42,11 @@ class Startup:
     run: Run | None = None
     """Set once the spec is read, so that a later error can be recorded in the control log."""
     prefetcher: Prefetcher | None = None
+
+    def __post_init__(self) -> None:
+        self._utilization = UtilizationMeter(
+            self.runtime.get_cpu_seconds, self.client.usage, self.invocation.fleet.memory_mb
+        )
 
     async def create_context(self) -> WorkerContext:
         """Return when the model is loaded, or raise `WorkerExit` if the worker is not needed."""
@@ -72,6 +78,7 @@ class Startup:
             scope=self.scope,
             timeline=self.timeline,
             progress=self.progress,
+            utilization=self._utilization,
             durations=durations,
             supervisor=supervisor,
             claim_manager=claim_manager,
@@ -101,7 +108,7 @@ class Startup:
 
     async def _open_rows(self, run: Run, shards: range, prefetch_bytes: int) -> Prefetcher:
         """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
-        source = await self.runtime.open_rows(run)
+        source = MeteredRowSource(await self.runtime.open_rows(run), self._utilization)
         self.prefetcher = Prefetcher(source, prefetch_bytes)
         if self.invocation.is_first_launch:
             self.prefetcher.set_plan([RowKey(1, shard) for shard in shards])
@@ -130,7 +137,9 @@ class Startup:
         if supervisor.is_core_worker:
             self.scope.start(supervisor.record_stalls())
         self.scope.start(store_failures(run, self.children, supervisor.find_own_failure))
-        heartbeats = HeartbeatWriter(runtime, run, supervisor, claim_manager, self.progress)
+        heartbeats = HeartbeatWriter(
+            runtime, run, supervisor, claim_manager, self.progress, self._utilization
+        )
         self.scope.start(heartbeats.write_task_heartbeats())
         self.scope.start(heartbeats.write_round_heartbeats())
         return supervisor, claim_manager

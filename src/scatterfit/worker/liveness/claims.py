@@ -77,11 +77,13 @@ class ClaimManager:
                 return
             self.has_joined = await self._create_claim(self.own_index, previous, kind)
 
-    async def take_over(self, worker_index: int, previous: Claim | None) -> bool:
+    async def take_over(
+        self, worker_index: int, previous: Claim | None, is_eviction: bool = False
+    ) -> bool:
         """Try to serve `worker_index` until a replacement, which this starts, claims it."""
         # A claim that is written while the round ends must not be forgotten.
         return await asyncio.shield(
-            self._scope.start(self._claim_and_replace(worker_index, previous))
+            self._scope.start(self._claim_and_replace(worker_index, previous, is_eviction))
         )
 
     async def take_over_failed_children(self, max_attempt_count: int) -> None:
@@ -145,20 +147,22 @@ class ClaimManager:
     async def refresh_index(self, worker_index: int) -> bool:
         """Return whether this invocation still has the last claim of `worker_index`.
 
-        A takeover of its own index is spurious, since it is alive, so it claims that index again.
+        It is alive, so it claims its own index again after a takeover that is no eviction.
         """
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
-            if not is_spurious_takeover or self._is_handing_over:
+            if not is_spurious_takeover or latest.is_eviction or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
             await self._create_claim(worker_index, latest, "reclaim")
             latest = await self.claims.find_latest(worker_index)
         return True
 
-    async def _claim_and_replace(self, worker_index: int, previous: Claim | None) -> bool:
-        if not await self._create_claim(worker_index, previous, "takeover"):
+    async def _claim_and_replace(
+        self, worker_index: int, previous: Claim | None, is_eviction: bool
+    ) -> bool:
+        if not await self._create_claim(worker_index, previous, "takeover", is_eviction):
             return False
         invocation = replace(self._create_invocation(), worker_index=worker_index)
         claim = self.held[worker_index]
@@ -168,7 +172,7 @@ class ClaimManager:
         return True
 
     async def _create_claim(
-        self, worker_index: int, previous: Claim | None, kind: ClaimKind
+        self, worker_index: int, previous: Claim | None, kind: ClaimKind, is_eviction: bool = False
     ) -> bool:
         is_handover_after_progress = (
             kind == "handover" and self._invocation.has_predecessor_progressed
@@ -182,6 +186,7 @@ class ClaimManager:
             time=self._runtime.get_wall_time(),
             round_index=self._run.get_open_round_index(),
             round_attempt_count=1 if is_first_attempt else self.get_attempt_count(previous) + 1,
+            is_eviction=is_eviction,
         )
         start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)

@@ -2,11 +2,13 @@
 
 import asyncio
 
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
+from scatterfit.worker.liveness.utilization import WINDOW_SECONDS, UtilizationMeter
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
@@ -22,12 +24,14 @@ class HeartbeatWriter:
         supervisor: Supervisor,
         claim_manager: ClaimManager,
         progress: Progress,
+        utilization: UtilizationMeter,
     ) -> None:
         self._runtime = runtime
         self._run = run
         self._supervisor = supervisor
         self._claim_manager = claim_manager
         self._progress = progress
+        self._utilization = utilization
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
 
     async def write_task_heartbeats(self) -> None:
@@ -75,11 +79,14 @@ class HeartbeatWriter:
         is_retry = attempt_count > 1 or restart_count > 0 or is_successor
         is_advancing = not is_failing and (progress.has_started_task or not is_retry)
         is_blocked = self._run.client.get_retried_error() is not None
+        seconds_since_outage = get_monotonic_time() - self._run.client.last_outage_time
+        is_limited_by_store = is_blocked or seconds_since_outage < WINDOW_SECONDS
         heartbeat = Heartbeat(
             self._runtime.get_wall_time(),
             interval_seconds,
             idle_seconds=progress.get_seconds_since_advance() if is_advancing else None,
             is_retry=is_retry,
             is_computing=is_advancing and not is_blocked,
+            utilization=None if is_limited_by_store else self._utilization.measure_recent(),
         )
         await claim_manager.write_heartbeats(heartbeat)

@@ -18,6 +18,7 @@ MAX_SILENCE_SECONDS = 2.5 * FIRST_HEARTBEAT_SECONDS
 LAUNCH_TIMEOUT_SECONDS = 5.0
 SLOW_WORKER_GRACE_SECONDS = 1.5
 """A late worker is most likely alive if its death would have been reported, or in a small fleet."""
+SLOW_UTILIZATION_RATIO = 1 / 3
 
 
 class MissingTask(NamedTuple):
@@ -44,6 +45,7 @@ class Observer(NamedTuple):
     worker_count: int
     takeover_count: int
     """The number of indices that it serves besides its own."""
+    utilization: float = 0.0
 
 
 class Holder(NamedTuple):
@@ -56,6 +58,23 @@ class Holder(NamedTuple):
     attempt_count: int = 0
     heartbeat_time: float = -math.inf
     heartbeat_interval_seconds: float = 0.0
+    utilization: float | None = None
+    """From a current heartbeat of the holder itself."""
+
+
+def get_heartbeat_timeout(interval_seconds: float) -> float:
+    return 2 * interval_seconds + 1
+
+
+def is_holder_slow(task: MissingTask, observer: Observer, holder: Holder) -> bool:
+    """Return whether the holder is late because it gets far less CPU and bandwidth than `observer`.
+
+    A larger task, or one that first skips a part of a file, takes longer at a normal utilization.
+    Only the first attempt of a round is evicted: if the next is slow too, the task is the cause.
+    """
+    if not task.reads_rows or holder.attempt_count > 1 or holder.utilization is None:
+        return False
+    return holder.utilization < SLOW_UTILIZATION_RATIO * observer.utilization
 
 
 def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder | None) -> float:
@@ -73,7 +92,8 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         (task.ready_time, min(task_seconds, MAX_SILENCE_SECONDS)),
         (observer.last_outage_time, MAX_SILENCE_SECONDS),
     ]
-    if holder is not None:
+    is_slow = holder is not None and is_holder_slow(task, observer, holder)
+    if holder is not None and not is_slow:
         backoff = 1 + holder.attempt_count / 10
         is_new_claim = holder.claim_age_rounds <= (0 if holder.claim_kind == "launch" else 1)
         if holder.claim_kind is None:  # The invocation may be queued, or in its cold start.
@@ -85,7 +105,9 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         elif holder.claim_kind == "takeover" or is_new_claim:  # Twice the work, or no prefetch.
             seconds = min(1.5 + 2 * row_seconds, MAX_SILENCE_SECONDS)
             timeouts.append((max(holder.claim_time, observer.round_start_time), seconds * backoff))
-        timeouts.append((holder.heartbeat_time, 2 * holder.heartbeat_interval_seconds + 1))
+        timeouts.append(
+            (holder.heartbeat_time, get_heartbeat_timeout(holder.heartbeat_interval_seconds))
+        )
     # Direct consumers with no extra work go first, so that few workers race for the claim.
     stagger_seconds = 0.3 * task.depth + 0.5 * observer.takeover_count
     grace_seconds = 0.0 if task.is_owner_launch_root else SLOW_WORKER_GRACE_SECONDS

@@ -13,7 +13,14 @@ from scatterfit.protocol.progress import read_object_age
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.liveness.takeover import Holder, MissingTask, Observer, compute_takeover_time
+from scatterfit.worker.liveness.takeover import (
+    Holder,
+    MissingTask,
+    Observer,
+    compute_takeover_time,
+    get_heartbeat_timeout,
+    is_holder_slow,
+)
 from scatterfit.worker.rounds.waiting import Wait, Waiter
 from scatterfit.worker.timing import MERGE_PHASE, ROW_PHASE, STARTUP
 
@@ -118,10 +125,12 @@ class TakeoverMonitor:
         if task in self._waiter.present or worker.run.get_open_round_index() > task.round_index:
             return False
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
-        if claim_manager.get_attempt_count(claim) >= max_attempt_count:
+        is_slow = is_holder_slow(missing_task, self._describe_observer(), holder)
+        if claim_manager.get_attempt_count(claim) < max_attempt_count:
+            return await claim_manager.take_over(index, claim, is_eviction=is_slow)
+        if not is_slow:
             await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
-            return False
-        return await claim_manager.take_over(index, claim)
+        return False
 
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
@@ -146,6 +155,7 @@ class TakeoverMonitor:
             merge_phase_seconds=worker.durations.get_typical(MERGE_PHASE, default=4.0),
             worker_count=worker.supervisor.control.launched_count,
             takeover_count=len(worker.claim_manager.list_taken_over_indices()),
+            utilization=worker.utilization.get_mean(),
         )
 
     async def _read_holder(self, worker_index: int) -> tuple[Claim | None, Holder]:
@@ -173,8 +183,13 @@ class TakeoverMonitor:
         if heartbeat not in self._first_seen_times and not worker.progress.busy_count:
             worker.progress.reset_idle_time()
         heartbeat_location = keys.get_heartbeat(launch_epoch, worker_index)
+        heartbeat_time = await self._date_record(heartbeat, heartbeat_location)
+        timeout_seconds = get_heartbeat_timeout(heartbeat.interval_seconds)
+        is_current = get_monotonic_time() < heartbeat_time + timeout_seconds
+        is_from_holder = heartbeat.claim_attempt == claim.attempt
         return claim, holder._replace(
-            heartbeat_time=await self._date_record(heartbeat, heartbeat_location),
+            heartbeat_time=heartbeat_time,
+            utilization=heartbeat.utilization if is_current and is_from_holder else None,
             heartbeat_interval_seconds=heartbeat.interval_seconds,
         )
 

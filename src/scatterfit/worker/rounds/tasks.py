@@ -89,7 +89,7 @@ class TaskOperations:
             async with worker.row_lock:
                 replica = await worker.replica.get_replica(task.round_index - 1)
                 try:
-                    with self.record_work(f"compute {task.step}"):
+                    with self.record_work(f"compute {task.step}"), worker.utilization.mark_active():
                         result = await worker.runtime.run_on_rows(
                             lambda items: function(replica, count_items(items)), iterate_items()
                         )
