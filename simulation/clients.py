@@ -18,6 +18,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
     VersionPrunedError,
 )
+from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.service.preparation.submission import start_run
@@ -51,6 +52,7 @@ class Clients:
         self._loop = world.loop
         self._scenario = world.scenario
         self._history = world.history
+        self._watcher: DeathWatcher | None = None
 
     def start_all(self) -> asyncio.Task[None]:
         """Return the submitter's task, which ends after the run."""
@@ -106,11 +108,13 @@ class Clients:
         """Return whether the first attempt succeeded. A command that fails follows no run."""
         agent = self.agents[0]
         spec = create_spec(self._world, agent.get_wall_time())
+        if self._scenario.is_client_attached:
+            self._watcher = DeathWatcher(agent)
         attempt_count = 0
         while True:
             attempt_count += 1
             with suppress(StoreUnavailableError):
-                await start_run(agent, agent.create_client(), spec)
+                await start_run(self._watcher or agent, agent.create_client(), spec)
                 return attempt_count == 1
 
     def _get_seconds_to_fault_end(self) -> float:
@@ -166,7 +170,7 @@ class Clients:
             limits = self._world.limits
             limits.billed_clients.add(agent.name)
             status = await follow_run(
-                agent, run, lambda _: limits.observe_running_state(self._loop.now)
+                agent, run, lambda _: limits.observe_running_state(self._loop.now), self._watcher
             )
             if status.is_version_lower_bound:  # The store was unavailable since the last poll.
                 limits.observe_running_state(self._loop.now)

@@ -10,7 +10,7 @@ from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
-from scatterfit.fleet.launch import relaunch_fleet
+from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.protocol.control import Control, append_control, find_latest_control
@@ -102,7 +102,8 @@ async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False
         and await run.client.list_objects(run.keys.report_prefix) != reports
     ):
         return  # The fleet may be queued behind the events of earlier launches, which now exit.
-    await _restart_or_stall(launcher, run, control)
+    invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
+    await restart_or_stall(launcher, run, control, invoke)
 
 
 async def _read_silent_seconds(launcher: WorkerLauncher, run: Run, activity: Activity) -> float:
@@ -112,7 +113,9 @@ async def _read_silent_seconds(launcher: WorkerLauncher, run: Run, activity: Act
     return max(0.0, await read_store_time(run) - activity.last_time - MAX_CLOCK_ERROR_SECONDS)
 
 
-async def _restart_or_stall(launcher: WorkerLauncher, run: Run, control: Control) -> None:
+async def restart_or_stall(
+    launcher: WorkerLauncher, run: Run, control: Control, invoke: Invoke
+) -> None:
     """Restart a dead fleet, or record the limit that forbids it."""
     restart_count = control.get_restart_count(run.get_open_round_index()) + 1
     if restart_count > 1 and await _has_stored_output(run, control):
@@ -123,7 +126,6 @@ async def _restart_or_stall(launcher: WorkerLauncher, run: Run, control: Control
     elif cause := await _find_stall_cause(run, control, restart_count):
         reason = await describe_stall(run, control, cause)
     else:
-        invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
         await relaunch_fleet(
             launcher, run, control, "all workers died", invoke=invoke, restart_count=restart_count
         )

@@ -12,6 +12,7 @@ from scatterfit.config.job import Job, JobSource
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
+from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.models.export import check_export_directory
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
@@ -70,8 +71,9 @@ def train(
         check_export_directory(output_directory)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
-        run = await submit_job(connection, loaded_job)
-        return await finish_run(connection, run, output_directory, on_progress)
+        watcher = DeathWatcher(connection.platform.create_launcher())
+        run = await submit_job(connection, loaded_job, watcher)
+        return await finish_run(connection, run, output_directory, on_progress, watcher)
 
     with open_job(job) as loaded_job, open_connection(platform, loaded_job) as connection:
         return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
@@ -147,12 +149,12 @@ def train_reference(
     return add_total_seconds(result, start_time)
 
 
-async def submit_job(connection: Connection, job: Job) -> Run:
+async def submit_job(connection: Connection, job: Job, watcher: DeathWatcher | None = None) -> Run:
     if connection.platform.shares_client_disk:
         start_compilation(job.model)
     spec = await prepare_spec(connection, job)
     client = connection.create_billed_client(spec.run_id)
-    return await start_run(connection.platform.create_launcher(), client, spec)
+    return await start_run(watcher or connection.platform.create_launcher(), client, spec)
 
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
@@ -178,11 +180,12 @@ async def finish_run(
     run: Run,
     output_directory: OutputDirectory,
     on_progress: ProgressCallback | None,
+    watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
-    result = await follow_run(launcher, run, on_progress)
+    result = await follow_run(launcher, run, on_progress, watcher)
     if result.state == "stalled":
         with suppress(StoreUnavailableError, EmulatorError):
             fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from scatterfit.core.billing import compute_cost
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
+from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.meter import UsageMeter
@@ -45,7 +46,10 @@ ProgressCallback = Callable[[RunResult], None]
 
 
 async def follow_run(
-    launcher: WorkerLauncher, run: Run, on_progress: ProgressCallback
+    launcher: WorkerLauncher,
+    run: Run,
+    on_progress: ProgressCallback,
+    watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Return the final status. A store that stays unavailable for the stall timeout is a stall."""
     control = await find_latest_control(run)
@@ -77,6 +81,8 @@ async def follow_run(
     try:
         async with TaskScope() as scope:
             scope.start(_act_as_watchdog(launcher, run))
+            if watcher is not None:
+                scope.start(watcher.replace_dead_workers(run))
             scope.start(_record_stalls(launcher, run, lambda: control))
             scope.start(meter.wait_for_limit())  # The workers stop the run.
             await scope.wait_for(scope.start(poll_until_end()))

@@ -1,0 +1,90 @@
+"""Lets an attached client replace the workers that it started as soon as they die."""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from scatterfit.core.concurrency import gather
+from scatterfit.errors import FunctionError
+from scatterfit.fleet.invocation import Invocation, WorkerLauncher
+from scatterfit.fleet.meter import is_budget_spent
+from scatterfit.fleet.watchdog import restart_or_stall
+from scatterfit.protocol.claims import ClaimLog
+from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.failures import Failure, write_failure
+from scatterfit.protocol.run import Run
+
+BATCH_SECONDS = 0.5
+"""Deaths that are reported within this time count as simultaneous."""
+
+
+class DeathWatcher:
+    """A `WorkerLauncher` that invokes synchronously in the background, and so learns of deaths.
+
+    This is only a shortcut: takeovers and the watchdog handle every death that it misses.
+    """
+
+    def __init__(self, launcher: WorkerLauncher) -> None:
+        self.launcher_id = launcher.launcher_id
+        self.get_wall_time = launcher.get_wall_time
+        self.invoke_and_watch = launcher.invoke_and_watch
+        self._launcher = launcher
+        self._watches: dict[asyncio.Task[Failure | None], Invocation] = {}
+
+    async def invoke(self, invocation: Invocation) -> None:
+        """Start `invocation`. `replace_dead_workers` records a `FunctionError` as a stall."""
+        self._watches[asyncio.create_task(self.invoke_and_watch(invocation))] = invocation
+
+    async def replace_dead_workers(self, run: Run) -> None:
+        """React to each death until no watched invocation remains. Sends no request before one."""
+        while self._watches:
+            await asyncio.wait(self._watches, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.sleep(BATCH_SECONDS)
+            ended = {task: self._watches.pop(task) for task in list(self._watches) if task.done()}
+            try:
+                deaths = [
+                    (invocation, failure)
+                    for task, invocation in ended.items()
+                    if (failure := task.result()) and failure.kind == "invocation"
+                ]
+            except FunctionError as error:
+                await self._stall_launch(run, str(error))
+                continue
+            if deaths:
+                await write_failure(run.client, run.keys, deaths[0][1])
+                await self._replace_workers(run, [invocation for invocation, _ in deaths])
+
+    async def _stall_launch(self, run: Run, reason: str) -> None:
+        control = await find_latest_control(run)
+        if control.state == "running" and not run.is_finished():
+            now = self.get_wall_time()
+            await append_control(
+                run, control, self.launcher_id, now, state="stalled", reason=reason
+            )
+
+    async def _replace_workers(self, run: Run, dead: list[Invocation]) -> None:
+        control = await find_latest_control(run)
+        await run.find_latest_commit()
+        is_first_failure = not control.get_restart_count(run.get_open_round_index())
+        if control.state != "running" or run.is_finished() or not is_first_failure:
+            return
+        dead = [item for item in dead if item.launch_epoch == control.launch_epoch]
+        if sum(1 + item.descendant_count for item in dead) >= control.launched_count:
+            await restart_or_stall(self._launcher, run, control, self.invoke)
+        elif not await is_budget_spent(run, control):
+            await gather(self._start_successor(run, control, item) for item in dead)
+
+    async def _start_successor(self, run: Run, control: Control, dead: Invocation) -> None:
+        """The successor is not watched, so a task that kills every worker is not retried here."""
+        claim = await ClaimLog(run, control.launch_epoch).find_latest(dead.worker_index)
+        if claim is not None and claim.kind != "launch":
+            return  # Another worker has started a replacement.
+        successor = replace(
+            dead,
+            descendant_count=0 if claim else dead.descendant_count,
+            predecessor_id=claim.invocation_id if claim else None,
+            elapsed_seconds=max(BATCH_SECONDS, self.get_wall_time() - control.launch_time),
+        )
+        with suppress(FunctionError):  # The other workers take over its index.
+            await self._launcher.invoke(successor)
