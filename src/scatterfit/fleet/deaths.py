@@ -9,6 +9,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.meter import is_budget_spent
+from scatterfit.fleet.stalls import read_round_age
 from scatterfit.fleet.watchdog import restart_or_stall
 from scatterfit.protocol.claims import ClaimLog
 from scatterfit.protocol.control import Control, append_control, find_latest_control
@@ -69,6 +70,8 @@ class DeathWatcher:
         is_first_failure = not control.get_restart_count(run.get_open_round_index())
         if control.state != "running" or run.is_finished() or not is_first_failure:
             return
+        if await read_round_age(run, control) > control.limits.stall_timeout_seconds / 2:
+            return  # The round may be stalling, and another attempt would postpone the report.
         dead = [item for item in dead if item.launch_epoch == control.launch_epoch]
         if sum(1 + item.descendant_count for item in dead) >= control.launched_count:
             await restart_or_stall(self._launcher, run, control, self.invoke)

@@ -142,4 +142,5 @@ class Startup:
         )
         self.scope.start(heartbeats.write_task_heartbeats())
         self.scope.start(heartbeats.write_round_heartbeats())
+        self.scope.start(heartbeats.write_slowdown_heartbeats())
         return supervisor, claim_manager

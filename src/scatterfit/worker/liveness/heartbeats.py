@@ -7,7 +7,7 @@ from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
-from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
+from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS, SLOW_UTILIZATION_RATIO
 from scatterfit.worker.liveness.utilization import WINDOW_SECONDS, UtilizationMeter
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
@@ -59,6 +59,21 @@ class HeartbeatWriter:
             is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
             if is_same_round and progress.finished_task_count > task_count and not is_long_task:
                 # This is for the watchdog. A longer stated interval would delay a takeover.
+                await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
+
+    async def write_slowdown_heartbeats(self) -> None:
+        """Show a drop in utilization, also if the tasks are too short for other heartbeats."""
+        progress = self._progress
+        max_utilization = 0.0
+        while True:
+            task_count = progress.finished_task_count
+            await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
+            if (utilization := self._utilization.measure_recent()) is None:
+                continue
+            max_utilization = max(max_utilization, min(1.0, utilization))
+            is_slow = utilization < SLOW_UTILIZATION_RATIO * max_utilization
+            is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
+            if is_slow and progress.finished_task_count > task_count and not is_long_task:
                 await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:

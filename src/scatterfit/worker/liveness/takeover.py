@@ -92,8 +92,9 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         (task.ready_time, min(task_seconds, MAX_SILENCE_SECONDS)),
         (observer.last_outage_time, MAX_SILENCE_SECONDS),
     ]
-    is_slow = holder is not None and is_holder_slow(task, observer, holder)
-    if holder is not None and not is_slow:
+    grace_seconds = 0.0
+    if holder is not None and not is_holder_slow(task, observer, holder):
+        grace_seconds = 0.0 if task.is_owner_launch_root else SLOW_WORKER_GRACE_SECONDS
         backoff = 1 + holder.attempt_count / 10
         is_new_claim = holder.claim_age_rounds <= (0 if holder.claim_kind == "launch" else 1)
         if holder.claim_kind is None:  # The invocation may be queued, or in its cold start.
@@ -110,5 +111,4 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         )
     # Direct consumers with no extra work go first, so that few workers race for the claim.
     stagger_seconds = 0.3 * task.depth + 0.5 * observer.takeover_count
-    grace_seconds = 0.0 if task.is_owner_launch_root else SLOW_WORKER_GRACE_SECONDS
     return max(time + seconds for time, seconds in timeouts) + stagger_seconds + grace_seconds

@@ -40,10 +40,12 @@ class UtilizationMeter:
             self._add_sample()
             self._active_count -= 1
 
-    def get_mean(self) -> float:
-        """Return the utilization over all active time, or 0 if there was none."""
+    def measure_reference(self) -> float:
+        """Return what this worker expects of others: the least of its mean and recent values."""
+        recent = self.measure_recent()
         active_seconds, used_seconds = self._totals[-1]
-        return min(1.0, used_seconds / active_seconds) if active_seconds else 0.0
+        mean = used_seconds / active_seconds if active_seconds else 0.0
+        return min(1.0, mean, 1.0 if recent is None else recent)
 
     def measure_recent(self) -> float | None:
         """Return the utilization in the last `WINDOW_SECONDS` or more of active time, if known."""

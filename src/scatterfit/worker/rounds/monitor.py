@@ -112,14 +112,14 @@ class TakeoverMonitor:
             takeover_time = compute_takeover_time(missing_task, self._describe_observer(), holder)
             return takeover_time + jitter_seconds - get_monotonic_time()
 
-        remaining_seconds = get_remaining_seconds(None)
-        if remaining_seconds > MAX_SLEEP_SECONDS:
-            return False
-        if remaining_seconds > 0:
+        holder = None
+        while (remaining_seconds := get_remaining_seconds(holder)) > 0 or holder is None:
+            if remaining_seconds > MAX_SLEEP_SECONDS:
+                return False
             await asyncio.sleep(remaining_seconds)
-        claim, holder = await self._read_holder(index)
-        if get_remaining_seconds(holder) > 0:
-            return False
+            if task in self._waiter.present:
+                return False
+            claim, holder = await self._read_holder(index)
         # A collected output is missing too, so the round must still be open.
         await gather([self._probe_output(task), self._check_for_changes()])
         if task in self._waiter.present or worker.run.get_open_round_index() > task.round_index:
@@ -155,7 +155,7 @@ class TakeoverMonitor:
             merge_phase_seconds=worker.durations.get_typical(MERGE_PHASE, default=4.0),
             worker_count=worker.supervisor.control.launched_count,
             takeover_count=len(worker.claim_manager.list_taken_over_indices()),
-            utilization=worker.utilization.get_mean(),
+            utilization=worker.utilization.measure_reference(),
         )
 
     async def _read_holder(self, worker_index: int) -> tuple[Claim | None, Holder]:
