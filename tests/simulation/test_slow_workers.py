@@ -17,7 +17,9 @@ from simulation.world import simulate
 from tests.simulation.test_liveness import list_workers
 from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
 
-CPU_BOUND = Workload(input_bytes=256, chunk_bytes=16, parse_seconds=2, train_seconds=1)
+CPU_BOUND = Workload(
+    byte_scale=1 << 16, input_bytes=80e6, chunk_bytes=8e6, parse_seconds=2, train_seconds=1
+)
 SCENARIO = Scenario(
     model="sum", workload=CPU_BOUND, round_count=12, memory_mb=1769, max_resume_count=0
 )

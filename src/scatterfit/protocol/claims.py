@@ -4,7 +4,7 @@ Each worker index has a block of consecutive shards. Its claims form a chain of 
 attempts, and the last one counts.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -30,8 +30,15 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     """Whether this takeover replaces a live but slow holder, which then does not reclaim."""
 
 
+class Utilization(NamedTuple):
+    cpu: float = 0.0
+    """1 is one vCPU, or the function's whole share of one."""
+    link: float = 0.0
+    """1 is a download at `WORKER_BYTES_PER_SECOND`."""
+
+
 class Heartbeat(msgspec.Struct, frozen=True):
-    """Written only during a long task or a long round that makes progress."""
+    """Written only during a long task, a long round that makes progress, or a slowdown."""
 
     time: float
     interval_seconds: float
@@ -45,7 +52,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The writer's claim, whose time on the store's clock dates a heartbeat that arrives late."""
     claim_age_seconds: float = 0.0
     """The time since the writer began to store that claim."""
-    utilization: float | None = None
+    utilization: Utilization | None = None
     """The writer's recent use of its CPU and link. None if unknown, or if the store limited it."""
 
 

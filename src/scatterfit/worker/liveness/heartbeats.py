@@ -3,12 +3,12 @@
 import asyncio
 
 from scatterfit.core.concurrency import get_monotonic_time
-from scatterfit.protocol.claims import Heartbeat
+from scatterfit.protocol.claims import Heartbeat, Utilization
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
-from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS, SLOW_UTILIZATION_RATIO
-from scatterfit.worker.liveness.utilization import WINDOW_SECONDS, UtilizationMeter
+from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
+from scatterfit.worker.liveness.utilization import WINDOW_SECONDS, UtilizationMeter, is_slow
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
@@ -64,16 +64,16 @@ class HeartbeatWriter:
     async def write_slowdown_heartbeats(self) -> None:
         """Show a drop in utilization, also if the tasks are too short for other heartbeats."""
         progress = self._progress
-        max_utilization = 0.0
+        peak = Utilization()
         while True:
             task_count = progress.finished_task_count
             await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
             if (utilization := self._utilization.measure_recent()) is None:
                 continue
-            max_utilization = max(max_utilization, min(1.0, utilization))
-            is_slow = utilization < SLOW_UTILIZATION_RATIO * max_utilization
+            peak = Utilization(*map(max, peak, utilization))
+            has_advanced = progress.finished_task_count > task_count
             is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
-            if is_slow and progress.finished_task_count > task_count and not is_long_task:
+            if is_slow(utilization, peak) and has_advanced and not is_long_task:
                 await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:

@@ -10,7 +10,8 @@ shorter timeout here does not always give an earlier takeover.
 import math
 from typing import NamedTuple
 
-from scatterfit.protocol.claims import ClaimKind
+from scatterfit.protocol.claims import ClaimKind, Utilization
+from scatterfit.worker.liveness.utilization import is_slow
 
 FIRST_HEARTBEAT_SECONDS = 2.0
 MAX_SILENCE_SECONDS = 2.5 * FIRST_HEARTBEAT_SECONDS
@@ -18,7 +19,6 @@ MAX_SILENCE_SECONDS = 2.5 * FIRST_HEARTBEAT_SECONDS
 LAUNCH_TIMEOUT_SECONDS = 5.0
 SLOW_WORKER_GRACE_SECONDS = 1.5
 """A late worker is most likely alive if its death would have been reported, or in a small fleet."""
-SLOW_UTILIZATION_RATIO = 1 / 3
 
 
 class MissingTask(NamedTuple):
@@ -45,7 +45,7 @@ class Observer(NamedTuple):
     worker_count: int
     takeover_count: int
     """The number of indices that it serves besides its own."""
-    utilization: float = 0.0
+    utilization: Utilization = Utilization()
 
 
 class Holder(NamedTuple):
@@ -58,7 +58,7 @@ class Holder(NamedTuple):
     attempt_count: int = 0
     heartbeat_time: float = -math.inf
     heartbeat_interval_seconds: float = 0.0
-    utilization: float | None = None
+    utilization: Utilization | None = None
     """From a current heartbeat of the holder itself."""
 
 
@@ -74,7 +74,7 @@ def is_holder_slow(task: MissingTask, observer: Observer, holder: Holder) -> boo
     """
     if not task.reads_rows or holder.attempt_count > 1 or holder.utilization is None:
         return False
-    return holder.utilization < SLOW_UTILIZATION_RATIO * observer.utilization
+    return is_slow(holder.utilization, observer.utilization)
 
 
 def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder | None) -> float:
@@ -106,9 +106,8 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         elif holder.claim_kind == "takeover" or is_new_claim:  # Twice the work, or no prefetch.
             seconds = min(1.5 + 2 * row_seconds, MAX_SILENCE_SECONDS)
             timeouts.append((max(holder.claim_time, observer.round_start_time), seconds * backoff))
-        timeouts.append(
-            (holder.heartbeat_time, get_heartbeat_timeout(holder.heartbeat_interval_seconds))
-        )
+        heartbeat_timeout = get_heartbeat_timeout(holder.heartbeat_interval_seconds)
+        timeouts.append((holder.heartbeat_time, heartbeat_timeout))
     # Direct consumers with no extra work go first, so that few workers race for the claim.
     stagger_seconds = 0.3 * task.depth + 0.5 * observer.takeover_count
     return max(time + seconds for time, seconds in timeouts) + stagger_seconds + grace_seconds

@@ -3,32 +3,54 @@
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU, Usage
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.rows import RowBatch
+from scatterfit.protocol.claims import Utilization
 from scatterfit.worker.runtime import RowSource
 
 WINDOW_SECONDS = 3.0
 """A download counts when it completes, so the window must be longer than any GET of rows."""
 MIN_ACTIVE_SECONDS = 1.0
+SLOW_RATIO = 0.4
+
+
+def is_slow(utilization: Utilization, reference: Utilization) -> bool:
+    """Return whether `utilization` is far below `reference` for both the CPU and the link.
+
+    A healthy task may have only one thread, and a reference that downloads nothing is no bound.
+    """
+    lacks_cpu = utilization.cpu < SLOW_RATIO * min(1.0, reference.cpu)
+    return lacks_cpu and utilization.link < SLOW_RATIO * max(1.0, reference.link)
+
+
+class _Counters(NamedTuple):
+    seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    link_seconds: float = 0.0
+
+    def subtract(self, other: "_Counters") -> "_Counters":
+        return _Counters(*(a - b for a, b in zip(self, other, strict=True)))
+
+    def compute_utilization(self) -> Utilization:
+        seconds = self.seconds or 1.0
+        return Utilization(self.cpu_seconds / seconds, self.link_seconds / seconds)
 
 
 class UtilizationMeter:
-    """Measures the use of the CPU and of the link while the worker reads or consumes rows.
-
-    A utilization of 1 is one vCPU (or the function's whole share of one) or a saturated link.
-    """
+    """Measures the use of the CPU and of the link while the worker reads or consumes rows."""
 
     def __init__(self, get_cpu_seconds: Callable[[], float], usage: Usage, memory_mb: int) -> None:
         self._get_cpu_seconds = get_cpu_seconds
         self._usage = usage
         self._cpu_share = min(1.0, memory_mb / MEMORY_MB_PER_VCPU)
         self._active_count = 0
-        self._counters = self._read_counters()
-        self._totals = deque([(0.0, 0.0)])
-        """The cumulative active seconds and used seconds, back to the start of the window."""
+        self._inactive_total = _Counters()
+        self._active_totals = deque([_Counters()])
+        """The totals over the active time at each sample, back to the start of the window."""
 
     @contextmanager
     def mark_active(self) -> Iterator[None]:
@@ -40,34 +62,31 @@ class UtilizationMeter:
             self._add_sample()
             self._active_count -= 1
 
-    def measure_reference(self) -> float:
-        """Return what this worker expects of others: the least of its mean and recent values."""
-        recent = self.measure_recent()
-        active_seconds, used_seconds = self._totals[-1]
-        mean = used_seconds / active_seconds if active_seconds else 0.0
-        return min(1.0, mean, 1.0 if recent is None else recent)
-
-    def measure_recent(self) -> float | None:
+    def measure_recent(self) -> Utilization | None:
         """Return the utilization in the last `WINDOW_SECONDS` or more of active time, if known."""
         self._add_sample()
-        first, last = self._totals[0], self._totals[-1]
-        active_seconds = last[0] - first[0]
-        return (
-            (last[1] - first[1]) / active_seconds if active_seconds >= MIN_ACTIVE_SECONDS else None
-        )
+        window = self._active_totals[-1].subtract(self._active_totals[0])
+        return window.compute_utilization() if window.seconds >= MIN_ACTIVE_SECONDS else None
 
-    def _read_counters(self) -> tuple[float, float]:
-        link_seconds = self._usage.downloaded_bytes / WORKER_BYTES_PER_SECOND
-        return get_monotonic_time(), self._get_cpu_seconds() / self._cpu_share + link_seconds
+    def measure_reference(self) -> Utilization:
+        """Return what this worker expects of others: the lower of its mean and recent values."""
+        recent = self.measure_recent()
+        mean = self._active_totals[-1].compute_utilization()
+        return Utilization(*map(min, mean, recent or mean))
 
     def _add_sample(self) -> None:
-        previous, self._counters = self._counters, self._read_counters()
-        if self._active_count:
-            active_seconds, used_seconds = self._totals[-1]
-            active_seconds += self._counters[0] - previous[0]
-            self._totals.append((active_seconds, used_seconds + self._counters[1] - previous[1]))
-            while self._totals[1][0] <= active_seconds - WINDOW_SECONDS:
-                self._totals.popleft()
+        total = _Counters(
+            get_monotonic_time(),
+            self._get_cpu_seconds() / self._cpu_share,
+            self._usage.downloaded_bytes / WORKER_BYTES_PER_SECOND,
+        )
+        totals = self._active_totals
+        if not self._active_count:
+            self._inactive_total = total.subtract(totals[-1])
+            return
+        totals.append(total.subtract(self._inactive_total))
+        while totals[1].seconds <= totals[-1].seconds - WINDOW_SECONDS:
+            totals.popleft()
 
 
 class MeteredRowSource:
