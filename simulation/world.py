@@ -31,6 +31,7 @@ SCALED_CONSTANTS = (
     ("scatterfit.worker.replica", "DELTA_LATENCY_BYTES"),
     ("scatterfit.protocol.outputs", "MIN_SLOT_SIZE"),
     ("scatterfit.worker.liveness.supervisor", "MIN_PROGRESS_BYTES"),
+    ("scatterfit.worker.liveness.utilization", "WORKER_BYTES_PER_SECOND"),
 )
 """The constants that production code compares with the length of a real buffer."""
 

@@ -47,7 +47,15 @@ def decode_record(data: bytes) -> Record:
     envelope = msgspec.json.decode(data, type=Envelope)
     checksum = xxhash.xxh3_128_hexdigest(bytes(envelope.body), envelope.format_version)
     fields = msgspec.json.decode(envelope.body)
-    return Record(fields, fields.get("original_digest", checksum))
+    return Record(fields, _compute_digest(fields) if fields.get("original_digest") else checksum)
+
+
+def _compute_digest(fields: dict[str, Any]) -> str:
+    """Hash all that a manifest's round computed. The digest that it states is not trusted."""
+    content = fields | {"commit_time": 0.0}
+    content.pop("generation", None)
+    del content["original_digest"]
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(content))
 
 
 def decode_output(data: bytes) -> Output:

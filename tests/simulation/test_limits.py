@@ -215,8 +215,7 @@ def test_a_silent_computation_postpones_a_stall_within_the_bound(
     assert state == "succeeded" or "such as loading the kernels" in history.final_reason
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall(seed):
+def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall():
     faults = (
         Fault("pause", "contribution-0000", ("create",), seconds=30),
         Fault("drop", "contribution-0000", ("create",), max_count=math.inf),
@@ -224,18 +223,23 @@ def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall(seed):
         Fault("kill", methods=("start",), max_count=math.inf, skip_count=1),
     )
     scenario = Scenario(
-        seed=seed,
         shard_count=1,
         limits=LimitsConfig(stall_timeout_seconds=20),
         faults=faults,
         is_client_attached=False,
         max_resume_count=0,
     )
-    history = simulate(scenario).history
-    # It writes a heartbeat, or exits if the watchdog has replaced it in the meantime.
-    keys = [r.key for r in history.requests if r.agent == "worker0-0" and r.body and r.time > 30]
-    assert any(re.search("heartbeat|reports/", key) for key in keys)
-    assert (history.final_state, history.limit_violations) == ("stalled", [])
+    heartbeat_count = 0
+    for seed in range(12):
+        history = simulate(replace(scenario, seed=seed)).history
+        assert (history.final_state, history.limit_violations) == ("stalled", []), seed
+        # It writes a heartbeat, or exits if the watchdog has replaced it in the meantime.
+        keys = [
+            r.key for r in history.requests if r.agent == "worker0-0" and r.body and r.time > 30
+        ]
+        assert any(re.search("heartbeat|reports/", key) for key in keys), seed
+        heartbeat_count += any(key.endswith("heartbeat.json") for key in keys)
+    assert heartbeat_count >= 6
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from scatterfit.errors import ObjectNotFoundError, StoreThrottledError
@@ -38,6 +39,19 @@ def test_skipped_parent_check(expect_violation):
     foreign = next(r for r in requests if r.body and r.key.endswith("0002/0/contribution-0001"))
     scenario = replace(BASE, initial_objects=((foreign.bucket, foreign.key, foreign.body),))
     expect_violation(scenario, [(sections, "check_identity", lambda *_: None)], 1, "foreign parent")
+
+
+def test_manifest_that_counts_no_rows(expect_violation):
+    write_manifest = TaskOperations.write_manifest
+
+    async def write_without_rows(self, skipped_row_count, **fields):
+        if "slice_digests" in fields:
+            *earlier, last = fields["history"]
+            fields["history"] = (*earlier, msgspec.structs.replace(last, row_count=0))
+        await write_manifest(self, skipped_row_count, **fields)
+
+    patch = (TaskOperations, "write_manifest", write_without_rows)
+    expect_violation(BASE, [patch], 1, "miscounts rows")
 
 
 def test_503_read_as_absent(expect_violation):

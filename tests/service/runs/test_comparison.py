@@ -130,15 +130,17 @@ def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_nig
         await run.client.delete(
             [*run.keys.promotion_copies, run.keys.get_verdict(0), *copy.keys.spec_copies]
         )
-        return await promote_run(run, report_equal_metrics, 0.0)
+        with pytest.raises(DamagedVersionError):
+            await promote_run(run, report_equal_metrics, 0.0)
+        for location in (*run.keys.promotion_copies, run.keys.get_verdict(0)):
+            assert await run.client.head(location) is None
 
     async def report_equal_metrics(*runs):
         return Comparison(incumbent.metrics, incumbent.metrics)
 
     incumbent = train_night(["weak"], require_comparison=False)
     assert incumbent.promotion.model_number == 1
-    with pytest.raises(DamagedVersionError):
-        asyncio.run(damage_and_judge_again(incumbent.run_id))
+    asyncio.run(damage_and_judge_again(incumbent.run_id))
     (failure,) = train_night(["weak"]).promotion.failures
     assert "registry.require_comparison = false" in failure
     assert train_night(["weak"], require_comparison=False).promotion.model_number == 2

@@ -14,6 +14,8 @@ from scatterfit.worker.timing import Progress
 
 MAX_ADVANCING_ATTEMPT_COUNT = 3
 """The first attempt, a takeover and its replacement. Later attempts postpone no stall."""
+PEAK_DECAY_FACTOR = 0.8
+"""A slowdown that leads to no eviction, as of the whole fleet, costs only a few heartbeats."""
 
 
 class HeartbeatWriter:
@@ -74,6 +76,7 @@ class HeartbeatWriter:
             has_advanced = progress.finished_task_count > task_count
             is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
             if is_slow(utilization, peak) and has_advanced and not is_long_task:
+                peak = Utilization(*(PEAK_DECAY_FACTOR * value for value in peak))
                 await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
