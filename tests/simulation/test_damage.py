@@ -19,9 +19,13 @@ from simulation.store import StoreConnection
 from simulation.world import simulate
 
 BASE = Scenario(model="sum", round_count=3, reader_count=1, fault_end_seconds=20)
-LOST_SLICE = (
-    Fault("deleted_object", "versions/0001/0/slice-0001", at_seconds=6),
-    Fault("kill_all", "rounds/0002/0/contribution-*"),
+LOST_SLICE = replace(
+    BASE,
+    faults=(
+        Fault("deleted_object", "versions/0001/0/slice-0001", at_seconds=6),
+        Fault("kill_all", "rounds/0002/0/contribution-*"),
+    ),
+    is_client_attached=False,  # A client would restart the fleet before the deletion.
 )
 
 
@@ -70,7 +74,7 @@ def test_deleted_manifest_is_not_read_from_its_backup(expect_violation):
 
 def test_replay_of_other_rows_is_not_compared(expect_violation):
     """The trace model writes other bytes in each attempt, so its replay must be refused."""
-    scenario = add_faults(*LOST_SLICE, model="trace", may_stall=True, expected_states=("stalled",))
+    scenario = replace(LOST_SLICE, model="trace", may_stall=True, expected_states=("stalled",))
     patch = (replay, "confirm_recomputed_manifest", lambda *_: asyncio.sleep(0))
     expect_violation(scenario, [patch], 4, "than was committed")
 
@@ -112,7 +116,7 @@ def test_brief_404_of_a_log_is_final(expect_violation):
 
 
 def test_lost_slice_is_replayed_without_a_stall():
-    world = simulate(add_faults(*LOST_SLICE))
+    world = simulate(LOST_SLICE)
     assert check_history(world.history) == []
     assert any(
         "/replays/0001/" in request.key and request.body for request in world.history.requests
