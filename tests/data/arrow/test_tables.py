@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 
 from scatterfit.config.data import DataConfig
+from scatterfit.data.arrow.columns import hash_categories
 from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
 from tests.data.formats import encode_table
@@ -105,3 +106,9 @@ def test_failed_read_is_not_reported_as_corrupt_parquet(successful_read_count, m
     storage.read_file = read_or_fail
     with pytest.raises(StoreUnavailableError):
         read_file_range(storage, CATEGORICAL)
+
+
+def test_string_view_in_a_large_dictionary_is_text():
+    text = "\x01" + 15 * "a"  # As binary, these 16 bytes would be a UUID.
+    array = pa.DictionaryArray.from_arrays([0], pa.array([text, "unused"], pa.string_view()))
+    assert hash_categories(0, array)[0] == hash_categories(0, pa.array([text]))[0]

@@ -86,7 +86,7 @@ def get_plain_values(array: pa.Array) -> pa.Array:
     """Return the values that occur in `array`, without a dictionary, view or extension type."""
     array = _get_storage(array)
     if not pa.types.is_dictionary(array.type):
-        return _get_plain_array(array)
+        return replace_views(array)
     return get_plain_values(array.dictionary).take(array.indices.unique())
 
 
@@ -214,16 +214,16 @@ def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
     indices = array.indices
     if len(entries) > len(array):
         used = indices.dictionary_encode()
-        entries = _get_plain_array(entries).take(used.dictionary)
+        entries = replace_views(entries).take(used.dictionary)
         indices = used.indices
     indices = indices.cast(pa.int64())
     return entries, (indices.fill_null(len(entries)) if indices.null_count else indices).to_numpy()
 
 
-def _get_plain_array(array: pa.Array) -> pa.Array:
-    """Arrow's `take` has no kernel for view types."""
-    is_view = array.type in (pa.string_view(), pa.binary_view())
-    return array.cast(pa.large_binary()) if is_view else array
+def replace_views(array: pa.Array) -> pa.Array:
+    """Return `array` without a view type, for which Arrow's `take` and `filter` have no kernel."""
+    large_types = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+    return array.cast(large_types[array.type]) if array.type in large_types else array
 
 
 def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
