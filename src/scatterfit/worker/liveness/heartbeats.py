@@ -2,16 +2,20 @@
 
 import asyncio
 
-from scatterfit.protocol.claims import Heartbeat
+from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.protocol.claims import Heartbeat, Utilization
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
+from scatterfit.worker.liveness.utilization import WINDOW_SECONDS, UtilizationMeter, is_slow
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
 MAX_ADVANCING_ATTEMPT_COUNT = 3
 """The first attempt, a takeover and its replacement. Later attempts postpone no stall."""
+PEAK_DECAY_FACTOR = 0.8
+"""A slowdown that leads to no eviction, as of the whole fleet, costs only a few heartbeats."""
 
 
 class HeartbeatWriter:
@@ -22,12 +26,14 @@ class HeartbeatWriter:
         supervisor: Supervisor,
         claim_manager: ClaimManager,
         progress: Progress,
+        utilization: UtilizationMeter,
     ) -> None:
         self._runtime = runtime
         self._run = run
         self._supervisor = supervisor
         self._claim_manager = claim_manager
         self._progress = progress
+        self._utilization = utilization
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
 
     async def write_task_heartbeats(self) -> None:
@@ -57,6 +63,22 @@ class HeartbeatWriter:
                 # This is for the watchdog. A longer stated interval would delay a takeover.
                 await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
 
+    async def write_slowdown_heartbeats(self) -> None:
+        """Show a drop in utilization, also if the tasks are too short for other heartbeats."""
+        progress = self._progress
+        peak = Utilization()
+        while True:
+            task_count = progress.finished_task_count
+            await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
+            if (utilization := self._utilization.measure_recent()) is None:
+                continue
+            peak = Utilization(*map(max, peak, utilization))
+            has_advanced = progress.finished_task_count > task_count
+            is_long_task = progress.get_busy_seconds() >= FIRST_HEARTBEAT_SECONDS
+            if is_slow(utilization, peak) and has_advanced and not is_long_task:
+                peak = Utilization(*(PEAK_DECAY_FACTOR * value for value in peak))
+                await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
+
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         # A worker that was replaced during a pause exits, and postpones no stall of its successors.
         await self._supervisor.refresh()
@@ -75,11 +97,14 @@ class HeartbeatWriter:
         is_retry = attempt_count > 1 or restart_count > 0 or is_successor
         is_advancing = not is_failing and (progress.has_started_task or not is_retry)
         is_blocked = self._run.client.get_retried_error() is not None
+        seconds_since_outage = get_monotonic_time() - self._run.client.last_outage_time
+        is_limited_by_store = is_blocked or seconds_since_outage < WINDOW_SECONDS
         heartbeat = Heartbeat(
             self._runtime.get_wall_time(),
             interval_seconds,
             idle_seconds=progress.get_seconds_since_advance() if is_advancing else None,
             is_retry=is_retry,
             is_computing=is_advancing and not is_blocked,
+            utilization=None if is_limited_by_store else self._utilization.measure_recent(),
         )
         await claim_manager.write_heartbeats(heartbeat)
