@@ -75,4 +75,6 @@ So fewer rounds are the default only from 4M rows a shard and 3M clicks, the siz
 
 I expected the 20-shard study to carry over, and it did not. On the main job's 1.68 billion rows and 300 shards (seed 20270107), 6 tapered rounds give a holdout log loss of 0.131227, which retains 98.1%. The progressive loss hardly falls from round 3 to round 4 (0.13449, 0.13438), so the doubled trust region may overshoot there.
 
-The default is therefore 9 rounds. In an earlier study with a sequential start and 300 shards on 240M rows, 8 merges lost about 0.4 times as much as 5, which **projects** 99.2% for 9 rounds and 99.0% for 8.
+I then made 9 rounds the default. In an earlier study with a sequential start and 300 shards on 240M rows, 8 merges lost about 0.4 times as much as 5, which **projects** 99.2% for 9 rounds and 99.0% for 8.
+
+That projection was wrong. Measured on 300 workers, 9 tapered rounds give log losses of 0.131111 (Parquet), 0.131109 (gzip) and 0.131101 (text), which retain 98.8%. They took 57.2 s and $0.87, 44.0 s and $0.73, and 82.8 s and $1.41, in one run each. The text run had 319 invocations, for a cause that is not known. The default is 12 strided rounds after all, the pilot round included, and `round_count = 9` selects the cheaper job.

@@ -18,11 +18,13 @@ FEATURES_PER_LARGE_HASH_BUCKET = 16
 """A larger table mostly stays unused, yet every version stores it. See journal/user-wait.md."""
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
-TAPERED_ROUND_COUNT = 9
 MAX_TAPERED_ROUND_COUNT = 10
 MIN_TAPERED_SHARD_ROW_COUNT = 4_000_000
 MIN_TAPERED_CLICK_COUNT = 3_000_000
-"""After a pilot round, a large job needs only a few merges: see journal/pilot-round.md."""
+"""A large job that sets a small `round_count` is tapered, which saves time but loses quality.
+
+The default count stays 12, because 9 rounds retain under 99%: see journal/pilot-round.md.
+"""
 PILOT_ROW_COUNT = 1_000_000
 MAX_PILOT_FRACTION = 0.1
 MIN_PILOT_ROW_COUNT = 50_000
@@ -77,7 +79,6 @@ def resolve_hashed_defaults(
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
     schedule = "equal" if shard_count == 1 else "strided"
     if has_pilot and _is_tapered(training, summary, shard_count):
-        epoch_round_count = TAPERED_ROUND_COUNT
         schedule = "tapered"
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
@@ -112,7 +113,7 @@ def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count
 def _is_tapered(training: TrainingConfig, summary: InputSummary, shard_count: int) -> bool:
     return (
         training.schedule in (None, "tapered")
-        and (training.round_count or 0) <= MAX_TAPERED_ROUND_COUNT
+        and (training.round_count or math.inf) <= MAX_TAPERED_ROUND_COUNT
         and summary.row_count >= MIN_TAPERED_SHARD_ROW_COUNT * shard_count
         and summary.effective_row_count * summary.positive_rate >= MIN_TAPERED_CLICK_COUNT
     )
