@@ -191,8 +191,8 @@ def _draw_orphaned_writes(random: Random) -> list[Fault]:
 
 def _draw_slow_workers(random: Random) -> list[Fault]:
     return [
-        Fault("slow_cpu", at_seconds=random.uniform(0, ACTIVE_SECONDS))
-        for _ in range(2)
+        Fault(kind, at_seconds=random.uniform(0, ACTIVE_SECONDS))
+        for kind in ("slow_cpu", "slow_cpu", "slow_link")
         if random.random() < FAULT_PROBABILITY
     ]
 

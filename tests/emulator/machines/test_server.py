@@ -24,6 +24,7 @@ from tests.jobs import COMMAND, run_command, run_json_command
 
 HOSTS = INVOKE_HOST, FIRST_HOST, SECOND_HOST = "127.0.0.1", "127.0.0.2", "127.0.0.3"
 JOB_OPTIONS = ["--parameter-count", 40_000, "--shard-count", 4, "--round-count", 3]
+JOB_OPTIONS += ["--input-format", "text"]
 FUNCTION_NAME = "worker-1769mb-60s"
 
 

@@ -76,14 +76,11 @@ class TaskOperations:
         async def iterate_items() -> AsyncIterator[RowBatch | Item]:
             if first_items is not None:
                 async for item in first_items:
+                    worker.progress.record_advance()
                     yield item
             async for batch in worker.prefetcher.iterate_batches(key):
-                yield batch
-
-        def count_items(items: Iterable[RowBatch | Item]) -> Iterator[RowBatch | Item]:
-            for item in dropped.observe_batches(items):
                 worker.progress.record_advance()
-                yield item
+                yield batch
 
         with worker.progress.mark_busy():
             async with worker.row_lock:
@@ -91,7 +88,8 @@ class TaskOperations:
                 try:
                     with self.record_work(f"compute {task.step}"), worker.utilization.mark_active():
                         result = await worker.runtime.run_on_rows(
-                            lambda items: function(replica, count_items(items)), iterate_items()
+                            lambda items: function(replica, dropped.observe_batches(items)),
+                            iterate_items(),
                         )
                 finally:
                     worker.prefetcher.release(key)
