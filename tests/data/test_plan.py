@@ -90,7 +90,7 @@ def draw_order(draw, files):
     return RowOrder(
         period_starts=tuple(sorted({0, *starts})),
         file_groups=tuple(draw(st.integers(0, 2)) for _ in files),
-        label_ranges=((), (FileRange(index, start, end),)),
+        range_groups=((), (FileRange(index, start, end),)),
         shuffles_blocks=draw(st.booleans()),
         seed=draw(st.integers(0, 9)),
     )

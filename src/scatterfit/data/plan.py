@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from fractions import Fraction
 from itertools import accumulate, pairwise
 from typing import NamedTuple
@@ -35,28 +35,28 @@ class Window(NamedTuple):
     seed: int
 
 
-class _Stream:
+class Stream:
     """The concatenation of ranges."""
 
-    def __init__(self, ranges: Sequence[FileRange]) -> None:
+    def __init__(self, ranges: Sequence[FileRange], durations: Mapping[FileRange, int]) -> None:
         self.ranges = ranges
-        self._offsets = [0, *accumulate(file_range.size for file_range in ranges)]
-        self.size = self._offsets[-1]
+        self.size = sum(file_range.size for file_range in ranges)
+        self._offsets = [0, *accumulate(durations.get(r, r.size) for r in ranges)]
 
     def list_ranges(self, start: Fraction, end: Fraction) -> list[FileRange]:
         """Return the ranges between two positions from 0 to 1."""
-        first = math.ceil(start * self.size)
-        last = math.ceil(end * self.size)
+        first, last = (math.ceil(position * self._offsets[-1]) for position in (start, end))
         ranges = []
         index = bisect_right(self._offsets, first) - 1
         while first < last:
-            file_range = self.ranges[index]
-            shift = file_range.start - self._offsets[index]
-            index += 1
-            stop = min(last, self._offsets[index])
-            ranges.append(FileRange(file_range.file_index, first + shift, stop + shift))
+            whole = self.ranges[index]
+            low, high = self._offsets[index : index + 2]
+            stop = min(last, high)
+            bounds = (whole.start + (i - low) * whole.size // (high - low) for i in (first, stop))
+            ranges.append(FileRange(whole.file_index, *bounds))
             first = stop
-        return ranges
+            index += 1
+        return [file_range for file_range in ranges if file_range.size]
 
 
 class ReadPlan:
@@ -64,6 +64,7 @@ class ReadPlan:
 
     def __init__(self, dataset: Dataset, shard_count: int) -> None:
         self._order = dataset.order
+        self._durations = dict(dataset.order.durations)
         self._size = dataset.size
         self._shard_count = shard_count
         self._unit_size = dataset.layout.unit_size
@@ -71,7 +72,9 @@ class ReadPlan:
         self._window_count = Fraction(row_count * dataset.parsed_row_size / WINDOW_SIZE)
         bounds = pairwise([*self._order.period_starts, len(dataset.files)])
         periods = (self._group_ranges(dataset, range(*pair)) for pair in bounds)
-        self._periods = [list(map(_Stream, groups)) for groups in periods if groups]
+        self._periods = [
+            [Stream(r, self._durations) for r in groups] for groups in periods if groups
+        ]
         sizes = (sum(group.size for group in groups) for groups in self._periods)
         self._positions = [Fraction(size, self._size) for size in accumulate(sizes, initial=0)]
 
@@ -87,7 +90,7 @@ class ReadPlan:
             period = (self._positions[index], self._positions[index + 1])
             if period[0] >= interval[1]:
                 break
-            spanned = _intersect(span, period)
+            spanned = period if self._durations else _intersect(span, period)
             streams = self._create_streams(index, _locate_part(spanned, period))
             windows += self._iterate_windows(streams, _intersect(interval, period), spanned)
         return windows
@@ -100,14 +103,14 @@ class ReadPlan:
         """Return the number of ranges that are each read without a jump."""
         return sum(len(group.ranges) for groups in self._periods for group in groups)
 
-    def _create_streams(self, period_index: int, part: Interval) -> list[_Stream]:
+    def _create_streams(self, period_index: int, part: Interval) -> list[Stream]:
         groups = self._periods[period_index]
         count = max(1, STREAM_COUNT // len(groups)) if self._order.shuffles_blocks else 1
         blocks = [group.list_ranges(*part) for group in groups]
-        return [_Stream(ranges[index::count]) for ranges in blocks for index in range(count)]
+        return [Stream(r[index::count], self._durations) for r in blocks for index in range(count)]
 
     def _iterate_windows(
-        self, streams: list[_Stream], interval: Interval, span: Interval
+        self, streams: list[Stream], interval: Interval, span: Interval
     ) -> Iterator[Window]:
         length = interval[1] - interval[0]
         count = math.ceil(length * self._window_count) if self._order.is_mixed else 1
@@ -122,23 +125,23 @@ class ReadPlan:
         groups = defaultdict(list)
         for index in file_indices:
             file_group = order.file_groups[index] if order.file_groups else 0
-            for label, file_range in self._split_by_label(index, dataset.files[index].size):
+            for group, file_range in self._split_file(index, dataset.files[index].size):
                 if file_range.size:
-                    groups[file_group, label].append(file_range)
+                    groups[file_group, group].append(file_range)
         if not order.shuffles_blocks:
             return list(groups.values())
         return [self._permute_blocks(ranges) for ranges in groups.values()]
 
-    def _split_by_label(self, file_index: int, size: int) -> Iterator[tuple[int, FileRange]]:
-        """Yield the parts of a file with the label of all their rows, or -1."""
+    def _split_file(self, file_index: int, size: int) -> Iterator[tuple[int, FileRange]]:
+        """Yield the parts of a file with the index of their range group, or -1."""
         parts = []
-        for label, ranges in enumerate(self._order.label_ranges):
+        for group, ranges in enumerate(self._order.range_groups):
             first, last = (bisect_right(ranges, (file_index + shift,)) for shift in (0, 1))
-            parts += [(file_range, label) for file_range in ranges[first:last]]
+            parts += [(file_range, group) for file_range in ranges[first:last]]
         start = 0
-        for file_range, label in sorted(parts):
+        for file_range, group in sorted(parts):
             yield -1, FileRange(file_index, start, file_range.start)
-            yield label, file_range
+            yield group, file_range
             start = file_range.end
         yield -1, FileRange(file_index, start, size)
 

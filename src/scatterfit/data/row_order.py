@@ -21,8 +21,11 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     """For each file, the group of its partition. Empty if there is only one."""
     interleaves_labels: bool = False
     """Whether the rows of each label are a group of their own."""
-    label_ranges: tuple[tuple[FileRange, ...], ...] = ()
-    """For each label, the ascending ranges that have no other. Empty for a resident input."""
+    range_groups: tuple[tuple[FileRange, ...], ...] = ()
+    """The ascending ranges of further groups: those with only one label, or those in which the
+    filter seems to keep no row. Empty for a resident input."""
+    durations: tuple[tuple[FileRange, int], ...] = ()
+    """The share of its group's positions that a range takes, if that is not its size."""
     shuffles_blocks: bool = False
     """Whether the blocks of each group are permuted. In a resident input, a block is a row."""
     seed: int = 0
@@ -32,7 +35,8 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_mixed(self) -> bool:
         """Whether the order differs from file order."""
-        return self.interleaves_labels or self.shuffles_blocks or bool(self.file_groups)
+        has_groups = bool(self.file_groups or self.range_groups)
+        return self.interleaves_labels or self.shuffles_blocks or has_groups
 
     def describe(self) -> str:
         """Return the order and its reason in one line."""

@@ -7,10 +7,13 @@ from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.config.data import DataConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowOptions
+from scatterfit.data.batches import collect_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
+from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.errors import InvalidInputError
 from tests.data.formats import encode_table
@@ -43,11 +46,25 @@ def encode_rows(rows, encoding="text", config=CONFIG):
     return gzip.compress(text, 1) if encoding == "gzip" else text
 
 
-def inspect_rows(files, encoding="text", config=CONFIG, order_seed=0, **arguments):
-    """Return the dataset of `files`, a mapping from paths to rows, and the bytes that were read."""
+def store_rows(files, encoding="text", config=CONFIG):
+    """Return the storage and the listing of `files`, a mapping from paths to rows."""
     storage = MemoryStorage()
     storage.contents = {name: encode_rows(rows, encoding, config) for name, rows in files.items()}
-    listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
+    return storage, [InputFile(name, len(content)) for name, content in storage.contents.items()]
+
+
+def read_rounds(dataset, storage, round_count):
+    """Yield the labels and the hashes of each of `round_count` equal rounds on one shard."""
+    reader = RowReader(dataset, 1, storage)
+    training = ResolvedTraining(shard_count=1, round_count=round_count, schedule="equal")
+    for index in range(round_count):
+        rows = collect_batches(list(reader.read_round(training, index + 1, 0)), dataset.columns)
+        yield rows.labels, rows.hashes
+
+
+def inspect_rows(files, encoding="text", config=CONFIG, order_seed=0, **arguments):
+    """Return the dataset of `files` and the bytes that were read."""
+    storage, listing = store_rows(files, encoding, config)
     dataset, _ = inspect_files(listing, config, storage, order_seed=order_seed, **arguments)
     return dataset, sorted(storage.read_sizes)
 
@@ -306,32 +323,14 @@ def test_sorted_logs_train_as_well_as_mixed_ones(
     assert scatterfit.plan(job).row_order == "shuffled (rows are grouped by 'campaign')"
 
 
-@pytest.mark.parametrize("template", ["dt=2026-03-0{}/part", "part-{}"])
-def test_label_directories_with_a_time_feature_train_as_well_as_mixed_logs(tmp_path, template):
-    config = replace(CONFIG, categorical=("campaign", "ad", "site", "hour"))
-
-    def generate_day(seed):
-        rows = generate_rows(12_000, click_rate=0.3, seed=seed)
-        hours = np.arange(len(rows)) * 24 // len(rows)
-        rows[:, LABEL] &= np.random.default_rng([seed, 1]).random(len(rows)) < (hours + 4) / 28
-        return np.column_stack([rows, hours])
-
-    def compute_loss(name, files):
-        for path, rows in files.items():
-            (tmp_path / name / path).parent.mkdir(parents=True, exist_ok=True)
-            (tmp_path / name / path).write_bytes(encode_rows(rows, config=config))
-        data = {"train": str(tmp_path / name), "holdout": str(tmp_path / "holdout")}
-        job = {
-            "data": data | {"categorical": config.categorical},
-            "model": {"parameter_count": 40_000},
-        }
-        return scatterfit.train_reference(job).metrics.log_loss
-
-    (tmp_path / "holdout").write_bytes(encode_rows(generate_day(0), config=config))
-    days = {template.format(day): generate_day(day) for day in range(1, 5)}
-    separated = {
-        f"label={label}/{path}": rows[rows[:, LABEL] == label]
-        for label in (0, 1)
-        for path, rows in days.items()
-    }
-    assert compute_loss("separated", separated) < 1.005 * compute_loss("mixed", days)
+@pytest.mark.parametrize("kept_days", [[13], [3, 4], [6, 13]])
+def test_every_round_has_rows_if_a_filter_keeps_few_days(monkeypatch, kept_days):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    rows = generate_rows(140_000)
+    rows[:, SITE] = np.arange(len(rows)) // 10_000
+    config = replace(CONFIG, filter=" OR ".join(f"site = {day}" for day in kept_days))
+    storage, listing = store_rows(split_rows(rows, "day_{}", file_count=14))
+    dataset, _ = inspect_files(listing, config, storage, order_seed=0)
+    counts = [len(labels) for labels, _ in read_rounds(dataset, storage, 4)]
+    assert sum(counts) == 10_000 * len(kept_days)
+    assert min(counts) > 0

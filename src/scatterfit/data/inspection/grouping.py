@@ -7,12 +7,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.paths import is_time_name
-from scatterfit.data.inspection.row_blocks import RowBlock
+from scatterfit.data.inspection.row_blocks import cut_blocks
+from scatterfit.data.inspection.sampling import RowSample
 from scatterfit.data.inspection.sortedness import MIN_PAIR_COUNT, Agreements, Mask
 
 MIN_BLOCK_COUNT = 8
+MIN_TIME_AGREEMENT = 1 / 256
+"""Of several time fields, the finest one with at most 256 values represents the time."""
 MIN_ALTERNATION_COUNT = 8
 """Values that occur in this many separate ranges are mixed well enough in file order."""
 
@@ -23,18 +27,20 @@ class GroupingResult(NamedTuple):
     is_grouped: bool = False
     reason: str = ""
     are_files_periods: bool = False
-    time_name: str | None = None
-    """A time feature that changes within a period, if nothing else sorts the rows."""
+    time_index: int | None = None
+    """The index of a time field that changes within a period."""
 
 
 def detect_grouping(
-    blocks: Sequence[RowBlock],
-    request: RowRequest,
+    dataset: Dataset,
+    samples: Sequence[RowSample],
     file_periods: NDArray[np.int64] | None,
     file_groups: NDArray[np.int64],
     is_label_sorted: bool,
 ) -> GroupingResult:
     """Compare blocks of the same group of files and, if the paths have dates, the same period."""
+    request = dataset.request
+    blocks = cut_blocks(samples, dataset.is_exact)
     names = [field.name for field in request.columns.features.fields]
     is_time = _find_time_fields(request)
     if request.columns.options.has_real_labels:  # Such a label is a sort key like any other.
@@ -60,36 +66,33 @@ def detect_grouping(
     # A few files may be sampled densely. Their pairs must not outweigh those between files.
     is_clustered_in_files = agreements.find_clustered_fields(pairs & same_file)
     is_clustered = is_clustered_in_files | agreements.find_clustered_fields(pairs & ~same_file)
+    overall = agreements.compute_mean(agreements.distinct_pairs)
+    ranks = np.where(overall < MIN_TIME_AGREEMENT, 2 - overall, overall)
+    time_index = min(np.flatnonzero(is_clustered & is_time).tolist(), key=ranks.item, default=None)
     is_key = is_clustered & ~is_time
     if not is_key.any():
-        time_name = names[is_clustered.argmax()] if is_clustered.any() else None
-        return GroupingResult(time_name=time_name)
+        return GroupingResult(time_index=time_index)
     within_blocks = agreements.compute_mean(np.eye(len(blocks), dtype=bool))
     key_index = int(np.argmax(is_key * (within_blocks - agreements.compute_mean(pairs))))
-    result = GroupingResult(True, f"rows are grouped by {names[key_index]!r}")
-    is_recurring = agreements.find_recurring_fields()
-    # Servers that flush their logs in turn give such ranges. Separated labels would split them.
-    alternation = GroupingResult(reason=f"the values of {names[key_index]!r} alternate")
-    range_count = agreements.count_occurrences(key_index, np.ones_like(pairs))
-    is_alternating = (
-        is_recurring[key_index] and range_count >= MIN_ALTERNATION_COUNT and not is_label_sorted
-    )
-    if is_alternating and agreements.count_occurrences(key_index, same_period) >= 2:
-        return alternation
-    if file_periods is not None:
-        return result
     # Files that are sorted alike, such as one for each day, may follow each other in time.
     between_files = agreements.compute_mean(pairs & ~same_file)[key_index]
     within_files = agreements.compute_mean(pairs & same_file)[key_index]
-    if is_clustered_in_files[key_index] and 2 * between_files > within_files:
-        return result._replace(are_files_periods=True)
-    if is_alternating:
-        return alternation
-    is_ascending_time = is_clustered & is_time & ~is_recurring
-    if is_ascending_time.any() and not (is_recurring[key_index] and is_label_sorted):
-        name = names[is_ascending_time.argmax()]
-        return GroupingResult(reason=f"rows are in the order of {name!r}")
-    return result
+    are_files_alike = is_clustered_in_files[key_index] and 2 * between_files > within_files
+    has_periods = file_periods is not None or are_files_alike
+    # Servers that flush their logs in turn give such ranges. Separated labels would split them.
+    if (
+        agreements.count_occurrences(key_index, np.ones_like(pairs)) >= MIN_ALTERNATION_COUNT
+        and (not has_periods or agreements.count_occurrences(key_index, same_period) >= 2)
+        and not is_label_sorted
+    ):
+        return GroupingResult(reason=f"the values of {names[key_index]!r} alternate")
+    is_recurring = agreements.find_recurring_fields()
+    is_ascending = is_clustered & is_time & ~is_recurring
+    if is_ascending.any() and not (has_periods or (is_recurring[key_index] and is_label_sorted)):
+        reason = f"rows are in the order of {names[is_ascending.argmax()]!r}"
+        return GroupingResult(reason=reason, time_index=time_index)
+    reason = f"rows are grouped by {names[key_index]!r}"
+    return GroupingResult(True, reason, bool(file_periods is None and are_files_alike))
 
 
 def _compare_pairs(values: NDArray[np.int64]) -> Mask:

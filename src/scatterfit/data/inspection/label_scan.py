@@ -1,76 +1,94 @@
-"""Finds the ranges of a large input that have only one label, by reading all of it."""
+"""Reads all rows of files to find the ranges that have one label and one value of a time field."""
 
 import math
-from collections.abc import Sequence
-from itertools import groupby
+from collections.abc import Iterator, Sequence
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.input_files import FileRange, FileSource
+from scatterfit.data.batches import collect_batches, compute_field_hashes
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.reading import map_ahead
-from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.plan import split_range
-from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.reader import RangeReader
 
 MAX_SCANNED_SIZE = 16 << 30
 PART_COUNT = 8192
 MIN_FILE_PART_COUNT = 256
-"""The part in which the label changes counts as mixed, so it must have few of a file's rows."""
 MIN_LOG_ODDS = 20
 """Against a range having only one label by chance."""
 SCANNER_COUNT = 8
 
 
-class LabelScan(NamedTuple):
-    """The exact counts of an input, and `RowOrder.label_ranges`."""
+class ScannedRange(NamedTuple):
+    """Its offsets are interpolated within a part, so a few rows may belong to an adjacent range."""
 
-    row_count: int
-    positive_count: int
-    label_ranges: tuple[tuple[FileRange, ...], ...]
-    """Empty unless the rarer label has a range of its own."""
-
-
-class _Part(NamedTuple):
     file_range: FileRange
+    label: int | None
+    """That of all rows."""
+    time_hash: int
     row_count: int
     positive_count: int
 
-    @property
-    def label(self) -> int | None:
-        """That of all rows."""
-        return {self.row_count: 1, 0: 0}.get(self.positive_count)
 
+def scan_files(
+    dataset: Dataset, indices: Sequence[int], source: FileSource, time_index: int | None = None
+) -> list[ScannedRange]:
+    """Partition the files with `indices`. A range has no label if chance could explain it."""
+    reader = RangeReader(dataset.files, dataset.request, source)
+    size = dataset.size
 
-def scan_labels(files: Sequence[InputFile], request: RowRequest, source: FileSource) -> LabelScan:
-    """Count the labels in small parts of every file."""
-    reader = RangeReader(files, request, source)
-    size = sum(file.size for file in files)
-
-    def scan_file(whole: FileRange) -> list[_Part]:
+    def scan_file(whole: FileRange) -> list[ScannedRange]:
         cursor = reader.open_cursor(whole)
-        parts: list[_Part] = []
+        ranges: list[ScannedRange] = []
         start = 0
         for part in split_range(whole, max(MIN_FILE_PART_COUNT, PART_COUNT * whole.size // size)):
-            labels = [batch.labels for batch in cursor.read_rows(part.start, part.end)]
-            if row_count := sum(map(len, labels)):
-                positive_count = int(sum(map(np.count_nonzero, labels)))
-                parts.append(_Part(part._replace(start=start), row_count, positive_count))
+            rows = collect_batches(list(cursor.read_rows(part.start, part.end)), dataset.columns)
+            if rows.row_count:
+                hashes = np.zeros(rows.row_count, np.uint32)
+                hashes = hashes if time_index is None else compute_field_hashes(rows)[:, time_index]
+                ranges += _split_part(part._replace(start=start), rows.labels != 0, hashes)
                 start = part.end
-        return parts
+        end = whole._replace(start=start)  # The text of a compressed file may end early.
+        return ranges + [
+            r._replace(file_range=end, row_count=0, positive_count=0) for r in ranges[-1:]
+        ]
 
-    ranges = [file_range for file_range in list_whole_ranges(files) if file_range.size]
-    parts = [part for parts in map_ahead(scan_file, ranges, SCANNER_COUNT) for part in parts]
-    row_count = sum(part.row_count for part in parts)
-    positive_count = sum(part.positive_count for part in parts)
-    rates = (1 - positive_count / row_count, positive_count / row_count)
-    label_ranges: tuple[list[FileRange], list[FileRange]] = ([], [])
-    for label, group in groupby(parts, lambda part: part.label):
+    wholes = [FileRange(i, 0, dataset.files[i].size) for i in indices if dataset.files[i].size]
+    ranges = [r for ranges in map_ahead(scan_file, wholes, SCANNER_COUNT) for r in ranges]
+    rate = sum(r.positive_count for r in ranges) / max(1, sum(r.row_count for r in ranges))
+    result = []
+    for label, group in groupby(ranges, lambda r: r.label):
         members = list(group)
-        count = sum(part.row_count for part in members)
-        if label is not None and -count * math.log(rates[label]) >= MIN_LOG_ODDS:
-            for _, same_file in groupby((part.file_range for part in members), lambda r: r[0]):
-                first, *others = same_file
-                label_ranges[label].append(first._replace(end=(first, *others)[-1].end))
-    is_grouped = bool(label_ranges[rates[1] < rates[0]])
-    return LabelScan(row_count, positive_count, tuple(map(tuple, label_ranges)) * is_grouped)
+        log_odds = -sum(r.row_count for r in members) * math.log((rate if label else 1 - rate) or 1)
+        for _, equal in groupby(members, lambda r: (r.file_range[0], r.time_hash, not r.row_count)):
+            file_ranges, _, hashes, row_counts, positive_counts = zip(*equal, strict=True)
+            file_range = file_ranges[0]._replace(end=file_ranges[-1].end)
+            counts = (sum(row_counts), sum(positive_counts))
+            kept_label = label if log_odds >= MIN_LOG_ODDS else None
+            result.append(ScannedRange(file_range, kept_label, hashes[0], *counts))
+    return result
+
+
+def _split_part(
+    part: FileRange, labels: NDArray[np.bool_], hashes: NDArray[np.uint32]
+) -> Iterator[ScannedRange]:
+    changes = (np.flatnonzero(np.diff(labels)) + 1).tolist()
+    if len(changes) > 1:
+        yield ScannedRange(part, None, 0, len(labels), int(labels.sum()))
+        return
+    for first, last in pairwise([0, *changes, len(labels)]):
+        label = int(labels[first])
+        values, inverse, counts = np.unique(hashes[first:last], False, True, True)
+        order = np.argsort(np.bincount(inverse, np.arange(last - first)) / counts, kind="stable")
+        order = order[4 * counts[order] >= counts.max()]  # The others arrived out of order.
+        ends = first + (last - first) * np.cumsum(counts[order]) // counts[order].sum()
+        for value, (start, end) in zip(
+            values[order], pairwise([first, *ends.tolist()]), strict=True
+        ):
+            offsets = (part.start + part.size * row // len(labels) for row in (start, end))
+            file_range = FileRange(part.file_index, *offsets)
+            yield ScannedRange(file_range, label, int(value), end - start, label * (end - start))

@@ -4,8 +4,9 @@ File order is kept unless something other than time groups the rows. They are th
 each period that the evidence for time order leaves.
 """
 
-from collections.abc import Hashable, Sequence
-from typing import TypeVar
+from collections.abc import Sequence
+from fractions import Fraction
+from itertools import groupby
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,12 +14,14 @@ from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
-from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_labels
+from scatterfit.data.inspection.grouping import detect_grouping
+from scatterfit.data.inspection.label_alignment import align_labels
+from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_files
 from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
-from scatterfit.data.inspection.row_blocks import cut_blocks
 from scatterfit.data.inspection.sampling import RowSample
 from scatterfit.data.inspection.sortedness import are_labels_sorted, has_label_gap
+from scatterfit.data.plan import Stream
+from scatterfit.data.reader import list_whole_ranges
 from scatterfit.data.row_order import RowOrder
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidInputError
@@ -27,8 +30,8 @@ MAX_GROUP_COUNT = 16
 """More partitions than this in one period are shuffled, because a task would open each."""
 MAX_RESIDENT_SIZE = 256 << 20
 """Up to this stored and parsed size, grouped rows are mixed one by one in each worker's memory."""
-
-Key = TypeVar("Key", bound=Hashable)
+MIN_GAP_FRACTION = 1 / 8
+MIN_EXCLUDED_FRACTION = 1 / 2
 
 
 def choose_order(
@@ -38,59 +41,76 @@ def choose_order(
     config = dataset.config
     if config.shuffle is False:
         return replace(dataset, order=RowOrder(reason="data.shuffle = false"))
-    names = [file.name for file in dataset.files]
-    partitions = list_partition_values(names)
-    groups = _number_values(list(zip([""] * len(names), *partitions.values(), strict=True)))
     is_binary = not dataset.options.has_real_labels
-    has_label_key = is_binary and fold_name(config.label) in map(fold_name, partitions)
-    is_label_sorted = has_label_key
-    if is_binary and not has_label_key:
+    keys = list(list_partition_values([file.name for file in dataset.files]))
+    label_keys = [key for key in keys if is_binary and fold_name(key) == fold_name(config.label)]
+    other_keys = [key for key in keys if key not in label_keys]
+    is_label_sorted = bool(label_keys)
+    if is_binary and not label_keys:
         dataset, is_label_sorted = _detect_label_order(dataset, samples, source)
-    blocks = cut_blocks(samples, dataset.is_exact)
-    is_sorted_in_files = is_label_sorted and not has_label_key
+    is_sorted_in_files = is_label_sorted and not label_keys
     periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
+    groups = _number_partitions(dataset, keys)
     cells = np.unique([groups, 0 * groups if periods is None else periods], axis=1)
-    has_many_groups = np.bincount(cells[1]).max() > MAX_GROUP_COUNT
-    if config.shuffle or has_many_groups:
-        grouping = GroupingResult(True, "data.shuffle = true" * bool(config.shuffle))
-    else:
-        grouping = detect_grouping(blocks, dataset.request, periods, groups, is_label_sorted)
-    is_resident = dataset.is_resident
-    if grouping.is_grouped or is_label_sorted:
-        is_resident |= _fits_in_memory(dataset)
-    if grouping.is_grouped and is_label_sorted and not (is_resident or config.shuffle):
+    is_shuffled = bool(config.shuffle or np.bincount(cells[1]).max() > MAX_GROUP_COUNT)
+    label_groups = _number_partitions(dataset, label_keys)
+    grouping = detect_grouping(
+        dataset, samples, periods, label_groups if is_shuffled else groups, is_label_sorted
+    )
+    is_shuffled |= grouping.is_grouped
+    time_index = grouping.time_index if is_label_sorted else None
+    if (is_shuffled or is_label_sorted) and _fits_in_memory(dataset):
+        dataset = replace(dataset, is_resident=True)
+    if dataset.is_resident:
+        is_shuffled |= time_index is not None
+    elif is_label_sorted and is_shuffled and (grouping.is_grouped or time_index is not None):
+        # A block would give a value of that column only one label.
         raise _create_order_error(dataset, "the label and by another column", MAX_RESIDENT_SIZE)
-    if is_label_sorted and grouping.time_name and is_resident:
-        # The click rate varies with time, so equal fractions of each label's rows have different
-        # times. Side by side, a value of the feature would get one label first, and then the other.
-        # Shuffled blocks would make that worse. See journal/labels-and-time-features.md.
-        grouping = GroupingResult(True, f"each label is sorted by {grouping.time_name!r}")
-    if grouping.is_grouped:
-        labels = (
-            values
-            for key, values in partitions.items()
-            if has_label_key and _is_label(key, dataset)
-        )
-        groups = _number_values(next(labels, [None] * len(names)))
-    if grouping.are_files_periods:
-        periods = np.arange(len(names))
+    if grouping.are_files_periods and not config.shuffle:
+        periods = np.arange(len(groups))
+    groups = label_groups if is_shuffled else groups
     reasons = ["rows are grouped by the label"] * is_label_sorted
-    keys = [repr(key) for key in partitions if not _is_label(key, dataset)]
-    reasons += [f"files are partitioned by {', '.join(keys)}"] * bool(keys) + [grouping.reason]
+    reasons += [f"files are partitioned by {', '.join(map(repr, other_keys))}"] * bool(other_keys)
+    reasons.append("data.shuffle = true" if config.shuffle else grouping.reason)
     order = replace(
         dataset.order,
         file_groups=tuple(groups.tolist()) if groups.any() else (),
         interleaves_labels=is_label_sorted,
-        shuffles_blocks=grouping.is_grouped,
+        shuffles_blocks=is_shuffled,
         seed=seed,
         reason="; ".join(filter(None, reasons)),
     )
-    dataset = replace(dataset, order=order, is_resident=is_resident)
-    return _sort_by_period(dataset, periods) if order.is_mixed and periods is not None else dataset
+    if not order.is_mixed:
+        return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
+    dataset = replace(dataset, order=order)
+    dataset = dataset if periods is None else _sort_by_period(dataset, periods)
+    if is_shuffled or time_index is None:
+        return dataset
+    return align_labels(
+        dataset, _number_partitions(dataset, other_keys).tolist(), time_index, source
+    )
 
 
-def _is_label(key: str, dataset: Dataset) -> bool:
-    return fold_name(key) == fold_name(dataset.config.label)
+def _number_partitions(dataset: Dataset, keys: Sequence[str]) -> NDArray[np.int64]:
+    """Return for each file the index of its values of `keys` among the distinct ones."""
+    values = list_partition_values([file.name for file in dataset.files]) if keys else {}
+    rows = list(zip([""] * len(dataset.files), *(values[key] for key in keys), strict=True))
+    indices = {row: index for index, row in enumerate(dict.fromkeys(rows))}
+    return np.array([indices[row] for row in rows])
+
+
+def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> RowOrder | None:
+    """Read long gaps without a kept row beside the rest, or most rounds would have no rows."""
+    gaps = []
+    for is_empty, group in groupby(samples, lambda sample: not sample.rows.row_count):
+        positions = [Fraction(sample.position) for sample in group]
+        if is_empty and positions[-1] - positions[0] >= MIN_GAP_FRACTION:
+            gaps.append((positions[0], positions[-1]))
+    if dataset.is_resident or sum(end - start for start, end in gaps) < MIN_EXCLUDED_FRACTION:
+        return None
+    stream = Stream(list_whole_ranges(dataset.files), {})
+    ranges = tuple(file_range for gap in gaps for file_range in stream.list_ranges(*gap))
+    return RowOrder(range_groups=(ranges,), reason="data.filter excludes most of the input")
 
 
 def _fits_in_memory(dataset: Dataset) -> bool:
@@ -112,15 +132,19 @@ def _detect_label_order(
         if is_sorted:
             raise _create_order_error(dataset, "the label", MAX_SCANNED_SIZE)
         return dataset, False
-    scan = scan_labels(dataset.files, dataset.request, source)
-    summary = replace(dataset.summary, row_count=scan.row_count)
+    ranges = scan_files(dataset, range(len(dataset.files)), source)
+    row_count = sum(scanned.row_count for scanned in ranges)
+    positive_count = sum(scanned.positive_count for scanned in ranges)
     # Sampled weights would need the share of each label, which is what the samples misstate.
-    positive_weight = scan.positive_count * summary.class_weight_ratio
-    negative_count = scan.row_count - scan.positive_count
-    summary = replace(summary, positive_rate=positive_weight / (positive_weight + negative_count))
-    order = RowOrder(label_ranges=scan.label_ranges)
-    is_sorted = bool(scan.label_ranges) or (is_sorted and _fits_in_memory(dataset))
-    return replace(dataset, summary=summary, order=order), is_sorted
+    positive_weight = positive_count * dataset.summary.class_weight_ratio
+    rate = positive_weight / (positive_weight + row_count - positive_count)
+    dataset = replace(
+        dataset, summary=replace(dataset.summary, row_count=row_count, positive_rate=rate)
+    )
+    groups = tuple(tuple(r.file_range for r in ranges if r.label == label) for label in (0, 1))
+    if groups[2 * positive_count < row_count]:  # The rarer label has ranges of its own.
+        return replace(dataset, order=RowOrder(range_groups=groups)), True
+    return dataset, is_sorted and _fits_in_memory(dataset)
 
 
 def _find_periods(
@@ -140,12 +164,6 @@ def _find_periods(
     return np.array([ranks[date] for date in dates])
 
 
-def _number_values(values: Sequence[Key]) -> NDArray[np.int64]:
-    """Return the index of each value among the distinct ones."""
-    indices = {value: index for index, value in enumerate(dict.fromkeys(values))}
-    return np.array([indices[value] for value in values])
-
-
 def _sort_by_period(dataset: Dataset, periods: NDArray[np.int64]) -> Dataset:
     old_indices = np.argsort(periods, kind="stable")
     new_indices = np.argsort(old_indices).tolist()
@@ -154,9 +172,9 @@ def _sort_by_period(dataset: Dataset, periods: NDArray[np.int64]) -> Dataset:
         order,
         period_starts=tuple(np.unique(periods[old_indices], return_index=True)[1].tolist()),
         file_groups=order.file_groups and tuple(order.file_groups[i] for i in old_indices),
-        label_ranges=tuple(
+        range_groups=tuple(
             tuple(sorted(r._replace(file_index=new_indices[r.file_index]) for r in ranges))
-            for ranges in order.label_ranges
+            for ranges in order.range_groups
         ),
     )
     return replace(dataset, files=tuple(dataset.files[i] for i in old_indices), order=order)

@@ -1,0 +1,110 @@
+"""Reads separated labels at the speeds that give both the same value of a time field.
+
+Where the click rate varies, equal fractions of each label's rows have different times, so a value
+of the field would get one label first and the other later. See journal/labels-and-time-features.md.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from scatterfit.core.input_files import FileRange, FileSource
+from scatterfit.data.dataset import Dataset, describe_files
+from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, ScannedRange, scan_files
+from scatterfit.errors import InvalidInputError
+
+MAX_LAG = 0.05
+"""The mean distance between the labels that is harmless, in the mean length of a value."""
+MIN_MATCHED_FRACTION = 0.9
+EXPANSION_MARGIN = 1.25
+"""The text beyond the assumed size of a compressed file would all be at its last offset."""
+
+
+def align_labels(
+    dataset: Dataset, file_groups: Sequence[int], time_index: int, source: FileSource
+) -> Dataset:
+    """Align the labels in each period and each of `file_groups`, if the largest period needs it.
+
+    Raises `InvalidInputError` if that is impossible.
+    """
+    expansion = dataset.layout.expansion
+    layout = replace(dataset.layout, expansion=expansion * EXPANSION_MARGIN ** (expansion != 1))
+    scanned = replace(dataset, layout=layout)
+    starts = dataset.order.period_starts
+    periods = [range(*bounds) for bounds in pairwise([*starts, len(dataset.files)])]
+    largest = max(periods, key=lambda indices: sum(dataset.files[i].size for i in indices))
+    for indices in dict.fromkeys([largest, range(len(dataset.files))]):
+        if sum(dataset.files[index].size for index in indices) > MAX_SCANNED_SIZE:
+            cause = f"they can be aligned only for up to {MAX_SCANNED_SIZE >> 20:,} MiB"
+            raise _create_error(dataset, time_index, cause)
+        ranges = scan_files(scanned, indices, source, time_index)
+        streams = defaultdict[tuple[int, int], list[list[ScannedRange]]](lambda: [[], []])
+        for r in ranges:
+            if r.label is not None:
+                index = r.file_range.file_index
+                streams[bisect_right(starts, index), file_groups[index]][r.label].append(r)
+        durations: dict[FileRange, int] = {}
+        counts = [_match_values(a, b, durations) for a, b in streams.values() if a and b]
+        value_count, matched_count, lag = np.sum([(0, 0, 0), *counts], axis=0)
+        if matched_count < MIN_MATCHED_FRACTION * value_count:
+            raise _create_error(dataset, time_index, "its values have another order in each label")
+        if lag <= MAX_LAG * value_count and indices == largest:
+            return dataset
+    groups = tuple(tuple(r.file_range for r in ranges if r.label == label) for label in (0, 1))
+    order = replace(dataset.order, range_groups=groups, durations=tuple(durations.items()))
+    return replace(scanned, order=order)
+
+
+def _match_values(
+    negatives: list[ScannedRange], positives: list[ScannedRange], durations: dict[FileRange, int]
+) -> tuple[int, int, float]:
+    """Add the negative rows beside each range to `durations`.
+
+    Returns how often a value starts, how often it does in both labels, and the sum of their lags.
+    """
+    rows = [np.cumsum([0, *(r.row_count for r in rs)]) for rs in (negatives, positives)]
+    offsets = [np.cumsum([0, *(r.file_range.size for r in rs)]) for rs in (negatives, positives)]
+    candidates = defaultdict(list)
+    for index in _list_value_starts(negatives, rows[0]):
+        candidates[negatives[index].time_hash].append(index)
+    positive_starts = _list_value_starts(positives, rows[1])
+    pairs = [(0, 0)]
+    for index in positive_starts:
+        first, second = pairs[-1]
+        expected = rows[0][first] + (rows[1][index] - rows[1][second]) / rows[1][-1] * rows[0][-1]
+        indices = candidates.get(positives[index].time_hash, [0])
+        if (nearest := indices[abs(rows[0][indices] - expected).argmin()]) > first:
+            pairs.append((nearest, index))
+    firsts, seconds = np.transpose([*pairs, (-1, -1)])
+    positions = np.interp(rows[1], rows[1][seconds], rows[0][firsts]).astype(int)
+    lengths = np.maximum(1, [*np.diff(rows[0]), *np.diff(positions)]).tolist()
+    durations.update(zip((r.file_range for r in negatives + positives), lengths, strict=True))
+    hashes = {r.time_hash for r in positives}
+    count = max(len(positive_starts), sum(len(candidates[value]) for value in hashes))
+    lags = abs(offsets[0][firsts] / offsets[0][-1] - offsets[1][seconds] / offsets[1][-1])
+    return count, len(pairs) - 1, count * lags.sum()
+
+
+def _list_value_starts(ranges: Sequence[ScannedRange], rows: NDArray[np.int64]) -> list[int]:
+    """Return the indices at which the value changes, unless it soon returns to the previous one."""
+    starts = [0, 0]
+    for index, scanned in enumerate(ranges):
+        previous, current = starts[-2:]
+        is_soon = 4 * (rows[index] - rows[current]) < rows[current] - rows[previous]
+        if scanned.time_hash not in [ranges[i].time_hash for i in starts[-1 - int(is_soon) :]]:
+            starts.append(index)
+    return starts[2:]
+
+
+def _create_error(dataset: Dataset, time_index: int, cause: str) -> InvalidInputError:
+    name = dataset.columns.features.fields[time_index].name
+    return InvalidInputError(
+        f"{describe_files(dataset.files)}: the labels are stored separately, each sorted by the "
+        f"feature {name!r}, and {cause}; keep both labels together in time order, add a directory "
+        f"for each hour, such as dt=2026-03-01/hour=07/, or remove {name!r} from the features"
+    )
