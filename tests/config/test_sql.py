@@ -1,9 +1,13 @@
 """Which expressions a job may have."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import load_job
+from scatterfit.config.sql import syntax
 from scatterfit.config.sql.allowlist import FUNCTION_GROWTH_FACTORS
 from scatterfit.config.sql.database import open_connection
 from scatterfit.config.sql.program import list_input_names, list_steps
@@ -151,3 +155,19 @@ def test_steps_follow_their_dependencies_and_the_filter_comes_early():
 def test_holdout_fraction_excludes_holdout():
     with pytest.raises(InvalidJobError, match="holdout and holdout_fraction exclude each other"):
         load_data(holdout="other", holdout_fraction=0.1)
+
+
+def test_concurrent_threads_parse_an_expression_once(monkeypatch):
+    parsed_texts = []
+    parse_tree = syntax.parse_tree
+
+    def parse_slowly(text):
+        parsed_texts.append(text)
+        time.sleep(0.05)
+        return parse_tree(text)
+
+    monkeypatch.setattr(syntax, "parse_tree", parse_slowly)
+    with ThreadPoolExecutor(8) as executor:
+        expressions = set(executor.map(syntax.parse_expression, ["concurrent_column + 1"] * 8))
+    assert len(expressions) == 1
+    assert parsed_texts == ["concurrent_column + 1"]

@@ -14,7 +14,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval, get_shard_interval, get_shard_span
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
-from scatterfit.data.files.reading import ReadAhead, map_ahead
+from scatterfit.data.files.reading import ReadAhead
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
 from scatterfit.data.plan import ReadPlan, Window
 from scatterfit.errors import InvalidInputError
@@ -219,13 +219,13 @@ class RowReader:
         from scatterfit.data.batches import collect_batches
         from scatterfit.data.mixing import ResidentRows
 
-        def read_file(file_range: FileRange) -> list[RowBatch]:
-            return self._ranges.read_range(file_range) if file_range.size else []
-
         dataset = self.dataset
         with self._lock:
             if self._resident_rows is None:
-                contents = list(map_ahead(read_file, list_whole_ranges(dataset.files)))
+                # Only the downloads are concurrent: decoding threads would contend for the GIL.
+                ranges = list_whole_ranges(dataset.files)
+                readers = self._ranges.iterate_ranges([part for part in ranges if part.size], {})
+                contents = [list(next(readers)) if part.size else [] for part in ranges]
                 rows = collect_batches(list(chain.from_iterable(contents)), self._columns)
                 if self._is_counted and rows.row_count != dataset.summary.row_count:
                     raise InvalidInputError(

@@ -6,6 +6,7 @@ which the columns are `c0`, `c1` and so on.
 
 import re
 from functools import lru_cache
+from threading import Lock
 from typing import NamedTuple
 
 import duckdb
@@ -34,6 +35,8 @@ _ANY_TEMPLATE = """list_reduce(
 )"""
 """`x = ANY(items)` as a function. The engine's own form is a join, which may reorder rows."""
 
+_parser_lock = Lock()
+
 
 class Expression(NamedTuple):
     """A checked expression. Evaluating it takes about `constant_size` bytes for a row, plus the
@@ -49,9 +52,16 @@ class Expression(NamedTuple):
     times faster from a timestamp without a zone, and in UTC they are equal."""
 
 
-@lru_cache(maxsize=1024)
 def parse_expression(text: str) -> Expression:
     """Return the checked form of `text`, or raise `ValueError` with the cause."""
+    # Files are opened in many threads at once. Without the lock, each would miss the cache and
+    # open a database of its own, which costs a worker ten times the CPU time.
+    with _parser_lock:
+        return _parse_expression(text)
+
+
+@lru_cache(maxsize=1024)
+def _parse_expression(text: str) -> Expression:
     if len(text) > MAX_EXPRESSION_LENGTH:
         raise ValueError(f"{len(text)} characters exceed the limit of {MAX_EXPRESSION_LENGTH}")
     if "\0" in text:
