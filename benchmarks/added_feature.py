@@ -14,9 +14,9 @@ from pyarrow import csv
 
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.data.synthetic import generate_text
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.platforms.interface import Platform
+from scatterfit.synthetic import generate_text
 
 NIGHT_COUNT = 8
 HOLDOUT_ROW_COUNT = 200_000

@@ -12,9 +12,9 @@ import pyarrow.parquet
 from isal import igzip
 
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.data.synthetic.logs import CHUNK_ROW_COUNT, Workload, generate_text
 from scatterfit.emulator.store import create_bucket
 from scatterfit.emulator.store.disk import Bucket, StagedFile
+from scatterfit.synthetic.logs import CHUNK_ROW_COUNT, Workload, generate_text
 
 SAMPLE_ROW_COUNT = 100_000
 SUFFIXES = {"text": ".tsv", "gzip": ".tsv.gz", "parquet": ".parquet"}

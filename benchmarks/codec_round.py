@@ -19,12 +19,12 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.model import Model, sum_statistics
 from scatterfit.core.rows import Columns, InputSummary, RowBatch
-from scatterfit.data.synthetic.rows import generate_text
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.criteo import parse_lines
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import compile_kernels, create_model
+from scatterfit.synthetic.rows import generate_text
+from scatterfit.synthetic.workload import Workload
 from scatterfit.worker.allocator import retain_freed_memory
 
 BATCH_ROW_COUNT = 20_000

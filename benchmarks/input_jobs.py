@@ -15,7 +15,7 @@ from pathlib import Path
 from isal import igzip
 
 import scatterfit
-from scatterfit.data.synthetic.logs import generate_text
+from scatterfit.synthetic.logs import generate_text
 
 BLOCK_ROW_COUNT = 100_000
 

@@ -26,8 +26,8 @@ from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RangeReader, list_whole_ranges
-from scatterfit.data.synthetic.logs import generate_text
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.logs import generate_text
+from scatterfit.synthetic.workload import Workload
 
 CONFIG = DataConfig(train=())
 NAMES = ["label", *CONFIG.list_field_names()]

@@ -14,7 +14,7 @@ import polars as pl
 from parse_throughput import read_with_library
 
 import scatterfit
-from scatterfit.data.synthetic.logs import generate_text
+from scatterfit.synthetic.logs import generate_text
 
 ROW_COUNT = 300_000
 REPEAT_COUNT = 3

@@ -25,7 +25,7 @@ import pyarrow.parquet as pq
 import scatterfit
 from benchmarks.peers.vowpal_wabbit import DRIVER
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.data.synthetic.retail_files import JOB_TEXT
+from scatterfit.synthetic.retail_files import JOB_TEXT
 
 DATA = tomllib.loads(JOB_TEXT)["data"]
 LIST_NAMES = ("query_tokens", "viewed_product_ids")

@@ -17,10 +17,10 @@ from scatterfit.config.data import DataConfig
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.synthetic.logs import generate_text
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.detection import detect_schema
 from scatterfit.data.text.factory import create_parser
+from scatterfit.synthetic.logs import generate_text
+from scatterfit.synthetic.workload import Workload
 from scatterfit.worker.allocator import retain_freed_memory
 
 PLAIN = DataConfig(train=())

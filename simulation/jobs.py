@@ -10,7 +10,7 @@ from random import Random
 from typing import Any, NamedTuple, get_args
 
 from scatterfit.config.data import Format, Quoting
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.workload import Workload
 from simulation.logs import LIST_COLUMN, Compression, LogSettings
 
 TORCH_TYPES = ("dcn", "torch")

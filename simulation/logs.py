@@ -12,8 +12,8 @@ import pyarrow.parquet
 import zstandard
 
 from scatterfit.config.data import Format
-from scatterfit.data.synthetic.rows import generate_text
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.rows import generate_text
+from scatterfit.synthetic.workload import Workload
 
 Compression = Literal["none", "gzip", "zstd"]
 MALFORMED_ROW = b"malformed\n"

@@ -23,13 +23,13 @@ from scatterfit.data.files import reading
 from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.service.preparation.defaults import resolve_computation
 from scatterfit.service.preparation.inputs import ClientStorage, inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
+from scatterfit.worker.row_source import StoreRowSource
 from scatterfit.worker.runtime import Result
 from simulation.jobs import RandomJob
 from simulation.logs import create_log_files

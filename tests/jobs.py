@@ -6,8 +6,8 @@ import sys
 
 import tomli_w
 
-from scatterfit.data.synthetic.logs import generate_text
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.logs import generate_text
+from scatterfit.synthetic.workload import Workload
 
 COMMAND = [sys.executable, "-m", "scatterfit"]
 INSTANT_EMULATOR = {"latency": "none", "cold_start_seconds": 0, "store_process_count": 1}

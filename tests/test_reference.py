@@ -9,11 +9,11 @@ from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.models.composite import apply_intercept
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.export import export_model, load_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.serving_input import iterate_input_batches
 from scatterfit.reference import choose_thread_count, run_reference
 from tests.models.helpers import train_rounds
 

@@ -14,9 +14,9 @@ import pyarrow.parquet as pq
 
 import scatterfit
 from benchmarks.order.sources import parse_criteo
-from scatterfit.data.synthetic import compute_true_probabilities, generate_text
-from scatterfit.data.synthetic.retail_files import JOB_TEXT
-from scatterfit.data.synthetic.retail_rows import generate_retail_table
+from scatterfit.synthetic import compute_true_probabilities, generate_text
+from scatterfit.synthetic.retail_files import JOB_TEXT
+from scatterfit.synthetic.retail_rows import generate_retail_table
 
 FIRST_MONDAY = datetime.date(2026, 3, 2)
 LATER_DAY_COUNT = 7

@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from scatterfit.data.synthetic.rows import generate_text
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.rows import generate_text
+from scatterfit.synthetic.workload import Workload
 
 HOLDOUT_ROW_COUNT = 200_000
 

@@ -7,8 +7,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.synthetic.logs import Workload, compute_true_probabilities, generate_text
 from scatterfit.data.text.criteo import parse_lines
+from scatterfit.synthetic.logs import Workload, compute_true_probabilities, generate_text
 
 WORKLOAD = Workload(seed=20270107)
 COLUMNS = Columns(WORKLOAD.field_count, WORKLOAD.numeric_field_count)

@@ -19,7 +19,7 @@ import numpy as np
 
 from benchmarks.peers import sample
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.synthetic.distribution import build_distribution
+from scatterfit.synthetic.distribution import build_distribution
 
 MAX_BIT_COUNT = 26
 DIGIT_COUNT = 8

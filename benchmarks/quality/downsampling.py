@@ -26,10 +26,10 @@ from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.inspection.weights import profile_weights
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
 from scatterfit.reference import run_rounds
+from scatterfit.synthetic.workload import Workload
 
 HOLDOUT_ROW_COUNT = 400_000
 

@@ -17,7 +17,7 @@ import numpy as np
 from benchmarks.peers.vowpal_wabbit import train_and_predict
 from benchmarks.quality.retained import list_sequential_settings
 from benchmarks.quality.workloads import REPORT_WORKLOADS, WORKLOADS, generate_batches, train_model
-from scatterfit.data.synthetic.distribution import build_distribution
+from scatterfit.synthetic.distribution import build_distribution
 
 HOLDOUT_ROW_COUNT = 400_000
 CROSSES = "-q ua -q ap -q up"

@@ -11,8 +11,6 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import Columns, InputSummary
 from scatterfit.core.schedule import get_shard_interval
-from scatterfit.data.synthetic.rows import compute_true_probabilities, generate_text
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.data.text.criteo import parse_lines
 from scatterfit.errors import ModelError
 from scatterfit.models.defaults import resolve_model
@@ -20,6 +18,8 @@ from scatterfit.models.factory import create_model
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.reference import run_rounds
+from scatterfit.synthetic.rows import compute_true_probabilities, generate_text
+from scatterfit.synthetic.workload import Workload
 
 BATCH_ROW_COUNT = 16_000
 HOLDOUT_ROW_COUNT = 2_000_000

@@ -6,9 +6,6 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from scatterfit.config.job import Job as Job
     from scatterfit.config.job import load_job as load_job
-    from scatterfit.data.synthetic.logs import generate_logs as generate_logs
-    from scatterfit.data.synthetic.retail_workload import RetailWorkload as RetailWorkload
-    from scatterfit.data.synthetic.workload import Workload as Workload
     from scatterfit.errors import InvalidInputError as InvalidInputError
     from scatterfit.errors import InvalidJobError as InvalidJobError
     from scatterfit.errors import ScatterfitError as ScatterfitError
@@ -40,13 +37,16 @@ if TYPE_CHECKING:
     from scatterfit.service.training import submit as submit
     from scatterfit.service.training import train as train
     from scatterfit.service.training import train_reference as train_reference
+    from scatterfit.synthetic.logs import generate_logs as generate_logs
+    from scatterfit.synthetic.retail_workload import RetailWorkload as RetailWorkload
+    from scatterfit.synthetic.workload import Workload as Workload
 
 # Every worker imports this package at its cold start, so the API loads on first use.
 _NAMES_BY_MODULE = {
     "config.job": ["Job", "load_job"],
-    "data.synthetic.logs": ["generate_logs"],
-    "data.synthetic.retail_workload": ["RetailWorkload"],
-    "data.synthetic.workload": ["Workload"],
+    "synthetic.logs": ["generate_logs"],
+    "synthetic.retail_workload": ["RetailWorkload"],
+    "synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.export": ["load_model"],
     "platforms.aws.operations": ["remove_deployment"],

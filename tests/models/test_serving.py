@@ -17,8 +17,8 @@ import pytest
 import zstandard
 
 import scatterfit
-from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.errors import InvalidInputError
+from scatterfit.synthetic.logs import generate_text
 
 DOCS = Path(__file__).parents[2] / "docs"
 NUMERIC = [f"I{index}" for index in range(1, 14)]

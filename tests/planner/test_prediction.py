@@ -9,17 +9,17 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.prediction import iterate_input_batches
-from scatterfit.data.synthetic.logs import generate_text
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.models.factory import create_model
 from scatterfit.models.family import load_family
+from scatterfit.models.serving_input import iterate_input_batches
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.sizes import estimate_payloads
 from scatterfit.platforms.selection import describe_environment
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.preparation.defaults import resolve_computation
+from scatterfit.synthetic.logs import generate_text
+from scatterfit.synthetic.workload import Workload
 from tests.planner.datasets import describe_logs, describe_parquet, plan_logs
 
 LOGS = describe_logs(40_000_000)

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.workload import Workload
 from simulation.checker import check_history
 from simulation.checker.formats import decode_record
 from simulation.faults import Fault

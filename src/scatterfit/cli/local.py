@@ -11,11 +11,11 @@ import scatterfit
 from scatterfit.cli.application import app
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_table
-from scatterfit.data.synthetic.retail_workload import RetailWorkload
-from scatterfit.data.synthetic.workload import Workload
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.local.servers import serve_emulator
 from scatterfit.platforms.selection import LOCAL_DIRECTORY, PLATFORM_VARIABLE, load_platform
+from scatterfit.synthetic.retail_workload import RetailWorkload
+from scatterfit.synthetic.workload import Workload
 
 DEFAULT = Workload()
 RETAIL_DEFAULT = RetailWorkload()

@@ -26,11 +26,11 @@ from scatterfit.core.model import Replica
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
-from scatterfit.data.prediction import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.models.composite import CompositeReplica
 from scatterfit.models.family import Predictor, get_row_options, load_family
+from scatterfit.models.serving_input import PathLike, PredictionInput, iterate_input_batches
 
 if TYPE_CHECKING:
     from scatterfit.models.pytorch.network import Network

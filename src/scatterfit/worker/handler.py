@@ -24,7 +24,6 @@ from scatterfit.fleet.invoker import Event, LambdaLauncher
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.protocol.rows import StoreRowSource
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
@@ -33,6 +32,7 @@ from scatterfit.worker.allocator import (
     release_previous_invocation,
     retain_freed_memory,
 )
+from scatterfit.worker.row_source import StoreRowSource
 from scatterfit.worker.runtime import Item, RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
 

@@ -25,9 +25,9 @@ from scatterfit.data.arrow.expressions import evaluation
 from scatterfit.data.arrow.expressions.conversion import convert_column, resolve_column_type
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.export import METADATA_KEY, TENSOR_FILE_NAME
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.formats import encode_csv, encode_table
 from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_intervals
 

@@ -20,10 +20,10 @@ from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.files.content import WHOLE_FILE_SIZE
 from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.inspection import files as inspection
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.row_order import RowOrder
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.helpers import (
     MemoryStorage,
     create_reader,

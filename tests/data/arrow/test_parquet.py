@@ -9,8 +9,8 @@ import pytest
 from pyarrow.parquet import encryption
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data import formats
 from tests.data.helpers import (
     MemoryStorage,

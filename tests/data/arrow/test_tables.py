@@ -7,8 +7,8 @@ import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.columns import hash_categories
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError, StoreUnavailableError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, hash_category, hash_number, list_rows, read_file_range
 

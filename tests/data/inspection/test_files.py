@@ -9,8 +9,8 @@ import zstandard
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.synthetic.logs import Workload, generate_text
 from scatterfit.errors import InvalidInputError
+from scatterfit.synthetic.logs import Workload, generate_text
 from tests.data.helpers import CONFIG, MemoryStorage, generate_lines, join_lines
 
 LINES = generate_lines(2000)

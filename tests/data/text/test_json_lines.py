@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.content import PlainContent
 from scatterfit.data.files.reading import FileReader
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.schema import MAX_JSON_ROW_SIZE
 from scatterfit.data.text.detection import detect_schema, read_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.json_lines import JsonDecoder
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.formats import (
     CONFIG,
     compute_expected_rows,

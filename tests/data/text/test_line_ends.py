@@ -5,8 +5,8 @@ import csv
 import pytest
 from msgspec.structs import replace
 
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.data.text.detection import detect_schema
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.formats import CONFIG, compute_expected_rows, encode_csv, generate_rows
 from tests.data.helpers import MemoryStorage, list_rows
 from tests.data.test_formats import read_all

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.helpers import BYTE_ORDER_MARK, MemoryStorage, list_rows, read_file_range
 
 CONFIG = DataConfig(train=(), label="clicked", categorical=("ad_id", "site"))

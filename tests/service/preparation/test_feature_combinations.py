@@ -8,8 +8,8 @@ import pytest
 
 import scatterfit
 from scatterfit.data.inspection import sampling
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.formats import CONFIG
 
 ROWS = [{"label": int(index % 3 == 0), "ad_id": index % 7} for index in range(300)]

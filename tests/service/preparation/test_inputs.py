@@ -124,7 +124,7 @@ def test_label_in_another_letter_case_is_not_a_feature(job):
 
 def test_worker_imports_no_library_of_another_format():
     code = (
-        "import sys, scatterfit.protocol.rows, scatterfit.warmup;"
+        "import sys, scatterfit.worker.row_source, scatterfit.warmup;"
         "print(*{'pyarrow', 'zstandard', 'isal'} & set(sys.modules))"
     )
     assert subprocess.check_output([sys.executable, "-c", code]).strip() == b""

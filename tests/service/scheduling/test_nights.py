@@ -12,11 +12,11 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.nightly import get_utc_date
-from scatterfit.data.synthetic.logs import generate_text
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.connection import Connection
 from scatterfit.service.events import Submit, check_store, invoke_action
+from scatterfit.synthetic.logs import generate_text
 from tests.jobs import INSTANT_EMULATOR, run_command, run_json_command
 
 ROW_COUNT = 30_000

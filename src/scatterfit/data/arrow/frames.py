@@ -16,9 +16,9 @@ import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
+from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
-from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.features.columns import ObjectPathError, get_features
 from scatterfit.data.files.local import translate_os_errors
 from scatterfit.data.schema import fold_name, list_source_names

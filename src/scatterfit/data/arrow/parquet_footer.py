@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.arrow.column_selection import FieldPath
 from scatterfit.data.arrow.parquet_projection import ColumnPaths
-from scatterfit.data.arrow.selection import FieldPath
 from scatterfit.data.files.reading import FileReader
 from scatterfit.errors import InvalidInputError
 

@@ -9,8 +9,8 @@ import pyarrow.compute as pc
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.arrow.column_selection import FieldPath
 from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.arrow.selection import FieldPath
 from scatterfit.data.files.snapshots import ICEBERG_KEY
 from scatterfit.data.schema import ColumnFinder, parse_partitions
 from scatterfit.errors import InvalidInputError

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.frames import check_object_paths, read_frame, translate_conversion_errors
 from scatterfit.data.arrow.row_hashing import (
@@ -20,7 +21,6 @@ from scatterfit.data.arrow.row_hashing import (
     split_rows,
 )
 from scatterfit.data.arrow.segment_names import name_segment_values
-from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features

@@ -8,14 +8,14 @@ from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.comparison_config import combine_configs, get_feature_keys
-from scatterfit.data.comparison_rows import sample_same_rows
 from scatterfit.errors import ObjectMissingError
 from scatterfit.models.composite import get_intercept_learner
 from scatterfit.models.family import get_row_options
 from scatterfit.models.intercept import solve_holdout_offset
 from scatterfit.models.logit_sums import sum_totals
 from scatterfit.models.metrics import derive_metrics
+from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
+from scatterfit.nightly.comparison_rows import sample_same_rows
 from scatterfit.nightly.gate import Comparison
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.outcome import read_evaluation

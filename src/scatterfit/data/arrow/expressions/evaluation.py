@@ -16,13 +16,13 @@ from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.analysis import list_conjuncts
 from scatterfit.config.sql.program import Step, list_input_names
 from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
+from scatterfit.data.arrow.column_selection import filter_rows
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.expressions.conversion import convert_column
 from scatterfit.data.arrow.expressions.detection import Origin, detect_type
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
-from scatterfit.data.arrow.selection import filter_rows
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError

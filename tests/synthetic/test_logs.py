@@ -11,14 +11,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.data.synthetic import logs
-from scatterfit.data.synthetic.logs import (
+from scatterfit.errors import InvalidJobError, ScatterfitError
+from scatterfit.synthetic import logs
+from scatterfit.synthetic.logs import (
     Workload,
     compute_true_probabilities,
     generate_logs,
     generate_text,
 )
-from scatterfit.errors import InvalidJobError, ScatterfitError
 
 ROW_COUNT = 40_000
 USER_COLUMN = 14
@@ -204,5 +204,5 @@ def test_range_past_the_total_row_count_is_rejected():
 
 
 def test_workload_does_not_import_numba():
-    code = "import sys, scatterfit.data.synthetic.workload; print('numba' in sys.modules)"
+    code = "import sys, scatterfit.synthetic.workload; print('numba' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"

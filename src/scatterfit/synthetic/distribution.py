@@ -6,7 +6,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from scatterfit.data.synthetic.sampling import (
+from scatterfit.synthetic.sampling import (
     AD,
     CAMPAIGN,
     GROUP_COUNT,
@@ -16,7 +16,7 @@ from scatterfit.data.synthetic.sampling import (
     USER,
     Distribution,
 )
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.workload import Workload
 
 # fmt: off
 # A workload with more fields than these tuples have entries repeats them.

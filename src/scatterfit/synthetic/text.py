@@ -5,9 +5,9 @@ import functools
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.synthetic.distribution import NUMERIC_CARDINALITIES
-from scatterfit.data.synthetic.sampling import MISSING
 from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.synthetic.distribution import NUMERIC_CARDINALITIES
+from scatterfit.synthetic.sampling import MISSING
 
 MAX_FIELD_BYTES = 9
 """The size of the longest field with its separator."""

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import TrainingConfig, resolve_training
 from scatterfit.core.rows import RowOptions
-from scatterfit.data import comparison_rows
 from scatterfit.data.files.listing import list_local_files
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
+from scatterfit.nightly import comparison_rows
 
 CONFIG = DataConfig(train=(), numeric=("index",), max_skipped_row_count=1)
 TRAINING = resolve_training(TrainingConfig(shard_count=1), round_count=1)

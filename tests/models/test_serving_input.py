@@ -9,8 +9,8 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.files.content import SequentialContent
 from scatterfit.data.formats.interface import RowRequest, open_cursor
-from scatterfit.data.prediction import iterate_input_batches
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.helpers import (
     COLUMNS,
     CONFIG,

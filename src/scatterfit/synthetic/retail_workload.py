@@ -1,7 +1,7 @@
 """The parameters of synthetic retail logs. Importing this module does not import NumPy."""
 
 from scatterfit.config.section import ConfigSection
-from scatterfit.data.synthetic.workload import check_range
+from scatterfit.synthetic.workload import check_range
 
 
 class RetailWorkload(ConfigSection, frozen=True, kw_only=True):

@@ -14,9 +14,9 @@ import pyarrow.compute as pc
 import xxhash
 from numpy.typing import NDArray
 
-from scatterfit.data.synthetic.retail_workload import RetailWorkload
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import kernel
+from scatterfit.synthetic.retail_workload import RetailWorkload
 
 Integers = NDArray[np.int64]
 Reals = NDArray[np.float64]

@@ -3,10 +3,10 @@
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
-from scatterfit.data.synthetic.workload import Workload
+from scatterfit.synthetic.workload import Workload
 
 if TYPE_CHECKING:
-    from scatterfit.data.synthetic.logs import (
+    from scatterfit.synthetic.logs import (
         compute_true_probabilities,
         generate_logs,
         generate_text,

@@ -12,15 +12,15 @@ from typing import NamedTuple
 from isal import igzip
 
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.data.synthetic.retail_workload import RetailWorkload
-from scatterfit.data.synthetic.rows import (
+from scatterfit.errors import InvalidJobError, ScatterfitError
+from scatterfit.synthetic.retail_workload import RetailWorkload
+from scatterfit.synthetic.rows import (
     MAX_ROW_COUNT,
     calibrate_bias,
     compute_true_probabilities,
     generate_text,
 )
-from scatterfit.data.synthetic.workload import Workload, check_range
-from scatterfit.errors import InvalidJobError, ScatterfitError
+from scatterfit.synthetic.workload import Workload, check_range
 
 __all__ = ["Workload", "compute_true_probabilities", "generate_logs", "generate_text"]
 
@@ -71,7 +71,7 @@ def generate_logs(
         if os.path.lexists(path):
             raise InvalidJobError(f"{path} already exists; remove it or choose another directory")
     if isinstance(workload, RetailWorkload):
-        from scatterfit.data.synthetic import retail_files  # Only this workload needs pyarrow.
+        from scatterfit.synthetic import retail_files  # Only this workload needs pyarrow.
 
         if file_count is not None or compress:
             raise InvalidJobError("the retail workload excludes file_count and compress (--gzip)")

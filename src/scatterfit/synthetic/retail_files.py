@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.grid import split_evenly
-from scatterfit.data.synthetic.retail_rows import FIRST_DAY, generate_retail_table
-from scatterfit.data.synthetic.retail_workload import RetailWorkload
+from scatterfit.synthetic.retail_rows import FIRST_DAY, generate_retail_table
+from scatterfit.synthetic.retail_workload import RetailWorkload
 
 MAX_FILE_ROW_COUNT = 400_000
 ROW_GROUP_ROW_COUNT = 100_000

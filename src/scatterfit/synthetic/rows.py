@@ -10,10 +10,10 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.synthetic import sampling as sampling
-from scatterfit.data.synthetic.distribution import build_distribution, derive_salt
-from scatterfit.data.synthetic.text import MAX_FIELD_BYTES, format_rows
-from scatterfit.data.synthetic.workload import Workload, check_range
+from scatterfit.synthetic import sampling as sampling
+from scatterfit.synthetic.distribution import build_distribution, derive_salt
+from scatterfit.synthetic.text import MAX_FIELD_BYTES, format_rows
+from scatterfit.synthetic.workload import Workload, check_range
 
 MAX_ROW_COUNT = 2**48
 BLOCK_ROW_COUNT = 4000

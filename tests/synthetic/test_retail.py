@@ -4,7 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
-from scatterfit.data.synthetic.retail_rows import generate_retail_table
+from scatterfit.synthetic.retail_rows import generate_retail_table
 from tests.jobs import run_command
 
 
