@@ -51,3 +51,9 @@ Inspection starts without types. When an expression fails, the failing batch joi
 the types are inferred again, until all inspected rows pass or the types stop changing. This needs no
 sampling code per format. A narrow type comes first, because it fails loudly: numbers taken for strings
 would be compared lexicographically without any error.
+
+## One database for all threads
+
+A fault test with a lifetime of 30 s stalled on a machine of 32 cores, and passed on 2. Its workers spent 21 s of CPU (measured) on 2,480 rows in 48 files, instead of 2.5 s.
+
+My first guess was a missing kernel in the cache, but the workers compiled nothing. The second was the contention of 24 decoding threads: decoding resident files in one thread gave 11 s. The rest was `functools.cache`, which does not make concurrent callers wait. Every thread that opened a file missed it and opened a database of its own, and those contended for the worker's single `malloc` arena. With a lock around the parser, a worker takes 2.9 s.
