@@ -3,6 +3,7 @@
 import gzip
 from collections import Counter
 from fractions import Fraction
+from itertools import pairwise
 from unittest.mock import patch
 
 import msgspec
@@ -84,13 +85,13 @@ def count_rows(tasks):
 
 @st.composite
 def draw_order(draw, files):
-    starts = draw(st.sets(st.integers(0, len(files) - 1)))
     index = draw(st.integers(0, len(files) - 1))
-    start, end = sorted(draw(st.integers(0, files[index].size)) for _ in range(2))
+    offsets = draw(st.sets(st.integers(0, files[index].size), max_size=4))
+    parts = [FileRange(index, *pair) for pair in pairwise(sorted({0, *offsets, files[index].size}))]
     return RowOrder(
-        period_starts=tuple(sorted({0, *starts})),
+        file_periods=tuple(draw(st.integers(0, 2)) for _ in files),
         file_groups=tuple(draw(st.integers(0, 2)) for _ in files),
-        range_groups=((), (FileRange(index, start, end),)),
+        ranges=tuple((r, draw(st.integers(0, 1)), draw(st.integers(1, 9999))) for r in parts),
         shuffles_blocks=draw(st.booleans()),
         seed=draw(st.integers(0, 9)),
     )
@@ -149,7 +150,7 @@ def test_the_last_range_verifies_the_checksum_whatever_the_expansion(expansion):
 
 def test_partitions_are_read_side_by_side_within_their_period():
     dataset, storage = create_dataset(["csv"] * 4)
-    order = RowOrder(period_starts=(0, 2), file_groups=(0, 1, 0, 1))
+    order = RowOrder(file_periods=(0, 0, 1, 1), file_groups=(0, 1, 0, 1))
     training = ResolvedTraining(shard_count=1, round_count=8, schedule="equal")
     first, *_, last = read_tasks(replace(dataset, order=order), training, storage, is_cached=True)
     assert count_rows([first]) <= count_rows([EXPECTED_ROWS[:20], EXPECTED_ROWS[60:80]])

@@ -16,7 +16,7 @@ from scatterfit.errors import InvalidInputError
 
 
 class Dataset(msgspec.Struct, frozen=True, kw_only=True):
-    """Input files in natural order, by period. `files` may be replaced by copies in that order."""
+    """Input files in natural order. `files` may be replaced by copies in that order."""
 
     files: tuple[InputFile, ...]
     config: DataConfig

@@ -45,13 +45,15 @@ def _order_rows(
     rows: RowBatch, file_row_counts: Sequence[int], order: RowOrder
 ) -> NDArray[np.uint32]:
     """Return the index of each row in training order."""
-    file_offsets = np.cumsum([0, *file_row_counts])
-    groups = np.repeat(order.file_groups or [0] * len(file_row_counts), file_row_counts)
+    periods, groups = (
+        np.repeat(values or [0] * len(file_row_counts), file_row_counts)
+        for values in (order.file_periods, order.file_groups)
+    )
     if order.interleaves_labels:
         groups = 2 * groups + (rows.labels != 0)
     generator = _create_generator([order.seed])
-    indices = np.arange(rows.row_count, dtype=np.uint32)
-    for period in np.split(indices, file_offsets[list(order.period_starts[1:])]):
+    indices = np.argsort(periods, kind="stable").astype(np.uint32)
+    for period in np.split(indices, np.bincount(periods).cumsum()):
         if order.shuffles_blocks:
             generator.shuffle(period)
         else:

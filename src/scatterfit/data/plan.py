@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from fractions import Fraction
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
 
 from scatterfit.core.input_files import FileRange
@@ -64,17 +64,13 @@ class ReadPlan:
 
     def __init__(self, dataset: Dataset, shard_count: int) -> None:
         self._order = dataset.order
-        self._durations = dict(dataset.order.durations)
+        self._durations = {file_range: duration for file_range, _, duration in self._order.ranges}
         self._size = dataset.size
         self._shard_count = shard_count
         self._unit_size = dataset.layout.unit_size
         row_count = self._size / dataset.layout.row_size
         self._window_count = Fraction(row_count * dataset.parsed_row_size / WINDOW_SIZE)
-        bounds = pairwise([*self._order.period_starts, len(dataset.files)])
-        periods = (self._group_ranges(dataset, range(*pair)) for pair in bounds)
-        self._periods = [
-            [Stream(r, self._durations) for r in groups] for groups in periods if groups
-        ]
+        self._periods = [list(map(self._create_group, g)) for g in _group_ranges(dataset)]
         sizes = (sum(group.size for group in groups) for groups in self._periods)
         self._positions = [Fraction(size, self._size) for size in accumulate(sizes, initial=0)]
 
@@ -90,7 +86,9 @@ class ReadPlan:
             period = (self._positions[index], self._positions[index + 1])
             if period[0] >= interval[1]:
                 break
-            spanned = period if self._durations else _intersect(span, period)
+            # Only whole ranges have durations.
+            is_whole = self._durations and not self._order.shuffles_blocks
+            spanned = period if is_whole else _intersect(span, period)
             streams = self._create_streams(index, _locate_part(spanned, period))
             windows += self._iterate_windows(streams, _intersect(interval, period), spanned)
         return windows
@@ -119,31 +117,9 @@ class ReadPlan:
             ranges = [stream.list_ranges(*_locate_part(window, span)) for stream in streams]
             yield Window(ranges, math.floor(window[0] * 2**32))
 
-    def _group_ranges(self, dataset: Dataset, file_indices: range) -> list[list[FileRange]]:
-        """Return the blocks of each group of a period, in the order in which they are read."""
-        order = self._order
-        groups = defaultdict(list)
-        for index in file_indices:
-            file_group = order.file_groups[index] if order.file_groups else 0
-            for group, file_range in self._split_file(index, dataset.files[index].size):
-                if file_range.size:
-                    groups[file_group, group].append(file_range)
-        if not order.shuffles_blocks:
-            return list(groups.values())
-        return [self._permute_blocks(ranges) for ranges in groups.values()]
-
-    def _split_file(self, file_index: int, size: int) -> Iterator[tuple[int, FileRange]]:
-        """Yield the parts of a file with the index of their range group, or -1."""
-        parts = []
-        for group, ranges in enumerate(self._order.range_groups):
-            first, last = (bisect_right(ranges, (file_index + shift,)) for shift in (0, 1))
-            parts += [(file_range, group) for file_range in ranges[first:last]]
-        start = 0
-        for file_range, group in sorted(parts):
-            yield -1, FileRange(file_index, start, file_range.start)
-            yield group, file_range
-            start = file_range.end
-        yield -1, FileRange(file_index, start, size)
+    def _create_group(self, ranges: list[FileRange]) -> Stream:
+        blocks = self._permute_blocks(ranges) if self._order.shuffles_blocks else ranges
+        return Stream(blocks, self._durations)
 
     def _permute_blocks(self, ranges: list[FileRange]) -> list[FileRange]:
         """In the order of the golden ratio, any few consecutive blocks are evenly spread."""
@@ -169,6 +145,20 @@ def split_range(file_range: FileRange, count: int) -> list[FileRange]:
     file_index, start, _ = file_range
     bounds = (start + file_range.size * index // count for index in range(count + 1))
     return [FileRange(file_index, first, last) for first, last in pairwise(bounds) if first < last]
+
+
+def _group_ranges(dataset: Dataset) -> list[list[list[FileRange]]]:
+    """Return the ranges of each group of each period."""
+    order = dataset.order
+    divided = {index: list(parts) for index, parts in groupby(order.ranges, lambda r: r[0][0])}
+    periods = defaultdict[int, dict[object, list[FileRange]]](lambda: defaultdict(list))
+    for index, file in enumerate(dataset.files):
+        period = order.file_periods[index] if order.file_periods else 0
+        group = order.file_groups[index] if order.file_groups else 0
+        for part, subgroup, _ in divided.get(index, [(FileRange(index, 0, file.size), None, 0)]):
+            if part.size:
+                periods[period][group, subgroup].append(part)
+    return [list(periods[period].values()) for period in sorted(periods)]
 
 
 def _intersect(first: Interval, second: Interval) -> Interval:

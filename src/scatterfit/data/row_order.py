@@ -15,17 +15,15 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     The default is file order.
     """
 
-    period_starts: tuple[int, ...] = (0,)
-    """The ascending index of each period's first file."""
+    file_periods: tuple[int, ...] = ()
+    """For each file, the rank of its period. Empty if there is only one."""
     file_groups: tuple[int, ...] = ()
     """For each file, the group of its partition. Empty if there is only one."""
     interleaves_labels: bool = False
     """Whether the rows of each label are a group of their own."""
-    range_groups: tuple[tuple[FileRange, ...], ...] = ()
-    """The ascending ranges of further groups: those with only one label, or those in which the
-    filter seems to keep no row. Empty for a resident input."""
-    durations: tuple[tuple[FileRange, int], ...] = ()
-    """The share of its group's positions that a range takes, if that is not its size."""
+    ranges: tuple[tuple[FileRange, int | None, int], ...] = ()
+    """Ascending ranges that cover whole files. Each has a subgroup, such as its label, and a
+    duration, which replaces its size as its share of that subgroup's positions."""
     shuffles_blocks: bool = False
     """Whether the blocks of each group are permuted. In a resident input, a block is a row."""
     seed: int = 0
@@ -35,8 +33,7 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_mixed(self) -> bool:
         """Whether the order differs from file order."""
-        has_groups = bool(self.file_groups or self.range_groups)
-        return self.interleaves_labels or self.shuffles_blocks or has_groups
+        return any((self.interleaves_labels, self.shuffles_blocks, self.file_groups, self.ranges))
 
     def describe(self) -> str:
         """Return the order and its reason in one line."""
@@ -45,8 +42,8 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
             text = "shuffled"
         elif self.is_mixed:
             text = "labels interleaved" if self.interleaves_labels else "partitions interleaved"
-        if len(self.period_starts) > 1:
-            text += f" within each of {len(self.period_starts):,} periods"
+        if self.file_periods:
+            text += f" within each of {len(set(self.file_periods)):,} periods"
         return f"{text} ({self.reason})" if self.reason else text
 
 

@@ -103,7 +103,7 @@ def test_an_input_beyond_the_scan_limit_is_refused_only_if_its_labels_lag(monkey
     template = "label={label}/day_{day}/part"
     order = inspect_rows(separate_labels(template, is_rate_flat=True)).order
     assert order.interleaves_labels
-    assert not order.durations
+    assert not order.ranges
     with pytest.raises(InvalidInputError, match=r"'hour', and they can be aligned only for up to"):
         inspect_rows(separate_labels(template))
 

@@ -79,7 +79,7 @@ def check_file_order(files, encoding):
 def choose_order(*arguments, **keywords):
     """Return whether labels are interleaved, whether blocks are shuffled, and the period count."""
     order = inspect_rows(*arguments, **keywords)[0].order
-    return order.interleaves_labels, order.shuffles_blocks, len(order.period_starts)
+    return order.interleaves_labels, order.shuffles_blocks, len({0, *order.file_periods})
 
 
 def split_rows(rows, template, sort_column=None, file_count=4):
@@ -139,10 +139,10 @@ def test_sorted_labels_are_interleaved_and_their_rate_is_estimated(encoding, cli
     dataset, _ = inspect_rows(files, encoding)
     assert dataset.order.interleaves_labels
     assert not dataset.order.shuffles_blocks
-    assert len(dataset.order.period_starts) == period_count
+    assert len({0, *dataset.order.file_periods}) == period_count
     assert dataset.summary.positive_rate == pytest.approx(rows[:, LABEL].mean(), rel=0.4)
     if layout == "directories":
-        assert [file.name[-6] for file in dataset.files] == list("11223344")
+        assert dataset.order.file_periods == (0, 1, 2, 3) * 2
 
 
 @pytest.mark.parametrize("layout", ["late clicks", "dated late clicks", "last 15%", "last 40%"])
@@ -247,7 +247,7 @@ def test_partitions_that_are_no_time_are_interleaved_within_their_dates(encoding
     assert dataset.order.describe() == (
         "partitions interleaved within each of 4 periods (files are partitioned by 'site')"
     )
-    assert [file.name[-6] for file in dataset.files] == sorted("1234" * 10)
+    assert dataset.order.file_periods == (0, 1, 2, 3) * 10
     files = {f"campaign={index}/part": rows[rows[:, CAMPAIGN] == index] for index in range(40)}
     assert choose_order(files, encoding) == (False, True, 1)
 

@@ -1,20 +1,23 @@
 """Decides from sampled blocks whether a feature other than time sorts the rows."""
 
 import re
+from bisect import bisect_right
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import Field
+from scatterfit.data.batches import compute_field_hashes, concatenate_batches, select_rows
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.paths import is_time_name
-from scatterfit.data.inspection.row_blocks import cut_blocks
-from scatterfit.data.inspection.sampling import RowSample
-from scatterfit.data.inspection.sortedness import MIN_PAIR_COUNT, Agreements, Mask
+from scatterfit.data.inspection.sampling import RowSample, select_evenly
+from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, MIN_PAIR_COUNT, Agreements, Mask
 
 MIN_BLOCK_COUNT = 8
+MAX_BLOCK_COUNT = 128
 MIN_TIME_AGREEMENT = 1 / 256
 """Of several time fields, the finest one with at most 256 values represents the time."""
 MIN_ALTERNATION_COUNT = 8
@@ -39,24 +42,23 @@ def detect_grouping(
     is_label_sorted: bool,
 ) -> GroupingResult:
     """Compare blocks of the same group of files and, if the paths have dates, the same period."""
-    request = dataset.request
-    blocks = cut_blocks(samples, dataset.is_exact)
-    names = [field.name for field in request.columns.features.fields]
-    is_time = _find_time_fields(request)
-    if request.columns.options.has_real_labels:  # Such a label is a sort key like any other.
-        blocks = [
-            block._replace(hashes=np.column_stack((block.hashes, block.labels.view(np.uint32))))
-            for block in blocks
-        ]
-        names.append(request.config.label)
-        is_time = np.append(is_time, False)
+    blocks = _cut_blocks(samples, dataset.is_exact)
     if is_label_sorted:  # Features differ between the labels in any order.
-        negative_blocks = [block for block in blocks if block.labels.mean() < 0.5]
+        negative_blocks = [block for block in blocks if block.rows.labels.mean() < 0.5]
         blocks = negative_blocks if len(negative_blocks) >= MIN_BLOCK_COUNT else blocks
     if len(blocks) < MIN_BLOCK_COUNT:
         return GroupingResult()
-    # Separating the labels splits each group of a sort key, so then even short groups matter.
-    agreements = Agreements(blocks, compares_adjacent_rows=is_label_sorted)
+    fields = dataset.columns.features.fields
+    names = [field.name for field in fields]
+    is_time = np.array([_is_time_field(field, dataset.config) for field in fields])
+    hashes = np.stack([compute_field_hashes(block.rows) for block in blocks])
+    if dataset.options.has_real_labels:  # Such a label is a sort key like any other.
+        hashes = np.dstack((hashes, [block.rows.labels.view(np.uint32) for block in blocks]))
+        names.append(dataset.config.label)
+        is_time = np.append(is_time, False)
+    if is_label_sorted:  # That splits each group of a sort key, so then short groups matter too.
+        hashes = np.hstack([hashes[:, ::2], hashes[:, 1::2]])
+    agreements = Agreements(hashes, np.array([block.position for block in blocks]))
     file_indices = np.array([block.file_index for block in blocks])
     same_file = _compare_pairs(file_indices)
     same_period = same_file if file_periods is None else _compare_pairs(file_periods[file_indices])
@@ -99,11 +101,26 @@ def _compare_pairs(values: NDArray[np.int64]) -> Mask:
     return np.asarray(values[:, None] == values)
 
 
-def _find_time_fields(request: RowRequest) -> Mask:
+def _is_time_field(field: Field, config: DataConfig) -> bool:
     """A cross, a struct field or a derived column counts as time if one of its parts does."""
-    is_time = []
-    for field in request.columns.features.fields:
-        names = list(field.members or [field.name])
-        expressions = " ".join(request.config.derived.get(name, "") for name in names)
-        is_time.append(any(map(is_time_name, names + re.findall(r"\w+", expressions))))
-    return np.array(is_time)
+    names = list(field.members or [field.name])
+    expressions = " ".join(config.derived.get(name, "") for name in names)
+    return any(map(is_time_name, names + re.findall(r"\w+", expressions)))
+
+
+def _cut_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowSample]:
+    """Return evenly spaced blocks. Those of a whole input do not depend on its files."""
+    if is_exact:
+        rows = concatenate_batches([sample.rows for sample in samples])
+        ends = np.cumsum([sample.rows.row_count for sample in samples])
+        indices = select_evenly(rows.row_count // BLOCK_ROW_COUNT, MAX_BLOCK_COUNT)
+        samples = [
+            samples[bisect_right(ends, start)]._replace(
+                position=start / rows.row_count,
+                rows=select_rows(rows, slice(start, start + BLOCK_ROW_COUNT)),
+            )
+            for start in BLOCK_ROW_COUNT * np.array(indices, int)
+        ]
+    samples = [sample for sample in samples if sample.rows.row_count >= BLOCK_ROW_COUNT]
+    chosen = (samples[index] for index in select_evenly(len(samples), MAX_BLOCK_COUNT))
+    return [s._replace(rows=select_rows(s.rows, slice(BLOCK_ROW_COUNT))) for s in chosen]

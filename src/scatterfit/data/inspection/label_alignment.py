@@ -4,10 +4,8 @@ Where the click rate varies, equal fractions of each label's rows have different
 of the field would get one label first and the other later. See journal/labels-and-time-features.md.
 """
 
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -35,10 +33,10 @@ def align_labels(
     expansion = dataset.layout.expansion
     layout = replace(dataset.layout, expansion=expansion * EXPANSION_MARGIN ** (expansion != 1))
     scanned = replace(dataset, layout=layout)
-    starts = dataset.order.period_starts
-    periods = [range(*bounds) for bounds in pairwise([*starts, len(dataset.files)])]
-    largest = max(periods, key=lambda indices: sum(dataset.files[i].size for i in indices))
-    for indices in dict.fromkeys([largest, range(len(dataset.files))]):
+    periods = np.array(dataset.order.file_periods or [0] * len(dataset.files))
+    largest = np.bincount(periods, [file.size for file in dataset.files]).argmax()
+    first_indices = tuple(np.flatnonzero(periods == largest).tolist())
+    for indices in dict.fromkeys([first_indices, tuple(range(len(periods)))]):
         if sum(dataset.files[index].size for index in indices) > MAX_SCANNED_SIZE:
             cause = f"they can be aligned only for up to {MAX_SCANNED_SIZE >> 20:,} MiB"
             raise _create_error(dataset, time_index, cause)
@@ -47,17 +45,16 @@ def align_labels(
         for r in ranges:
             if r.label is not None:
                 index = r.file_range.file_index
-                streams[bisect_right(starts, index), file_groups[index]][r.label].append(r)
+                streams[periods[index], file_groups[index]][r.label].append(r)
         durations: dict[FileRange, int] = {}
         counts = [_match_values(a, b, durations) for a, b in streams.values() if a and b]
         value_count, matched_count, lag = np.sum([(0, 0, 0), *counts], axis=0)
         if matched_count < MIN_MATCHED_FRACTION * value_count:
             raise _create_error(dataset, time_index, "its values have another order in each label")
-        if lag <= MAX_LAG * value_count and indices == largest:
+        if lag <= MAX_LAG * value_count and indices == first_indices:
             return dataset
-    groups = tuple(tuple(r.file_range for r in ranges if r.label == label) for label in (0, 1))
-    order = replace(dataset.order, range_groups=groups, durations=tuple(durations.items()))
-    return replace(scanned, order=order)
+    parts = ((r.file_range, r.label, durations.get(r.file_range, r.row_count or 1)) for r in ranges)
+    return replace(scanned, order=replace(dataset.order, ranges=tuple(parts)))
 
 
 def _match_values(

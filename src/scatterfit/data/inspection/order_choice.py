@@ -4,9 +4,10 @@ File order is kept unless something other than time groups the rows. They are th
 each period that the evidence for time order leaves.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from fractions import Fraction
-from itertools import groupby
+from itertools import groupby, pairwise
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -42,18 +43,24 @@ def choose_order(
     if config.shuffle is False:
         return replace(dataset, order=RowOrder(reason="data.shuffle = false"))
     is_binary = not dataset.options.has_real_labels
-    keys = list(list_partition_values([file.name for file in dataset.files]))
-    label_keys = [key for key in keys if is_binary and fold_name(key) == fold_name(config.label)]
-    other_keys = [key for key in keys if key not in label_keys]
+    partitions = list_partition_values([file.name for file in dataset.files])
+
+    def number_partitions(keys: Iterable[str]) -> NDArray[np.int64]:
+        return _rank_values(
+            list(zip([0] * len(dataset.files), *map(partitions.__getitem__, keys), strict=True))
+        )
+
+    label_keys = [k for k in partitions if is_binary and fold_name(k) == fold_name(config.label)]
+    other_keys = [key for key in partitions if key not in label_keys]
     is_label_sorted = bool(label_keys)
     if is_binary and not label_keys:
         dataset, is_label_sorted = _detect_label_order(dataset, samples, source)
     is_sorted_in_files = is_label_sorted and not label_keys
     periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
-    groups = _number_partitions(dataset, keys)
+    groups = number_partitions(partitions)
     cells = np.unique([groups, 0 * groups if periods is None else periods], axis=1)
     is_shuffled = bool(config.shuffle or np.bincount(cells[1]).max() > MAX_GROUP_COUNT)
-    label_groups = _number_partitions(dataset, label_keys)
+    label_groups = number_partitions(label_keys)
     grouping = detect_grouping(
         dataset, samples, periods, label_groups if is_shuffled else groups, is_label_sorted
     )
@@ -82,35 +89,27 @@ def choose_order(
     )
     if not order.is_mixed:
         return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
+    if periods is not None and periods.any():
+        order = replace(order, file_periods=tuple(periods.tolist()))
     dataset = replace(dataset, order=order)
-    dataset = dataset if periods is None else _sort_by_period(dataset, periods)
     if is_shuffled or time_index is None:
         return dataset
-    return align_labels(
-        dataset, _number_partitions(dataset, other_keys).tolist(), time_index, source
-    )
-
-
-def _number_partitions(dataset: Dataset, keys: Sequence[str]) -> NDArray[np.int64]:
-    """Return for each file the index of its values of `keys` among the distinct ones."""
-    values = list_partition_values([file.name for file in dataset.files]) if keys else {}
-    rows = list(zip([""] * len(dataset.files), *(values[key] for key in keys), strict=True))
-    indices = {row: index for index, row in enumerate(dict.fromkeys(rows))}
-    return np.array([indices[row] for row in rows])
+    return align_labels(dataset, number_partitions(other_keys).tolist(), time_index, source)
 
 
 def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> RowOrder | None:
     """Read long gaps without a kept row beside the rest, or most rounds would have no rows."""
-    gaps = []
+    bounds = [0.0]
     for is_empty, group in groupby(samples, lambda sample: not sample.rows.row_count):
-        positions = [Fraction(sample.position) for sample in group]
+        positions = [sample.position for sample in group]
         if is_empty and positions[-1] - positions[0] >= MIN_GAP_FRACTION:
-            gaps.append((positions[0], positions[-1]))
-    if dataset.is_resident or sum(end - start for start, end in gaps) < MIN_EXCLUDED_FRACTION:
+            bounds += [positions[0], positions[-1]]
+    if dataset.is_resident or sum(bounds[2::2]) - sum(bounds[1::2]) < MIN_EXCLUDED_FRACTION:
         return None
     stream = Stream(list_whole_ranges(dataset.files), {})
-    ranges = tuple(file_range for gap in gaps for file_range in stream.list_ranges(*gap))
-    return RowOrder(range_groups=(ranges,), reason="data.filter excludes most of the input")
+    parts = (stream.list_ranges(*pair) for pair in pairwise(map(Fraction, [*bounds, 1])))
+    ranges = tuple((r, index % 2, r.size) for index, part in enumerate(parts) for r in part)
+    return RowOrder(ranges=ranges, reason="data.filter excludes most of the input")
 
 
 def _fits_in_memory(dataset: Dataset) -> bool:
@@ -138,12 +137,11 @@ def _detect_label_order(
     # Sampled weights would need the share of each label, which is what the samples misstate.
     positive_weight = positive_count * dataset.summary.class_weight_ratio
     rate = positive_weight / (positive_weight + row_count - positive_count)
-    dataset = replace(
-        dataset, summary=replace(dataset.summary, row_count=row_count, positive_rate=rate)
-    )
-    groups = tuple(tuple(r.file_range for r in ranges if r.label == label) for label in (0, 1))
-    if groups[2 * positive_count < row_count]:  # The rarer label has ranges of its own.
-        return replace(dataset, order=RowOrder(range_groups=groups)), True
+    summary = replace(dataset.summary, row_count=row_count, positive_rate=rate)
+    dataset = replace(dataset, summary=summary)
+    if any(r.label == (2 * positive_count < row_count) for r in ranges):  # The rarer label.
+        order = RowOrder(ranges=tuple((r.file_range, r.label, r.file_range.size) for r in ranges))
+        return replace(dataset, order=order), True
     return dataset, is_sorted and _fits_in_memory(dataset)
 
 
@@ -160,24 +158,12 @@ def _find_periods(
     negative_dates = {dates[s.file_index] for s in samples if not s.rows.labels.all()}
     if is_label_sorted and sampled_dates != negative_dates:
         return None
-    ranks = {date: rank for rank, date in enumerate(sorted(set(dates)))}
-    return np.array([ranks[date] for date in dates])
+    return _rank_values(dates)
 
 
-def _sort_by_period(dataset: Dataset, periods: NDArray[np.int64]) -> Dataset:
-    old_indices = np.argsort(periods, kind="stable")
-    new_indices = np.argsort(old_indices).tolist()
-    order = dataset.order
-    order = replace(
-        order,
-        period_starts=tuple(np.unique(periods[old_indices], return_index=True)[1].tolist()),
-        file_groups=order.file_groups and tuple(order.file_groups[i] for i in old_indices),
-        range_groups=tuple(
-            tuple(sorted(r._replace(file_index=new_indices[r.file_index]) for r in ranges))
-            for ranges in order.range_groups
-        ),
-    )
-    return replace(dataset, files=tuple(dataset.files[i] for i in old_indices), order=order)
+def _rank_values(values: Sequence[tuple[Any, ...]]) -> NDArray[np.int64]:
+    ranks = {value: rank for rank, value in enumerate(sorted(set(values)))}
+    return np.array([ranks[value] for value in values])
 
 
 def _create_order_error(dataset: Dataset, key: str, max_size: int) -> InvalidInputError:

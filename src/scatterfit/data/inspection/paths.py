@@ -43,7 +43,7 @@ def is_time_name(name: str) -> bool:
     return bool(_TIME_NAME.fullmatch(name.split(".")[-1].strip(" _")))
 
 
-def list_partition_values(paths: Sequence[str]) -> dict[str, list[str | None]]:
+def list_partition_values(paths: Sequence[str]) -> dict[str, list[str]]:
     """Return each path's value of the partition keys that vary and are not a time."""
     directories = [path.rpartition("/")[0] for path in paths]
     partitions = {name: parse_partitions(f"{name}/") for name in dict.fromkeys(directories)}
@@ -53,5 +53,5 @@ def list_partition_values(paths: Sequence[str]) -> dict[str, list[str | None]]:
         values = {values[key] for values in partitions.values() if key in values}
         is_time = is_time_name(key) or key in _TIME_KEYS or all(map(_TIME_VALUE.fullmatch, values))
         if len(values) > 1 and not is_time:
-            result[key] = [partitions[name].get(key) for name in directories]
+            result[key] = [partitions[name].get(key, "") for name in directories]
     return result

@@ -5,15 +5,12 @@ value. Drift lowers it gradually with distance. Sorting makes it fall abruptly. 
 from integer counts, so every machine reaches the same result. See journal/input-order.md.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.inspection.row_blocks import BLOCK_ROW_COUNT, RowBlock
-
 Mask = NDArray[np.bool_]
 
+BLOCK_ROW_COUNT = 128
 MAX_LABEL_CHANGE_RATIO = 0.5
 """Labels are sorted if they change less often than this fraction of what random order gives."""
 MIN_EXPECTED_CHANGE_COUNT = 8
@@ -64,14 +61,11 @@ def has_label_gap(labels: NDArray[np.float32]) -> bool:
 class Agreements:
     """The agreement of each pair of blocks in each field. A `Mask` selects pairs or fields."""
 
-    def __init__(self, blocks: Sequence[RowBlock], compares_adjacent_rows: bool = False) -> None:
-        """Neighbors are `LAG` rows apart. `compares_adjacent_rows` also finds short groups."""
-        self._hashes = np.stack([block.hashes for block in blocks])
-        if compares_adjacent_rows:
-            self._hashes = np.concatenate([self._hashes[:, ::2], self._hashes[:, 1::2]], axis=1)
-        self._counts = _count_matches(self._hashes, self._hashes)
-        self._positions = np.array([block.position for block in blocks])
-        self._distances = abs(self._positions[:, None] - self._positions)
+    def __init__(self, hashes: NDArray[np.uint32], positions: NDArray[np.float64]) -> None:
+        """Compare the first half of each block with the second half of each one, row by row."""
+        matches = (block[:LAG] == hashes[:, LAG:] for block in hashes)
+        self._counts = np.stack([is_match.sum(axis=1, dtype=np.uint8) for is_match in matches])
+        self._distances = abs(positions[:, None] - positions)
         self.distinct_pairs: Mask = self._distances > 0
 
     def find_clustered_fields(self, pairs: Mask) -> Mask:
@@ -136,10 +130,3 @@ def _find_longest_streak(mask: Mask) -> int:
     """Return the largest number of consecutive true values."""
     boundaries = np.flatnonzero(np.diff(mask, prepend=False, append=False))
     return int((boundaries[1::2] - boundaries[::2]).max(initial=0))
-
-
-def _count_matches(first: NDArray[np.uint32], second: NDArray[np.uint32]) -> NDArray[np.uint8]:
-    """Compare the first half of each block with the second half of each other one, row by row."""
-    return np.stack(
-        [(block[:LAG] == second[:, LAG:]).sum(axis=1, dtype=np.uint8) for block in first]
-    )
