@@ -54,7 +54,7 @@ def inspect_rows(files, config=CONFIG):
     ("template", "encoding", "jitter"),
     [
         ("label={label}/day_{day}/part", "text", 0),
-        ("label={label}/day_{day}/part", "gzip", 0.1),
+        ("label={label}/day_{day}/part", "gzip", 0.5),
         ("label={label}/part-{day}", "parquet", 0),
         ("label={label}/part", "gzip", 0),
         ("day_{day}", "parquet", 0.1),

@@ -88,14 +88,16 @@ def _match_values(
 
 
 def _list_value_starts(ranges: Sequence[ScannedRange], rows: NDArray[np.int64]) -> list[int]:
-    """Return the indices at which the value changes, unless it soon returns to the previous one."""
-    starts = [0, 0]
+    """Return the indices at which a value appears after a long absence, unlike one with jitter."""
+    starts = [0]
+    ends = {ranges[0].time_hash: 0}
+    longest = 0
     for index, scanned in enumerate(ranges):
-        previous, current = starts[-2:]
-        is_soon = 4 * (rows[index] - rows[current]) < rows[current] - rows[previous]
-        if scanned.time_hash not in [ranges[i].time_hash for i in starts[-1 - int(is_soon) :]]:
+        if 3 * (rows[index] - ends.get(scanned.time_hash, -np.inf)) > longest:
+            longest = max(longest, rows[index] - rows[starts[-1]])
             starts.append(index)
-    return starts[2:]
+        ends[scanned.time_hash] = rows[index + 1]
+    return starts[1:]
 
 
 def _create_error(dataset: Dataset, time_index: int, cause: str) -> InvalidInputError:
