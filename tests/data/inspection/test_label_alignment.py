@@ -1,12 +1,16 @@
 """Separated labels must give each value of a time feature both labels at once."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
+from tests.data.formats import encode_table
+from tests.data.helpers import MemoryStorage
 from tests.data.inspection import test_order_choice as logs
 from tests.data.inspection.test_order_choice import LABEL, sort_rows
 
@@ -26,13 +30,13 @@ def read_by_range(monkeypatch):
     monkeypatch.setattr("scatterfit.data.inspection.label_scan.MIN_FILE_PART_COUNT", 64)
 
 
-def generate_day(seed, is_rate_flat=False, jitter=0.0):
+def generate_day(seed, is_rate_flat=False, jitter=0.0, row_count=DAY_ROW_COUNT):
     """The click rate rises during each day, and differs between the days."""
     generator = np.random.default_rng([seed, 1])
-    rows = logs.generate_rows(DAY_ROW_COUNT, click_rate=0.3 + 0.05 * seed, seed=seed)
-    times = np.arange(DAY_ROW_COUNT) * HOUR_COUNT / DAY_ROW_COUNT
-    rows[:, LABEL] &= is_rate_flat | (generator.random(DAY_ROW_COUNT) < (times + 2) / 14)
-    arrivals = times + jitter * generator.random(DAY_ROW_COUNT)
+    rows = logs.generate_rows(row_count, click_rate=0.3 + 0.05 * seed, seed=seed)
+    times = np.arange(row_count) * HOUR_COUNT / row_count
+    rows[:, LABEL] &= is_rate_flat | (generator.random(row_count) < (times + 2) / 14)
+    arrivals = times + jitter * generator.random(row_count)
     return np.column_stack([rows, times.astype(int)])[np.argsort(arrivals)]
 
 
@@ -117,10 +121,29 @@ def test_labels_in_different_orders_are_refused(change):
         "shuffled": np.random.default_rng(0).permutation(rows),
         "merged": sort_rows(rows, HOUR),
     }[change]
-    with pytest.raises(InvalidInputError, match="its values have another order in each label"):
+    with pytest.raises(InvalidInputError, match="the values have another order in each label"):
         inspect_rows(files)
 
 
 def test_shuffled_blocks_of_one_label_and_one_hour_are_refused():
     with pytest.raises(InvalidInputError, match="sorted by the label and by another column"):
         inspect_rows(separate_labels("label={label}/part"), replace(CONFIG, shuffle=True))
+
+
+def test_time_is_found_if_only_one_row_group_of_a_period_is_sampled(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 128)
+    storage = MemoryStorage()
+    for name, rows in separate_labels("label={label}/day_{day}/part", row_count=240_000).items():
+        table = pa.table(list(rows.T), ["label", *CONFIG.categorical])
+        storage.contents[name] = encode_table(table, row_group_size=10_000)
+    listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
+    assert inspect_files(listing, CONFIG, storage, order_seed=0)[0].order.ranges
+
+
+def test_time_that_is_constant_in_each_period_needs_no_scan(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.inspection.label_alignment.MAX_SCANNED_SIZE", 0)
+    files = separate_labels("label={label}/day_{day}/part")
+    for name, rows in files.items():
+        rows[:, HOUR] = int(name[-6])
+    assert not inspect_rows(files).order.ranges

@@ -18,8 +18,8 @@ from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, MIN_PAIR_COUN
 
 MIN_BLOCK_COUNT = 8
 MAX_BLOCK_COUNT = 128
-MIN_TIME_AGREEMENT = 1 / 256
-"""Of several time fields, the finest one with at most 256 values represents the time."""
+MIN_TIME_AGREEMENT = 1 / 4096
+"""A finer time field has too few rows for each value for their order to matter."""
 MIN_ALTERNATION_COUNT = 8
 """Values that occur in this many separate ranges are mixed well enough in file order."""
 
@@ -30,8 +30,8 @@ class GroupingResult(NamedTuple):
     is_grouped: bool = False
     reason: str = ""
     are_files_periods: bool = False
-    time_index: int | None = None
-    """The index of a time field that changes within a period."""
+    time_indices: Sequence[int] = ()
+    """The time fields in which neighbors agree."""
 
 
 def detect_grouping(
@@ -68,13 +68,15 @@ def detect_grouping(
     # A few files may be sampled densely. Their pairs must not outweigh those between files.
     is_clustered_in_files = agreements.find_clustered_fields(pairs & same_file)
     is_clustered = is_clustered_in_files | agreements.find_clustered_fields(pairs & ~same_file)
-    overall = agreements.compute_mean(agreements.distinct_pairs)
-    ranks = np.where(overall < MIN_TIME_AGREEMENT, 2 - overall, overall)
-    time_index = min(np.flatnonzero(is_clustered & is_time).tolist(), key=ranks.item, default=None)
+    # All samples of a period, or of a label, may be from one row group with one time.
+    is_ordered = is_clustered | agreements.find_clustered_fields(agreements.distinct_pairs)
+    within_blocks = agreements.compute_mean(np.eye(len(blocks), dtype=bool))
+    is_ordered |= within_blocks == 1
+    is_coarse = agreements.compute_mean(agreements.distinct_pairs) >= MIN_TIME_AGREEMENT
+    time_indices = np.flatnonzero(is_time & is_ordered & is_coarse).tolist()
     is_key = is_clustered & ~is_time
     if not is_key.any():
-        return GroupingResult(time_index=time_index)
-    within_blocks = agreements.compute_mean(np.eye(len(blocks), dtype=bool))
+        return GroupingResult(time_indices=time_indices)
     key_index = int(np.argmax(is_key * (within_blocks - agreements.compute_mean(pairs))))
     # Files that are sorted alike, such as one for each day, may follow each other in time.
     between_files = agreements.compute_mean(pairs & ~same_file)[key_index]
@@ -92,7 +94,7 @@ def detect_grouping(
     is_ascending = is_clustered & is_time & ~is_recurring
     if is_ascending.any() and not (has_periods or (is_recurring[key_index] and is_label_sorted)):
         reason = f"rows are in the order of {names[is_ascending.argmax()]!r}"
-        return GroupingResult(reason=reason, time_index=time_index)
+        return GroupingResult(reason=reason, time_indices=time_indices)
     reason = f"rows are grouped by {names[key_index]!r}"
     return GroupingResult(True, reason, bool(file_periods is None and are_files_alike))
 

@@ -13,7 +13,13 @@ from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileRange, FileSource
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, ScannedRange, scan_files
+from scatterfit.data.inspection.label_scan import (
+    MAX_SCANNED_SIZE,
+    ScannedRange,
+    hash_times,
+    scan_files,
+)
+from scatterfit.data.inspection.sampling import Sampler
 from scatterfit.errors import InvalidInputError
 
 MAX_LAG = 0.05
@@ -24,7 +30,7 @@ EXPANSION_MARGIN = 1.25
 
 
 def align_labels(
-    dataset: Dataset, file_groups: Sequence[int], time_index: int, source: FileSource
+    dataset: Dataset, file_groups: Sequence[int], time_indices: Sequence[int], source: FileSource
 ) -> Dataset:
     """Align the labels in each period and each of `file_groups`, if the largest period needs it.
 
@@ -36,11 +42,16 @@ def align_labels(
     periods = np.array(dataset.order.file_periods or [0] * len(dataset.files))
     largest = np.bincount(periods, [file.size for file in dataset.files]).argmax()
     first_indices = tuple(np.flatnonzero(periods == largest).tolist())
+    samples = Sampler([dataset.files[i] for i in first_indices], source).read_samples(
+        dataset.request
+    )
+    if len(np.unique(np.concatenate([hash_times(s.rows, time_indices) for s in samples]))) < 2:
+        return dataset
     for indices in dict.fromkeys([first_indices, tuple(range(len(periods)))]):
         if sum(dataset.files[index].size for index in indices) > MAX_SCANNED_SIZE:
             cause = f"they can be aligned only for up to {MAX_SCANNED_SIZE >> 20:,} MiB"
-            raise _create_error(dataset, time_index, cause)
-        ranges = scan_files(scanned, indices, source, time_index)
+            raise _create_error(dataset, time_indices, cause)
+        ranges = scan_files(scanned, indices, source, time_indices)
         streams = defaultdict[tuple[int, int], list[list[ScannedRange]]](lambda: [[], []])
         for r in ranges:
             if r.label is not None:
@@ -50,7 +61,9 @@ def align_labels(
         counts = [_match_values(a, b, durations) for a, b in streams.values() if a and b]
         value_count, matched_count, lag = np.sum([(0, 0, 0), *counts], axis=0)
         if matched_count < MIN_MATCHED_FRACTION * value_count:
-            raise _create_error(dataset, time_index, "its values have another order in each label")
+            raise _create_error(
+                dataset, time_indices, "the values have another order in each label"
+            )
         if lag <= MAX_LAG * value_count and indices == first_indices:
             return dataset
     parts = ((r.file_range, r.label, durations.get(r.file_range, r.row_count or 1)) for r in ranges)
@@ -100,10 +113,10 @@ def _list_value_starts(ranges: Sequence[ScannedRange], rows: NDArray[np.int64]) 
     return starts[1:]
 
 
-def _create_error(dataset: Dataset, time_index: int, cause: str) -> InvalidInputError:
-    name = dataset.columns.features.fields[time_index].name
+def _create_error(dataset: Dataset, time_indices: Sequence[int], cause: str) -> InvalidInputError:
+    names = ", ".join(repr(dataset.columns.features.fields[i].name) for i in time_indices)
     return InvalidInputError(
-        f"{describe_files(dataset.files)}: the labels are stored separately, each sorted by the "
-        f"feature {name!r}, and {cause}; keep both labels together in time order, add a directory "
-        f"for each hour, such as dt=2026-03-01/hour=07/, or remove {name!r} from the features"
+        f"{describe_files(dataset.files)}: the labels are stored separately, each in the order of "
+        f"{names}, and {cause}; keep both labels together in time order, add a directory "
+        f"for each hour, such as dt=2026-03-01/hour=07/, or remove {names} from the features"
     )

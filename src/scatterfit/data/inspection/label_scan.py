@@ -1,4 +1,4 @@
-"""Reads all rows of files to find the ranges that have one label and one value of a time field."""
+"""Reads all rows of files to find the ranges that have one label and one time."""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileRange, FileSource
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, compute_field_hashes
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.reading import map_ahead
@@ -35,7 +36,7 @@ class ScannedRange(NamedTuple):
 
 
 def scan_files(
-    dataset: Dataset, indices: Sequence[int], source: FileSource, time_index: int | None = None
+    dataset: Dataset, indices: Sequence[int], source: FileSource, time_indices: Sequence[int] = ()
 ) -> list[ScannedRange]:
     """Partition the files with `indices`. A range has no label if chance could explain it."""
     reader = RangeReader(dataset.files, dataset.request, source)
@@ -48,8 +49,7 @@ def scan_files(
         for part in split_range(whole, max(MIN_FILE_PART_COUNT, PART_COUNT * whole.size // size)):
             rows = collect_batches(list(cursor.read_rows(part.start, part.end)), dataset.columns)
             if rows.row_count:
-                hashes = np.zeros(rows.row_count, np.uint32)
-                hashes = hashes if time_index is None else compute_field_hashes(rows)[:, time_index]
+                hashes = hash_times(rows, time_indices)
                 ranges += _split_part(part._replace(start=start), rows.labels != 0, hashes)
                 start = part.end
         end = whole._replace(start=start)  # The text of a compressed file may end early.
@@ -71,6 +71,11 @@ def scan_files(
             kept_label = label if log_odds >= MIN_LOG_ODDS else None
             result.append(ScannedRange(file_range, kept_label, hashes[0], *counts))
     return result
+
+
+def hash_times(rows: RowBatch, time_indices: Sequence[int]) -> NDArray[np.uint32]:
+    """Return one hash of the fields with `time_indices` for each row."""
+    return np.asarray(compute_field_hashes(rows)[:, list(time_indices)].sum(1, np.uint32))
 
 
 def _split_part(

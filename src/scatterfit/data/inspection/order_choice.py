@@ -65,12 +65,12 @@ def choose_order(
         dataset, samples, periods, label_groups if is_shuffled else groups, is_label_sorted
     )
     is_shuffled |= grouping.is_grouped
-    time_index = grouping.time_index if is_label_sorted else None
+    time_indices = grouping.time_indices if is_label_sorted else ()
     if (is_shuffled or is_label_sorted) and _fits_in_memory(dataset):
         dataset = replace(dataset, is_resident=True)
     if dataset.is_resident:
-        is_shuffled |= time_index is not None
-    elif is_label_sorted and is_shuffled and (grouping.is_grouped or time_index is not None):
+        is_shuffled |= bool(time_indices)
+    elif is_label_sorted and is_shuffled and (grouping.is_grouped or time_indices):
         # A block would give a value of that column only one label.
         raise _create_order_error(dataset, "the label and by another column", MAX_RESIDENT_SIZE)
     if grouping.are_files_periods and not config.shuffle:
@@ -92,9 +92,9 @@ def choose_order(
     if periods is not None and periods.any():
         order = replace(order, file_periods=tuple(periods.tolist()))
     dataset = replace(dataset, order=order)
-    if is_shuffled or time_index is None:
+    if is_shuffled or not time_indices:
         return dataset
-    return align_labels(dataset, number_partitions(other_keys).tolist(), time_index, source)
+    return align_labels(dataset, number_partitions(other_keys).tolist(), time_indices, source)
 
 
 def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> RowOrder | None:
