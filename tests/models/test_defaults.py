@@ -29,7 +29,7 @@ def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
     ("positive_rate", "keys", "expected"),
     [
         (0.03, {}, (0.001, "strided", 12)),
-        (0.03, {"round_count": 9}, (0.001, "tapered", 9)),
+        (0.03, {"round_count": 9}, (0.001, "strided", 9)),
         (0.001, {"round_count": 9}, (0.001, "strided", 9)),
         (0.03, {"round_count": 12}, (0.001, "strided", 12)),
         (0.03, {"schedule": "equal"}, (0.001, "equal", 12)),
@@ -37,7 +37,7 @@ def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
         (0.03, {"epoch_count": 2}, (0, "strided", 24)),
     ],
 )
-def test_tapered_schedule_needs_few_rounds_and_many_clicks(positive_rate, keys, expected):
+def test_large_job_gets_a_pilot_round_unless_a_key_excludes_it(positive_rate, keys, expected):
     summary = replace(SUMMARY, row_count=10**9, positive_rate=positive_rate)
     _, training = resolve_model(ModelConfig(), TrainingConfig(shard_count=24, **keys), summary)
     assert (training.pilot_fraction, training.schedule, training.round_count) == expected

@@ -4,7 +4,6 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from fractions import Fraction
 from functools import cache
-from itertools import accumulate
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Statistics, sum_statistics
@@ -20,9 +19,8 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
 
     Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
-    their share of every shard's block. So sorted input still gives them similar rows. `tapered`
-    differs from it only in the sizes. A pilot round comes before any of these schedules, and gives
-    every shard but the first an empty interval.
+    their share of every shard's block. So sorted input still gives them similar rows. A pilot round
+    comes before either schedule, and gives every shard but the first an empty interval.
     """
     _, part = _locate_round(training, round_index)
     return _select_part(_get_shard_block(training, round_index, shard_index), part)
@@ -93,9 +91,9 @@ def _locate_in_epoch(
 ) -> tuple[Interval, Interval]:
     """Like `_locate_round`, for the `index` from 0 among `round_count` rounds."""
     whole = _get_part(1, 0)
-    if training.schedule not in ("strided", "tapered"):
+    if training.schedule != "strided":
         return _get_part(round_count, index), whole
-    bounds = _list_round_bounds(round_count, training.schedule == "tapered")
+    bounds = _list_round_bounds(round_count)
     strided_end = bounds[bisect_right(bounds, MAX_STRIDED_FRACTION) - 1]
     if bounds[index] >= strided_end:
         return (bounds[index], bounds[index + 1]), whole
@@ -108,12 +106,10 @@ def count_rounds(training: ResolvedTraining, epoch_count: int) -> int:
 
 
 @cache
-def _list_round_bounds(round_count: int, is_tapered: bool) -> list[Fraction]:
-    if is_tapered:  # Small last rounds let a few merges follow drift.
-        sums = [0, *accumulate((index + 2) * (round_count - index) for index in range(round_count))]
-    else:  # Sizes grow linearly by a factor of about 7. The last round is halved, to a small step.
-        sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
-        sums[-1] = (sums[-2] + sums[-1] + 1) // 2
+def _list_round_bounds(round_count: int) -> list[Fraction]:
+    """Sizes grow linearly by a factor of about 7. The last round is halved, to a small step."""
+    sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
+    sums[-1] = (sums[-2] + sums[-1] + 1) // 2
     return [Fraction(value, sums[-1]) for value in sums]
 
 

@@ -36,15 +36,10 @@ from scatterfit.models.fm.step_sizes import (
 )
 from scatterfit.models.fm.undo_log import LocalChanges
 from scatterfit.models.merge.click_count_weights import (
-    HIGH_CLICK_COUNT_WEIGHTS,
     ClickCountWeights,
     derive_click_count_weights,
 )
 from scatterfit.models.merge.round_settings import RoundSettings, derive_round_settings
-
-TAPERED_LAST_STEP = 0.8
-TAPERED_LAST_MOMENTUM = 0.4
-"""Scales for the last of a few large rounds, which has little label noise and much to correct."""
 
 
 class GroupSettings(NamedTuple):
@@ -82,10 +77,7 @@ class GaussNewtonRule:
         list_value_sum = math.sqrt(summary.list_count * summary.mean_list_value_count)
         self._value_sum = max(summary.field_count + list_value_sum, 1.0)
         self._positions = list_round_positions(training)
-        self._is_tapered = training.schedule == "tapered"
         self._click_weights = derive_click_count_weights(summary, training.round_count)
-        if self._is_tapered:
-            self._click_weights = HIGH_CLICK_COUNT_WEIGHTS
         self._groups = _derive_group_settings(training, summary, self._click_weights)
         # Their ratio to the owner's is the gain of the stiffest direction, and must stay below 1.
         self._local_collinearities = (
@@ -111,10 +103,6 @@ class GaussNewtonRule:
         settings = derive_round_settings(
             history, self._positions, self._click_weights, self._value_sum
         )
-        if self._is_tapered and len(history) == len(self._positions):
-            settings = settings._replace(
-                step_scale=TAPERED_LAST_STEP, momentum_scale=TAPERED_LAST_MOMENTUM
-            )
         _merge_rows(values, state, totals, self._groups, settings)
 
 
@@ -153,7 +141,7 @@ def _derive_group_settings(
         precision=0.0,
         momentum=interpolate(0.07, 0.21, 0.25),
         saturated_momentum=interpolate(0.26, 0.38, 0.3),
-        max_step=interpolate(0.25, 0.33, 0.8 if training.schedule == "tapered" else 0.4) / root,
+        max_step=interpolate(0.25, 0.33, 0.4) / root,
     )
     return linear, factor
 

@@ -18,13 +18,6 @@ FEATURES_PER_LARGE_HASH_BUCKET = 16
 """A larger table mostly stays unused, yet every version stores it. See journal/user-wait.md."""
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
-MAX_TAPERED_ROUND_COUNT = 10
-MIN_TAPERED_SHARD_ROW_COUNT = 4_000_000
-MIN_TAPERED_CLICK_COUNT = 3_000_000
-"""A large job that sets a small `round_count` is tapered, which saves time but loses quality.
-
-The default count stays 12, because 9 rounds retain under 99%: see journal/pilot-round.md.
-"""
 PILOT_ROW_COUNT = 1_000_000
 MAX_PILOT_FRACTION = 0.1
 MIN_PILOT_ROW_COUNT = 50_000
@@ -77,9 +70,6 @@ def resolve_hashed_defaults(
     pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
-    schedule = "equal" if shard_count == 1 else "strided"
-    if has_pilot and _is_tapered(training, summary, shard_count):
-        schedule = "tapered"
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
@@ -88,7 +78,7 @@ def resolve_hashed_defaults(
         round_count=min(epoch_round_count * training.epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
-        schedule=schedule,
+        schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=_choose_check_fraction(summary),
         pilot_fraction=pilot_fraction if has_pilot else 0.0,
     )
@@ -108,15 +98,6 @@ def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count
     if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
         return 0.0
     return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(row_count, 1))
-
-
-def _is_tapered(training: TrainingConfig, summary: InputSummary, shard_count: int) -> bool:
-    return (
-        training.schedule in (None, "tapered")
-        and (training.round_count or math.inf) <= MAX_TAPERED_ROUND_COUNT
-        and summary.row_count >= MIN_TAPERED_SHARD_ROW_COUNT * shard_count
-        and summary.effective_row_count * summary.positive_rate >= MIN_TAPERED_CLICK_COUNT
-    )
 
 
 def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:
