@@ -37,6 +37,7 @@ def list_kill_cases(arguments):
     """Kill before and after each write of a round, with one kill in each round of a job."""
     topology = Topology(create_grid(arguments.shard_count), round_count=1)
     tasks = [task for shard in topology.shards for task in topology.list_tasks(1, shard)]
+    tasks.append(topology.get_commit_task(1))
     kills = [(task, timing) for task in tasks for timing in ("before", "after")]
     for start in range(0, len(kills), KILLS_PER_JOB):
         rules = [

@@ -8,8 +8,9 @@ import pytest
 
 from scatterfit.errors import ObjectNotFoundError, StoreThrottledError
 from scatterfit.protocol import sections, versions
+from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import Step, Topology
+from scatterfit.protocol.topology import Step
 from scatterfit.service.runs import reader
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.tasks import TaskOperations
@@ -42,15 +43,15 @@ def test_skipped_parent_check(expect_violation):
 
 
 def test_manifest_that_counts_no_rows(expect_violation):
-    write_manifest = TaskOperations.write_manifest
+    create_manifest = TaskOperations.create_manifest
 
-    async def write_without_rows(self, skipped_row_count, **fields):
+    def create_without_rows(self, skipped_row_count, **fields):
         if "slice_digests" in fields:
             *earlier, last = fields["history"]
             fields["history"] = (*earlier, msgspec.structs.replace(last, row_count=0))
-        await write_manifest(self, skipped_row_count, **fields)
+        return create_manifest(self, skipped_row_count, **fields)
 
-    patch = (TaskOperations, "write_manifest", write_without_rows)
+    patch = (TaskOperations, "create_manifest", create_without_rows)
     expect_violation(BASE, [patch], 1, "miscounts rows")
 
 
@@ -99,14 +100,14 @@ def test_garbage_collection_of_a_committed_slice(expect_violation):
 
 
 def test_commit_before_the_last_slice(expect_violation):
-    list_inputs = Topology.list_inputs
+    read_deltas = RoundOutputs.read_deltas
 
-    def omit_last_slice(self, task):
-        is_version = task.step is Step.MANIFEST and task.round_index == 2
-        return list_inputs(self, task)[: -1 if is_version else None]
+    async def omit_last_slice(self, task):
+        is_omitted = task == (2, Step.SLICE, 3)
+        return await read_deltas(self, task._replace(shard_index=2) if is_omitted else task)
 
     scenario = replace(BASE, faults=(Fault("kill", "0002/*/slice-0003"),))
-    expect_violation(scenario, [(Topology, "list_inputs", omit_last_slice)], 2, "is missing")
+    expect_violation(scenario, [(RoundOutputs, "read_deltas", omit_last_slice)], 2, "is missing")
 
 
 @pytest.mark.parametrize(

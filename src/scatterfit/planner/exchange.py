@@ -103,7 +103,6 @@ def _list_slice_steps(
 
 
 def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> list[Step]:
-    """The manifest is committed while the workers read the deltas."""
     count = len(grid.slice_groups)
     size = payloads.delta_bytes
     task_count = count * count_bundle_copies(grid)
@@ -116,4 +115,4 @@ def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> lis
             fleet.estimate_write("write bundle", task_count, size / count),
         ]
     deltas = fleet.estimate_read("read deltas", fleet.fleet.worker_count, count, size)
-    return [*steps, deltas, fleet.estimate_commit(count, concurrent_seconds=deltas.seconds)]
+    return [*steps, deltas, fleet.estimate_commit()]

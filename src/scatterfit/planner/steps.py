@@ -144,12 +144,7 @@ class FleetModel:
         put_count = (1 + HEDGED_FRACTION) * task_count
         return Step(name, seconds, cpu_seconds, put_count=put_count, stored_bytes=task_count * size)
 
-    def estimate_commit(self, input_count: int, concurrent_seconds: float = 0.0) -> Step:
-        """One worker writes the manifest and all read it, beside `concurrent_seconds` of work."""
-        count = self.fleet.worker_count
-        read = self.estimate_read("", 1, input_count, 0)
-        write = self.estimate_write("", 1, 0)
-        seconds = max(0.0, read.seconds + write.seconds + POLL_DELAY_SECONDS - concurrent_seconds)
-        seconds += self.environment.estimate_read_seconds(count / 2)
-        get_count = read.get_count + CONTROL_READ_COUNT * count
-        return Step("commit", seconds, get_count=get_count, put_count=1)
+    def estimate_commit(self) -> Step:
+        """One worker writes the manifest and its backup while the next round trains."""
+        get_count = CONTROL_READ_COUNT * self.fleet.worker_count
+        return Step("commit", 0.0, get_count=get_count, put_count=2)

@@ -35,7 +35,7 @@ async def collect_garbage(run: Run, commit: Commit) -> None:
         run.keys.get_output(task, generation)
         for shard_index in run.topology.shards
         for task in run.topology.list_tasks(round_index, shard_index)
-        if task.step not in (Step.SLICE, Step.BUNDLE, Step.MANIFEST)
+        if task.step not in (Step.SLICE, Step.BUNDLE)
     )
 
 

@@ -50,7 +50,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Commit(NamedTuple):
-    """A manifest that was read from the store, or that the store confirmed as written."""
+    """A manifest that the store holds, or that a worker assumes: see `Run.assume_commit`."""
 
     manifest: Manifest
     digest: str

@@ -3,6 +3,7 @@
 import math
 from contextlib import suppress
 from itertools import accumulate
+from typing import NamedTuple
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
@@ -26,7 +27,7 @@ from scatterfit.protocol.sections import (
     verify_section,
 )
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.topology import RoundKind, Step, Task, get_round_kind
+from scatterfit.protocol.topology import DELTA_SECTION, RoundKind, Step, Task, get_round_kind
 from scatterfit.storage.interface import Location
 
 DIGEST_SIZE = 32
@@ -35,6 +36,14 @@ DEFAULT_GROWTH_EXPONENT = 0.8
 MAX_READ_SIZE = 8 * 2**20
 """A larger payload is read in ranges of this size, which bounds the memory that a hedge takes."""
 RANGE_CONCURRENCY = 2
+
+
+class Deltas(NamedTuple):
+    """What a bundle or a slice contributes to the update phase, in slice order."""
+
+    header: Header
+    slice_digests: list[str]
+    payloads: list[Buffer]
 
 
 class RoundOutputs:
@@ -112,13 +121,17 @@ class RoundOutputs:
 
         return await retry_corrupt_read(read_once)
 
-    async def read_deltas(self, task: Task) -> list[Section] | None:
-        """Return the deltas in a bundle or a slice, in slice order."""
-        if task.step is Step.BUNDLE:
-            sections = await self.read_object(task)
-            return None if sections is None else sections[1:]
-        section = await self.read_section(task, 0)
-        return None if section is None else [section]
+    async def read_deltas(self, task: Task) -> Deltas | None:
+        """Return the deltas in a bundle or a slice."""
+        if task.step is not Step.BUNDLE:
+            section = await self.read_section(task, DELTA_SECTION)
+            return section and Deltas(
+                section.header, [section.header.object_digest], [section.payload]
+            )
+        if (sections := await self.read_object(task)) is None:
+            return None
+        digests, *payloads = (section.payload for section in sections)
+        return Deltas(sections[0].header, _split_digests(digests), payloads)
 
     async def _read_large_section(
         self, header: Header, slot: Buffer, remainders: list[range]
@@ -169,7 +182,7 @@ def join_digests(digests: list[str]) -> bytes:
     return "".join(digests).encode()
 
 
-def split_digests(payload: Buffer) -> list[str]:
+def _split_digests(payload: Buffer) -> list[str]:
     text = str(payload, "ascii")
     return [text[start : start + DIGEST_SIZE] for start in range(0, len(text), DIGEST_SIZE)]
 

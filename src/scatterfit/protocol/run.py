@@ -41,12 +41,11 @@ class Run:
         grid = create_grid(spec.shard_count, spec.max_one_level_shard_count)
         self.topology = Topology(grid, spec.round_count)
         self.latest: Commit | None = None
-        """The newest commit that this object has seen. It never moves backwards."""
+        """The newest commit that this object has seen or assumed. It never moves backwards."""
         self.is_worker = False
         """Whether searches save the requests that only find a deleted record sooner."""
         self._commits: dict[int, Commit] = {}
         self._has_listed_manifests = False
-        self._unconfirmed_indices: set[int] = set()
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
         is_result = round_index == self.topology.result_round_index
@@ -71,35 +70,27 @@ class Run:
         return self._commits.get(round_index)
 
     async def get_commit(self, round_index: int) -> Commit:
-        """Return the commit of a round that is known to be committed."""
+        """Return the commit of a round that is known or assumed to be committed."""
+        if self.latest is not None and self.latest.round_index == round_index:
+            return self.latest
         if commit := await wait_briefly(lambda: self.read_commit(round_index)):
             return commit
         raise CorruptObjectError(f"{self.get_manifest_location(round_index).key} is missing")
 
     async def poll_commit(self, round_index: int) -> Commit | None:
-        """Return what the round's primary key holds, in one request.
-
-        A worker may compute on it, but stores no result before `confirm_commit` has returned.
-        """
+        """Return the commit of a round in one request, or None while it has no intact backup."""
         if round_index not in self._commits:
-            location = self.get_manifest_location(round_index)
-            stored = await read_intact_copy(self.client, location, Manifest)
-            if stored is not None and round_index not in self._commits:
+            location = self.get_manifest_copies(round_index).backup
+            if stored := await read_intact_copy(self.client, location, Manifest):
                 self._add_commit(round_index, create_commit(stored.record, stored.checksum))
-                self._unconfirmed_indices.add(round_index)
         return self._commits.get(round_index)
 
-    async def confirm_commit(self, round_index: int) -> bool:
-        """Return whether the known commit of a round has the digest of the copy that counts."""
-        if round_index in self._unconfirmed_indices:
-            copies = self.get_manifest_copies(round_index)
-            if stored := await read_intact_copy(self.client, copies.backup, Manifest):
-                commit = create_commit(stored.record, stored.checksum)
-                if commit.digest != self._commits[round_index].digest:
-                    return False
-                self._commits[round_index] = commit
-            self._unconfirmed_indices.discard(round_index)
-        return True
+    def assume_commit(self, commit: Commit) -> None:
+        """Open the round after `commit`, which is the open round's and may not be stored yet.
+
+        The caller stores no task output before it has found the same digest in the store.
+        """
+        self.latest = commit
 
     async def find_latest_commit(self) -> Commit | None:
         """Return the newest commit, or raise `CorruptObjectError` if no copy of it is intact."""
@@ -156,7 +147,7 @@ class Run:
         ):
             raise CorruptObjectError(f"the manifest of round {round_index} breaks the chain")
         self._commits[round_index] = commit
-        if round_index >= self.get_open_round_index():
+        if round_index >= self.get_open_round_index() - 1:
             self.latest = commit
 
 

@@ -97,7 +97,10 @@ class Topology:
         return self._update_groups[task.shard_index]
 
     def list_tasks(self, round_index: int, shard_index: int) -> list[Task]:
-        """Return the tasks that belong to a shard, each after those that it depends on."""
+        """Return the tasks that belong to a shard, each after those that it depends on.
+
+        The manifest of a training round is no shard's task, since every worker derives it.
+        """
         steps = [self.get_first_step(round_index)]
         if self.get_round_kind(round_index) is RoundKind.TRAINING:
             is_two_level = self.grid.is_two_level
@@ -106,7 +109,7 @@ class Topology:
             steps.append(Step.SLICE)
             if is_two_level and shard_index in self._update_groups:
                 steps.append(Step.BUNDLE)
-        if shard_index == 0:
+        elif shard_index == 0:
             steps.append(Step.MANIFEST)
         return [Task(round_index, step, shard_index) for step in steps]
 
@@ -122,9 +125,6 @@ class Topology:
             return [Task(round_index, Step.PARTIAL_SUM, group[column]) for group in groups]
         if step is Step.BUNDLE:
             return [Task(round_index, Step.SLICE, owner) for owner in self.get_updated_slices(task)]
-        if step is Step.MANIFEST and first_step is Step.CONTRIBUTION:
-            # A worker whose copy of a bundle is missing after the commit reads the slices.
-            return self.list_update_inputs(round_index, worker_index=0)
         if step is first_step:
             return []
         return [Task(round_index, first_step, shard) for shard in self.shards]

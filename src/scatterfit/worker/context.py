@@ -40,8 +40,15 @@ class WorkerContext:
     """Held by the task that consumes rows."""
     slice_states: dict[int, tuple[str, SliceState]] = field(default_factory=dict)
     """The digest and the state of the slices that this worker merged last."""
+    confirmation: asyncio.Task[None] | None = None
+    """Ends once the store holds the manifest that this worker derived last."""
     last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)
     """What the last task set aside. In a job of one round, this is the whole sample."""
+
+    async def wait_for_confirmation(self) -> None:
+        """Return once the version that this worker computes on is known to be committed."""
+        if self.confirmation is not None:
+            await asyncio.shield(self.confirmation)
 
     def get_shards(self, worker_index: int) -> range:
         worker_count = self.supervisor.control.launched_count

@@ -1,4 +1,4 @@
-"""The worker's copy of the model, which only ever holds a whole committed version."""
+"""The worker's copy of the model, which only ever holds a whole version."""
 
 import asyncio
 from contextlib import suppress
@@ -7,8 +7,8 @@ from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
 from scatterfit.core.model import Model, Replica
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
 from scatterfit.models.warm_start import remove_warm_start
+from scatterfit.protocol.outputs import Deltas
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import DELTA_SECTION, PARAMETER_SECTION, Task
 from scatterfit.protocol.versions import Version, is_superseded, open_version
 from scatterfit.worker.exceptions import RoundInterrupted
@@ -32,7 +32,7 @@ class ReplicaLoader:
         timeline: Timeline,
         worker_index: int,
     ) -> None:
-        self.prefetched_deltas: dict[Task, list[Section]] = {}
+        self.prefetched_deltas: dict[Task, Deltas] = {}
         """Bundles or slices that were read before their manifest. They are not trusted yet."""
         self._runtime = runtime
         self._run = run
@@ -51,7 +51,7 @@ class ReplicaLoader:
         return self._advance
 
     async def get_replica(self, version: int) -> Replica:
-        """Return the replica at `version`, which is committed and not older than earlier ones."""
+        """Return the replica at `version`, which is not older than in earlier calls."""
         while self._version != version or self._replica is None:
             is_idle = self._advance is None or self._advance.done()
             if is_idle and self._version is None and self._run.get_open_round_index() > version + 2:
@@ -121,13 +121,12 @@ class ReplicaLoader:
         async def apply_group(source: tuple[Task, str]) -> None:
             task, digest = source
             slices = self._run.topology.get_updated_slices(task)
-            sections = prefetched.pop(task, None)
-            if sections is None or sections[0].header.object_digest != digest:
-                sections = None
+            group = prefetched.pop(task, None)
+            if group is None or group.header.object_digest != digest:
                 with suppress(CorruptObjectError):
-                    sections = await version.outputs.read_deltas(task)
-            if sections is not None and sections[0].header.object_digest == digest:
-                deltas = [section.payload for section in sections]
+                    group = await version.outputs.read_deltas(task)
+            if group is not None and group.header.object_digest == digest:
+                deltas = group.payloads
             else:  # The bundle is collected or corrupt, and the slices hold the same deltas.
                 deltas = await map_concurrently(
                     lambda index: version.read_section(

@@ -31,7 +31,8 @@ class EvaluationRound(Round):
         await self._scheduler.serve_shards(serve_shard)
         if self._can_exit_early():
             raise RunComplete
-        await self._wait_for_commit(self._read_manifest())
+        with self._worker.timeline.record_span(self._index, "read manifest"):
+            await self._wait_for_commit(self._read_manifest())
 
     async def _evaluate_holdout(self, task: Task) -> None:
         def evaluate_shard(replica: Replica, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
@@ -48,9 +49,11 @@ class EvaluationRound(Round):
         evaluation = await operations.compute_on_replica(
             task, lambda replica: self._combine_evaluations(replica, payloads, skipped_row_count)
         )
-        await operations.write_manifest(
+        manifest = operations.create_manifest(
             skipped_row_count, history=self._history, evaluation=evaluation
         )
+        await self._worker.wait_for_confirmation()
+        await operations.write_manifest(manifest)
 
     def _combine_evaluations(
         self, replica: Replica, payloads: list[Buffer], skipped_row_count: int

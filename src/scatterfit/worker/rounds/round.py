@@ -7,6 +7,7 @@ from collections.abc import Coroutine
 from typing import Any
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundInterrupted
@@ -42,18 +43,16 @@ class Round(ABC):
         self._operations = TaskOperations(worker, self.outputs, self._waiter)
         self._scheduler = ShardScheduler(worker, self.outputs, self._scope)
         self._is_awaiting_commit = False
-        self._has_refreshed_records = False
         self._start_time = get_monotonic_time()
 
     @abstractmethod
     async def run_steps(self) -> None:
-        """Run this worker's tasks, and return when the round is committed."""
+        """Run this worker's tasks, and return when the round's manifest is known."""
 
     async def run_until_commit(self) -> None:
-        """Return when the round is committed, or raise `RoundInterrupted` if others are ahead."""
+        """Return when the manifest is known, or raise `RoundInterrupted` if others are ahead."""
         monitor = TakeoverMonitor(self._worker, self.outputs, self._waiter, self._check_for_changes)
         async with self._scope as scope:
-            scope.start(self._operations.confirm_parent())
             scope.start(monitor.watch_waits())
             scope.start(self._watch_for_changes())
             try:
@@ -73,25 +72,19 @@ class Round(ABC):
         await self._check_for_changes()
         await worker.claim_manager.join(is_ready=True)
 
-    async def _wait_for_commit(self, commit_read: Coroutine[Any, Any, None]) -> None:
+    async def _wait_for_commit(self, commit_read: Coroutine[Any, Any, object]) -> None:
         """Await `commit_read`, and read the claims and control records for the next round."""
-        self._is_awaiting_commit = True
-        await gather([commit_read, self._refresh_records()])
-
-    async def _refresh_records(self) -> None:
-        """Read the claims and control records, unless that has completed in this round."""
-        if not self._has_refreshed_records:
-            await gather([self._worker.claim_manager.refresh(), self._worker.supervisor.refresh()])
-            self._has_refreshed_records = True
-
-    async def _read_manifest(self) -> None:
         worker = self._worker
-        with worker.timeline.record_span(self._index, "read manifest"):
-            await self._waiter.read_all(
-                f"read manifest after {self._topology.get_first_step(self._index)}",
-                [self._topology.get_commit_task(self._index)],
-                lambda task: worker.run.poll_commit(task.round_index),
-            )
+        self._is_awaiting_commit = True
+        await gather([commit_read, worker.claim_manager.refresh(), worker.supervisor.refresh()])
+
+    async def _read_manifest(self) -> Commit:
+        (commit,) = await self._waiter.read_all(
+            f"read manifest after {self._topology.get_first_step(self._index)}",
+            [self._topology.get_commit_task(self._index)],
+            lambda task: self._worker.run.poll_commit(task.round_index),
+        )
+        return commit
 
     async def _watch_for_changes(self) -> None:
         """Poll for changes often only while the round takes longer than usual."""

@@ -13,7 +13,7 @@ from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.coverage import check_complete, create_coverage, sum_coverage
 from scatterfit.protocol.garbage import collect_garbage
-from scatterfit.protocol.manifest import Manifest
+from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import (
     Coverage,
@@ -25,7 +25,7 @@ from scatterfit.protocol.sections import (
 )
 from scatterfit.protocol.topology import Task
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.exceptions import RoundCorrupted, WorkerExit
+from scatterfit.worker.exceptions import RoundCorrupted
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.waiting import Waiter
 
@@ -53,14 +53,6 @@ class TaskOperations:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
-        self._parent_confirmation = asyncio.Event()
-
-    async def confirm_parent(self) -> None:
-        """Allow writes once the parent manifest is known to count. This overlaps the first task."""
-        parent_index = self._outputs.round_index - 1
-        if not await self._worker.run.confirm_commit(parent_index):
-            raise WorkerExit(f"the manifest of round {parent_index} was that of a late writer")
-        self._parent_confirmation.set()
 
     async def consume_rows(
         self,
@@ -138,7 +130,7 @@ class TaskOperations:
     ) -> None:
         """Create the output. If another attempt was first, this result is simply not used."""
         outputs = self._outputs
-        await self._parent_confirmation.wait()
+        await self._worker.wait_for_confirmation()
         with self.record_work(f"write {task.step}"):
             identity = outputs.get_identity(task)
             slot_sizes = outputs.get_slot_sizes(task)
@@ -146,14 +138,14 @@ class TaskOperations:
             await self._worker.run.client.create(outputs.get_location(task), data)
         self._waiter.present.add(task)
 
-    async def write_manifest(self, skipped_row_count: int, **fields: Any) -> None:
-        """Commit the round with the `Manifest` fields of its kind.
+    def create_manifest(self, skipped_row_count: int, **fields: Any) -> Manifest:
+        """Return the round's manifest, with the `Manifest` fields of its kind.
 
         Raises `InvalidInputError` instead if `skipped_row_count` exceeds the job's limit.
         """
         worker = self._worker
         check_skipped_row_count(skipped_row_count, worker.run.spec.job.data)
-        manifest = Manifest(
+        return Manifest(
             run_id=worker.run.spec.run_id,
             round_index=self._outputs.round_index,
             parent_digest=self._outputs.parent_digest,
@@ -161,11 +153,15 @@ class TaskOperations:
             generation=self._outputs.generation,
             **fields,
         )
-        await self._parent_confirmation.wait()
+
+    async def write_manifest(self, manifest: Manifest) -> Commit:
+        """Commit the round unless it is committed, and return the commit that counts."""
+        worker = self._worker
         with self.record_work("write manifest"):
             # Seeing the manifest interrupts the round, which must not cancel the backup.
             commit = await asyncio.shield(worker.scope.start(worker.run.commit(manifest)))
         worker.scope.start(collect_garbage(worker.run, commit))
+        return commit
 
     @contextmanager
     def record_work(self, activity: str) -> Iterator[None]:

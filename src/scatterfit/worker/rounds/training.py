@@ -1,10 +1,11 @@
 """The round that computes version N from version N - 1."""
 
+import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import Contribution, Replica, SliceState
@@ -16,17 +17,22 @@ from scatterfit.protocol.coverage import (
     get_max_payload_sizes,
     sum_coverage,
 )
-from scatterfit.protocol.outputs import join_digests, predict_payload_sizes, split_digests
-from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes, Section
+from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
+from scatterfit.protocol.outputs import Deltas, join_digests, predict_payload_sizes
+from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.set_aside import write_set_aside
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import open_version
+from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import create_splitter
 from scatterfit.worker.rounds.tasks import get_max_size, translate_corruption
 from scatterfit.worker.timing import MERGE_PHASE, ROUND
+
+COMMIT_TIMEOUT_SECONDS = (1.5, 3.0)
+"""The bounds of a random timeout, so that few workers write a manifest that is late."""
 
 
 class TrainingRound(Round):
@@ -44,12 +50,11 @@ class TrainingRound(Round):
             await run_task(Step.PARTIAL_SUM, self._sum_contributions)
             await run_task(Step.SLICE, self._merge_slice)
             await run_task(Step.BUNDLE, self._bundle_deltas)
-            # Commit: the version exists once shard 0's task has written the manifest.
-            await run_task(Step.MANIFEST, self._commit_version)
 
         await self._scheduler.serve_shards(serve_shard)
-        # Update phase: the next round verifies the deltas against the manifest and applies them.
-        await self._wait_for_commit(self._read_deltas_and_manifest())
+        # Update phase: the deltas determine the manifest. The next round applies them and trains,
+        # but stores nothing until that manifest is committed.
+        await self._wait_for_commit(self._read_deltas_and_commit())
         self._record_durations()
 
     async def _compute_contribution(self, task: Task) -> None:
@@ -136,55 +141,59 @@ class TrainingRound(Round):
         sizes = get_max_payload_sizes(headers)
         await self._operations.write_output(task, payloads, coverage, sizes)
 
-    async def _commit_version(self, task: Task) -> None:
+    async def _read_deltas_and_commit(self) -> None:
+        worker = self._worker
+        tasks = self._topology.list_update_inputs(self._index, worker.claim_manager.own_index)
+        groups: dict[Task, Deltas] = {}
+
+        async def read_group(task: Task) -> Task | None:
+            if group := await self.outputs.read_deltas(task):
+                groups[task] = worker.replica.prefetched_deltas[task] = group
+            # A committed round may lack a bundle: the replica then reads the slices.
+            return task if group or worker.run.get_open_round_index() > self._index else None
+
+        with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
+            await self._waiter.read_all("read deltas", tasks, read_group)
+        await worker.wait_for_confirmation()
+        if worker.run.get_open_round_index() > self._index:
+            return
+        commit = create_commit(add_digest(self._derive_manifest([groups[t] for t in tasks])), "")
+        worker.confirmation = worker.scope.start(self._commit_version(commit))
+        if worker.invocation.replay is None:
+            worker.run.assume_commit(commit)
+        else:  # The rounds after a replay are found in the store, once its last one is committed.
+            await worker.wait_for_confirmation()
+
+    def _derive_manifest(self, groups: list[Deltas]) -> Manifest:
         spec = self._worker.run.spec
-        headers, payloads = await self._operations.read_inputs(task)
+        headers = [group.header for group in groups]
         with translate_corruption():
             coverage = check_complete(get_common_coverage(headers), spec.shard_count)
-        update_digests = tuple(header.object_digest for header in headers)
-        if self._topology.grid.is_two_level:
-            slice_digests = tuple(digest for part in payloads for digest in split_digests(part))
-        else:
-            slice_digests = update_digests
-            self._keep_deltas(task, headers, payloads)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
         assert self._parent is not None
         sizes = get_max_payload_sizes(headers)
-        manifest_write = self._operations.write_manifest(
+        return self._operations.create_manifest(
             sum_first_epoch(history, spec.job.training).skipped_row_count,
-            slice_digests=slice_digests,
-            update_digests=update_digests,
+            slice_digests=tuple(digest for group in groups for digest in group.slice_digests),
+            update_digests=tuple(header.object_digest for header in headers),
             contribution_hash=coverage.contribution_hash,
             history=history,
             payload_sizes=predict_payload_sizes(sizes, spec, self._parent),
             measured_sizes=sizes,
         )
-        # The other workers read these records while they wait for the manifest. Reading them
-        # afterwards would make this worker the last to start the next round.
-        await gather([manifest_write, self._refresh_records()])
 
-    def _keep_deltas(self, task: Task, headers: list[Header], deltas: list[Buffer]) -> None:
-        """With one level, the inputs of the commit are the deltas that the replica needs next."""
-        sources = self._topology.list_inputs(task)
-        for source, header, delta in zip(sources, headers, deltas, strict=True):
-            self._worker.replica.prefetched_deltas[source] = [Section(header, delta)]
-
-    async def _read_deltas_and_manifest(self) -> None:
+    async def _commit_version(self, expected: Commit) -> None:
+        """The holder of index 0 writes the manifest at once, and any other worker if it is late."""
         worker = self._worker
-        tasks = self._topology.list_update_inputs(self._index, worker.claim_manager.own_index)
-        if not all(task in worker.replica.prefetched_deltas for task in tasks):
-            with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
-                await self._waiter.read_all("read deltas", tasks, self._prefetch_deltas)
-        await self._read_manifest()
-
-    async def _prefetch_deltas(self, task: Task) -> Task | None:
-        """Return `task` if its deltas need no further poll."""
-        if (sections := await self.outputs.read_deltas(task)) is None:
-            # A committed round may lack a bundle: the replica then reads the slices.
-            return task if self._worker.run.get_open_round_index() > self._index else None
-        self._worker.replica.prefetched_deltas[task] = sections
-        return task
+        commit = None
+        if 0 not in worker.claim_manager.held:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(worker.runtime.random.uniform(*COMMIT_TIMEOUT_SECONDS)):
+                    commit = await self._read_manifest()
+        commit = commit or await self._operations.write_manifest(expected.manifest)
+        if commit.digest != expected.digest:
+            raise WorkerExit(f"round {self._index} was committed with other contributions")
 
     def _record_durations(self) -> None:
         durations = self._worker.durations
