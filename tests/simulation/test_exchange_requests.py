@@ -6,6 +6,7 @@ import pytest
 
 from scatterfit.worker.rounds.waiting import MAX_EAGER_SHARD_COUNT
 from simulation.checker import check_history
+from simulation.faults import Fault
 from simulation.scenario import Scenario
 from simulation.world import simulate
 
@@ -32,3 +33,19 @@ def test_input_is_read_before_the_claim():
         requests = (r for r in world.history.requests if r.agent == claim.agent)
         first_read_time = min(r.time for r in requests if r.key in input_keys)
         assert first_read_time < claim.time
+
+
+@pytest.mark.parametrize("max_one_level_shard_count", [1, 4])
+def test_another_worker_commits_for_a_paused_one_before_any_output_of_the_next_round(
+    max_one_level_shard_count,
+):
+    scenario = Scenario(
+        max_one_level_shard_count=max_one_level_shard_count,
+        faults=(Fault("pause", "manifests/0002.json", ("create",), seconds=30),),
+        is_client_attached=False,
+    )
+    world = simulate(scenario)
+    assert check_history(world.history) == []
+    writes = [r for r in world.history.requests if r.method == "create" and r.status < 300]
+    backup_time = next(r.time for r in writes if r.key.endswith("backups/commit-0002"))
+    assert backup_time < min(r.time for r in writes if "rounds/0003/" in r.key) < 30

@@ -135,12 +135,12 @@ def test_the_cost_limit_stops_a_run_that_commits_during_the_diagnosis():
 
 
 def test_a_prune_between_the_commit_and_the_update_phase_does_not_stall_the_run():
-    fault = Fault("pause", "0001/0/bundle-0000", ("get",), seconds=8, skip_count=1)
-    changes = {"worker_count": 1, "prune_times": (6.0,), "max_resume_count": 0}
+    fault = Fault("pause", "0001/0/bundle-0000", ("get",), seconds=20)
+    changes = {"worker_count": 2, "prune_times": (6.0,), "max_resume_count": 0}
     world = simulate_and_check(TWO_LEVELS, fault, **changes)
     deletions = [request for request in world.history.requests if request.method == "delete"]
     assert any("0001/0/bundle" in request.key and request.time < 8 for request in deletions)
-    assert len(list_workers(world)) == 1
+    assert all(worker.report.error is None for worker in list_workers(world))
 
 
 def test_a_reader_outlasts_an_outage_that_the_run_outlasts():

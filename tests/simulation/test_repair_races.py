@@ -14,6 +14,7 @@ from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.replay import Replay, ReplayRun
 from scatterfit.service.runs import repair
 from scatterfit.service.runs.lifecycle import resume_run
+from scatterfit.worker.rounds.tasks import TaskOperations
 from simulation.faults import Fault
 from tests.simulation.test_repair import (
     ONE_LEVEL,
@@ -44,15 +45,21 @@ def test_new_fleet_builds_on_the_backup_and_not_on_a_late_manifest(changes):
     assert run.list_problems() == []
 
 
-def test_worker_that_has_polled_a_late_manifest_stores_nothing_on_it():
-    fault = Fault("pause", "manifests/0003.json", ("get",), seconds=0.5)
+def test_worker_that_has_derived_another_manifest_stores_nothing_on_it(monkeypatch):
+    create_manifest = TaskOperations.create_manifest
+
+    def create_other_manifest(self, skipped_row_count, **fields):
+        manifest = create_manifest(self, skipped_row_count, **fields)
+        if (manifest.round_index, self._worker.invocation.worker_index) != (3, 1):
+            return manifest
+        return msgspec.structs.replace(manifest, contribution_hash=1)
+
+    monkeypatch.setattr(TaskOperations, "create_manifest", create_other_manifest)
+    fault = Fault("pause", "manifests/0003.json", ("create",), seconds=0.8)
     run = SimulatedRun(replace(ONE_LEVEL, round_count=4, faults=(fault,)))
-    run.wait_for_key("backups/commit-0003")
-    write_late_manifest(run, 3, contribution_hash=1)
     run.assert_reference_result(run.follow())
-    assert any(
-        w.report and "late writer" in w.report.exit_reason for w in run.world.functions.started
-    )
+    reports = [worker.report for worker in run.world.functions.started if worker.report]
+    assert any("other contributions" in report.exit_reason for report in reports)
     assert read_manifest(run, 4).generation == 0
 
 
