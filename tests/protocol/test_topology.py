@@ -50,7 +50,7 @@ def test_every_worker_reads_each_delta_once(shard_count, threshold, worker_index
 def test_copies_of_a_bundle_are_in_different_buckets_and_share_its_readers():
     topology = Topology(create_grid(300), round_count=1)
     keys = KeyLayout("run", [f"bucket-{index}" for index in range(8)], 300)
-    for group_index in range(18):
+    for group_index in range(len(topology.grid.slice_groups)):
         tasks = Counter(topology.list_update_inputs(1, index)[group_index] for index in range(300))
         assert list(tasks.values()) == [75] * 4
         assert len({keys.get_output(task, 0).bucket for task in tasks}) == 4

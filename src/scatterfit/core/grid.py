@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 from itertools import pairwise
 
-MAX_ONE_LEVEL_SHARD_COUNT = 48
+MAX_ONE_LEVEL_SHARD_COUNT = 32
 
 
 @dataclass(frozen=True)
@@ -34,9 +34,13 @@ def split_evenly(item_count: int, part_count: int) -> tuple[range, ...]:
 def create_grid(
     shard_count: int, max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT
 ) -> Grid:
-    """Return the grid of a job. Two levels have at most one partial sum per shard."""
-    slice_group_count = math.ceil(math.sqrt(shard_count))
-    shard_group_count = shard_count // slice_group_count
+    """Return the grid of a job. Two levels have at most one partial sum per shard.
+
+    A shard group costs a request per shard and round, and a slice group costs two: one for the
+    contribution's section and one for the bundle. So there are fewer slice groups.
+    """
+    slice_group_count = math.ceil(math.sqrt(shard_count / 2))
+    shard_group_count = math.isqrt(shard_count)
     if shard_count <= max_one_level_shard_count or shard_group_count == 1:
         shard_group_count = 1
         slice_group_count = shard_count
