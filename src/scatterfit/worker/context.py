@@ -43,7 +43,7 @@ class WorkerContext:
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
     last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)
-    """What the last task set aside. In a job of one round, this is the whole sample."""
+    """What the last round set aside and did not store. With one round, it is the whole sample."""
 
     async def wait_for_confirmation(self) -> None:
         """Return once the version that this worker computes on is known to be committed."""

@@ -1,4 +1,4 @@
-"""Reads back the rows that a shard's training tasks have set aside."""
+"""Saves and reads back the rows that a shard's training tasks have set aside."""
 
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather
 from scatterfit.core.model import Statistics
+from scatterfit.core.schedule import is_pilot_round
 from scatterfit.core.set_aside import MAX_TASK_SIZE
 from scatterfit.protocol.set_aside import read_set_aside, write_set_aside
 from scatterfit.protocol.spec import RunSpec
@@ -29,6 +30,15 @@ def create_splitter(
     return RowSplitter(spec.set_aside, spec.job.data, shard_index, history)
 
 
+async def save_set_aside(worker: WorkerContext, key: RowKey, payload: bytes) -> None:
+    """Store `payload`, unless the evaluation round follows at once and finds it in memory."""
+    own_shards = worker.get_shards(worker.claim_manager.own_index)
+    if key.round_index == worker.run.spec.round_count and list(own_shards) == [key.shard_index]:
+        worker.last_set_aside[key] = payload
+    elif key.round_index in _list_round_indices(worker.run.spec, key.shard_index):
+        await write_set_aside(worker.run, *key, payload)
+
+
 async def iterate_set_aside(
     worker: WorkerContext, shard_index: int, history: Sequence[Statistics]
 ) -> AsyncIterator["SetAsideRows"]:
@@ -37,15 +47,22 @@ async def iterate_set_aside(
 
     if (plan := worker.run.spec.set_aside) is None:
         return
-    round_indices = range(1, plan.round_count + 1)
+    round_indices = _list_round_indices(worker.run.spec, shard_index)
     read_count = min(max(MAX_TASK_SIZE // plan.task_size, 1), MAX_READ_COUNT)
-    for start in range(0, plan.round_count, read_count):
+    for start in range(0, len(round_indices), read_count):
         indices = round_indices[start : start + read_count]
         payloads = await gather(_get_payload(worker, RowKey(i, shard_index)) for i in indices)
         for index, payload in zip(indices, payloads, strict=True):
             yield decode_set_aside(
                 payload or await _recompute_rows(worker, shard_index, history[: index - 1])
             )
+
+
+def _list_round_indices(spec: RunSpec, shard_index: int) -> range:
+    """Return the rounds in which a shard sets rows aside. Only shard 0 has any in a pilot round."""
+    assert spec.set_aside is not None
+    has_first_rows = shard_index == 0 or not is_pilot_round(spec.job.training, 1)
+    return range(1 if has_first_rows else 2, spec.set_aside.round_count + 1)
 
 
 async def _get_payload(worker: WorkerContext, key: RowKey) -> Buffer | None:

@@ -20,14 +20,13 @@ from scatterfit.protocol.coverage import (
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.outputs import Deltas, join_digests, predict_payload_sizes
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
-from scatterfit.protocol.set_aside import write_set_aside
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import open_version
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
-from scatterfit.worker.rounds.set_aside import create_splitter
+from scatterfit.worker.rounds.set_aside import create_splitter, save_set_aside
 from scatterfit.worker.rounds.tasks import get_max_size, translate_corruption
 from scatterfit.worker.timing import MERGE_PHASE, ROUND
 
@@ -72,8 +71,8 @@ class TrainingRound(Round):
         statistics = dropped.add_counts(contribution.statistics)
         writes = [self._operations.write_shard_output(task, contribution.sections, statistics)]
         if set_aside:
-            self._worker.last_set_aside = {RowKey(self._index, shard_index): set_aside}
-            writes.insert(0, write_set_aside(run, self._index, shard_index, set_aside))
+            key = RowKey(self._index, shard_index)
+            writes.insert(0, save_set_aside(self._worker, key, set_aside))
         await gather(writes)
 
     async def _sum_contributions(self, task: Task) -> None:
