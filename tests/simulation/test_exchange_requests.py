@@ -49,3 +49,11 @@ def test_another_worker_commits_for_a_paused_one_before_any_output_of_the_next_r
     writes = [r for r in world.history.requests if r.method == "create" and r.status < 300]
     backup_time = next(r.time for r in writes if r.key.endswith("backups/commit-0002"))
     assert backup_time < min(r.time for r in writes if "rounds/0003/" in r.key) < 30
+
+
+def test_the_only_shard_downloads_neither_its_contributions_nor_its_evaluation():
+    world = simulate(Scenario(shard_count=1, is_client_attached=False))
+    assert check_history(world.history) == []
+    requests = [r for r in world.history.requests if "/rounds/" in r.key]
+    assert requests
+    assert not [request.key for request in requests if request.method == "get"]

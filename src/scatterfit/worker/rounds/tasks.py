@@ -53,6 +53,8 @@ class TaskOperations:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
+        self._own_sections: dict[Task, Section] = {}
+        """What the only shard of a job has stored for its next task, which needs no download."""
 
     async def consume_rows(
         self,
@@ -93,7 +95,8 @@ class TaskOperations:
         section_index = topology.get_input_section_index(task)
 
         async def read_section(source: Task) -> Section | None:
-            return await self._outputs.read_section(source, section_index)
+            section = self._own_sections.pop(source, None)
+            return section or await self._outputs.read_section(source, section_index)
 
         activity = f"read for {task.step}"
         with self._worker.timeline.record_span(task.round_index, activity), translate_corruption():
@@ -123,20 +126,28 @@ class TaskOperations:
         """Create an output that covers only the shard of `task`."""
         payloads = Payloads(sections)
         coverage = create_coverage(task.shard_index, payloads.digest, statistics)
-        await self.write_output(task, payloads, coverage, PayloadSizes(get_max_size(sections)))
+        sizes = PayloadSizes(get_max_size(sections))
+        is_stored = await self.write_output(task, payloads, coverage, sizes)
+        if is_stored and self._worker.run.spec.shard_count == 1:
+            (view,) = payloads.views
+            identity = self._outputs.get_identity(task)
+            position = (0, len(view), payloads.checksums[0], 0)
+            header = Header(identity, coverage, sizes, payloads.digest, *position)
+            self._own_sections[task] = Section(header, view)
 
     async def write_output(
         self, task: Task, payloads: Payloads, coverage: Coverage, sizes: PayloadSizes
-    ) -> None:
-        """Create the output. If another attempt was first, this result is simply not used."""
+    ) -> bool:
+        """Create the output. After False, the key may hold the result of another attempt."""
         outputs = self._outputs
         await self._worker.wait_for_confirmation()
         with self.record_work(f"write {task.step}"):
             identity = outputs.get_identity(task)
             slot_sizes = outputs.get_slot_sizes(task)
             data = encode_object(identity, coverage, sizes, payloads, slot_sizes)
-            await self._worker.run.client.create(outputs.get_location(task), data)
+            is_stored = await self._worker.run.client.create(outputs.get_location(task), data)
         self._waiter.present.add(task)
+        return is_stored
 
     def create_manifest(self, skipped_row_count: int, **fields: Any) -> Manifest:
         """Return the round's manifest, with the `Manifest` fields of its kind.
