@@ -36,6 +36,7 @@ class Round(ABC):
             worker.durations,
             worker.progress,
             worker.runtime.random,
+            control.fleet.memory_mb,
             is_polling_eager(self._topology.grid, control.launched_count),
             lambda task: worker.get_worker_index(task.shard_index) in worker.claim_manager.held,
         )

@@ -16,6 +16,8 @@ Result = TypeVar("Result")
 
 POLL_INTERVAL_FACTOR = 0.09
 """Polling every `0.09 * sqrt(waited seconds)` balances the price of a GET and of an idle worker."""
+POLL_REFERENCE_MEMORY_MB = 3008
+"""The memory of that worker. A cheaper one polls less often."""
 MAX_POLL_INTERVAL_SECONDS = 1.0
 FIRST_ATTEMPT_FACTOR = 0.7
 MIN_PROBE_SECONDS = 0.15
@@ -50,6 +52,7 @@ class Waiter:
         durations: Durations,
         progress: Progress,
         random: Random,
+        memory_mb: int,
         is_eager: bool,
         is_own_task: Callable[[Task], bool],
     ) -> None:
@@ -58,6 +61,7 @@ class Waiter:
         self._durations = durations
         self._progress = progress
         self._random = random
+        self._poll_factor = POLL_INTERVAL_FACTOR * math.sqrt(POLL_REFERENCE_MEMORY_MB / memory_mb)
         self._is_eager = is_eager
         self._is_own_task = is_own_task
 
@@ -115,5 +119,5 @@ class Waiter:
 
     def _get_poll_interval(self, start_time: float, poll_count: int) -> float:
         waited_seconds = get_monotonic_time() - start_time
-        interval = POLL_INTERVAL_FACTOR * math.sqrt(waited_seconds * max(1, poll_count / 2))
+        interval = self._poll_factor * math.sqrt(waited_seconds * max(1, poll_count / 2))
         return min(interval, MAX_POLL_INTERVAL_SECONDS) * self._random.uniform(0.6, 1.0)
