@@ -3,6 +3,7 @@
 import atexit
 import gc
 import logging
+import os
 import sys
 import time
 
@@ -22,6 +23,7 @@ def main() -> None:
     # Collections that traverse the imported modules take a tenth of a small job's time.
     gc.set_threshold(GC_THRESHOLD)
     atexit.register(gc.freeze)
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # NumPy starts a spinning thread per core.
     try:
         from scatterfit.cli.commands import app  # Slow, so Ctrl-C often arrives here.
 

@@ -1,11 +1,9 @@
-"""The Python API that runs jobs."""
+"""The Python API that runs jobs. It imports no kernel, so that those load in the background."""
 
 import asyncio
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from importlib import import_module
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,11 +11,9 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, JobSource
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
-from scatterfit.data import warmup
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.fleet.deaths import DeathWatcher
-from scatterfit.models import factory
-from scatterfit.models.export import check_export_directory
+from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
 from scatterfit.platforms.selection import PlatformSource
@@ -26,10 +22,14 @@ from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.reference import run_reference
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.operations import operate_on_run, read_billed_status
-from scatterfit.service.preparation.compilation import start_compilation, wait_for_compilation
+from scatterfit.service.preparation.compilation import (
+    fill_kernel_cache,
+    start_compilation,
+    start_imports,
+    wait_for_compilation,
+)
 from scatterfit.service.preparation.defaults import (
     log_unused_workers,
     resolve_computation,
@@ -40,11 +40,9 @@ from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
 from scatterfit.service.preparation.uploads import upload_inputs
-from scatterfit.service.runs.export import export_run, write_export
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
-from scatterfit.service.runs.promotion import repair_and_promote
 from scatterfit.service.runs.status import (
     RunResult,
     add_bill,
@@ -70,20 +68,21 @@ def train(
     `InvalidInputError`. After that, the result's `state` and `reason` tell the outcome.
     """
     start_time = time.monotonic()
-    if output_directory is not None:
-        check_export_directory(output_directory)
+    _check_output_directory(output_directory)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
-        watcher = DeathWatcher(connection.platform.create_launcher())
-        run = await submit_job(connection, loaded_job, watcher)
+        launcher = connection.platform.create_launcher()
+        watcher = DeathWatcher(launcher)
+        async with TaskScope() as scope:
+            if isinstance(launcher, LambdaLauncher):
+                scope.start(asyncio.to_thread(launcher.create_watching_client))
+            run = await submit_job(connection, loaded_job, watcher)
         return await finish_run(connection, run, output_directory, on_progress, watcher)
 
     with ExitStack() as stack:
         loaded_job = stack.enter_context(open_job(job))
-        with ThreadPoolExecutor(1) as executor:  # The emulator takes as long to start.
-            executor.submit(import_module, "boto3")
-            executor.submit(warmup.compile_kernels)
-            connection = stack.enter_context(open_connection(platform, loaded_job))
+        start_imports()
+        connection = stack.enter_context(open_connection(platform, loaded_job))
         return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
 
 
@@ -116,10 +115,9 @@ def resume(
     that has succeeded, which raises `RepairError` if that is impossible.
     """
     start_time = time.monotonic()
-    if output_directory is not None:
-        if detach:
-            raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
-        check_export_directory(output_directory)
+    if output_directory is not None and detach:
+        raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
+    _check_output_directory(output_directory)
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
         launcher = connection.platform.create_launcher()
@@ -145,8 +143,7 @@ def train_reference(
 ) -> RunResult:
     """Do the computation of `job` in this process. s3:// input and warm starts need a store."""
     start_time = time.monotonic()
-    if output_directory is not None:
-        check_export_directory(output_directory)
+    _check_output_directory(output_directory)
     with ExitStack() as stack:
         job = stack.enter_context(open_job(job))
         start_compilation(job.model)
@@ -174,14 +171,13 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
         raise InvalidJobError("; ".join(refusals))
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
-    if connection.platform.shares_client_disk:
-        warmup.compile_kernels()  # Local workers share this machine's kernel cache.
-        if not wait_for_compilation(job.model):
-            factory.compile_kernels(job.model)
     while True:
         run_id = create_run_id(job)
         if copies := await upload_inputs(connection, KeyLayout(run_id, connection.buckets), inputs):
-            return create_spec(run_id, job, copies, connection.buckets)
+            break
+    if connection.platform.shares_client_disk:
+        fill_kernel_cache(job.model)
+    return create_spec(run_id, job, copies, connection.buckets)
 
 
 async def finish_run(
@@ -192,6 +188,9 @@ async def finish_run(
     watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
+    from scatterfit.service.runs.export import export_run
+    from scatterfit.service.runs.promotion import repair_and_promote
+
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
     result = await follow_run(launcher, run, on_progress, watcher)
@@ -215,9 +214,19 @@ async def finish_run(
     return result
 
 
+def _check_output_directory(output_directory: OutputDirectory) -> None:
+    if output_directory is not None:
+        from scatterfit.models.export import check_export_directory
+
+        check_export_directory(output_directory)
+
+
 async def _compute_reference(
     job: Job, connection: Connection | None, output_directory: OutputDirectory
 ) -> RunResult:
+    from scatterfit.reference import run_reference
+    from scatterfit.service.runs.export import write_export
+
     client = connection.client if connection else None
     base = None
     job, inputs = await freeze_inputs(job, connection)

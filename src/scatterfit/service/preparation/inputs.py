@@ -20,6 +20,7 @@ from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.service.preparation.compilation import wait_for_imports
 from scatterfit.service.preparation.listing import URL_PREFIX, list_input_files
 from scatterfit.storage.client import StoreClient
 
@@ -85,7 +86,8 @@ async def inspect_inputs(
 def _inspect_selection(
     job: Job, selection: Selection, source: FileSource, base: DataConfig | None
 ) -> Inputs:
-    from scatterfit.data.holdout_split import choose_holdout_key  # Loads Numba.
+    wait_for_imports()
+    from scatterfit.data.holdout_split import choose_holdout_key
     from scatterfit.data.inspection.files import inspect_files
     from scatterfit.data.inspection.profiling import add_profiles
 

@@ -60,7 +60,7 @@ async def list_input_files(
     paths = [pattern for pattern in patterns if not pattern.startswith((FRAME_PREFIX, URL_PREFIX))]
     files.update(zip(paths, list_local_patterns(paths, table_schemas), strict=True))
     if client and urls:
-        files.update(zip(urls, await _list_urls(urls, client, table_schemas), strict=True))
+        files.update(await _list_urls(urls, client, table_schemas))
     return [file for pattern in patterns for file in files[pattern]]
 
 
@@ -79,14 +79,17 @@ def _resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
 
 async def _list_urls(
     urls: Sequence[str], client: StoreClient, table_schemas: dict[str, bytes]
-) -> list[list[InputFile]]:
+) -> dict[str, list[InputFile]]:
     lister = _ObjectLister(client)
     await lister.list_siblings(urls)
-    listings = await map_concurrently(lister.list_pattern, urls, LISTING_CONCURRENCY)
+    others = [url for url in urls if url not in lister.siblings]
+    listings = await map_concurrently(lister.list_pattern, others, LISTING_CONCURRENCY)
     listed_urls = await lister.list_markers(listings)
     with ThreadBridge() as bridge:
         selector = FileSelector(_StoreFileSystem(client, bridge), listed_urls, table_schemas)
-        return await asyncio.to_thread(lambda: list(map(selector.select_files, listings)))
+        selections = await asyncio.to_thread(lambda: list(map(selector.select_files, listings)))
+    files = {url: [file] for url, file in lister.siblings.items()}
+    return files | dict(zip(others, selections, strict=True))
 
 
 class _ObjectLister:
@@ -96,14 +99,14 @@ class _ObjectLister:
         self._client = client
         self._listed_urls: list[str] = []
         self._listed_prefixes: set[str] = set()
-        self._siblings: dict[str, InputFile] = {}
+        self.siblings: dict[str, InputFile] = {}
 
     async def list_siblings(self, urls: Sequence[str]) -> None:
         """List the directories that have many of `urls`. `list_pattern` requests what is missed."""
         names: dict[str, set[str]] = defaultdict(set)
         for url in urls:
             bucket, key = _split_url(url)
-            if not (has_wildcard(key) or key.endswith("/")):
+            if not (has_wildcard(key) or key.endswith("/") or create_metadata_listing(url)):
                 names[f"{URL_PREFIX}{bucket}/{key[: key.rfind('/') + 1]}"].add(url)
 
         async def list_files(directory: str) -> list[InputFile]:
@@ -118,7 +121,7 @@ class _ObjectLister:
                     files = await _confirm_listing(
                         self._client, directory, partial(list_files, directory)
                     )
-                    self._siblings.update((file.name, file) for file in files)
+                    self.siblings.update((file.name, file) for file in files)
 
         directories = [name for name in names if len(names[name]) >= MIN_SIBLING_COUNT]
         await map_concurrently(add_directory, directories, LISTING_CONCURRENCY)
@@ -127,10 +130,7 @@ class _ObjectLister:
         if listing := create_metadata_listing(url):
             return listing
         bucket, pattern = _split_url(url)
-        if url in self._siblings:
-            files = [self._siblings[url]]
-        else:
-            files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
+        files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
         by_name = {file.name: file for file in files}
         return Listing(url, f"{URL_PREFIX}{bucket}/", pattern, by_name, url in by_name)
 

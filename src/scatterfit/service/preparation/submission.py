@@ -87,6 +87,5 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
 async def _check_conditional_writes(client: StoreClient, prefix: Location) -> None:
     """Some S3-compatible servers ignore `If-None-Match`, which would void every promise."""
     location = Location(prefix.bucket, f"{prefix.key}write-probe")
-    await client.create(location, b"first")
-    if await client.create(location, b"second"):
+    if all(await gather(client.create(location, body) for body in (b"first", b"second"))):
         raise StoreError(f"bucket {prefix.bucket} does not enforce conditional writes")

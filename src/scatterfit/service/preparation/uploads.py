@@ -97,8 +97,8 @@ async def _upload_datasets(
 
     async with TaskScope() as scope:
         scope.start(_send_heartbeats(client, keys.get_uploaded_input(HEARTBEAT_NAME)))
-        train = await upload_dataset("train", inputs.train)
-        return Inputs(train, inputs.holdout and await upload_dataset("holdout", inputs.holdout))
+        copies = await gather(map(upload_dataset, ("train", "holdout"), inputs.list_datasets()))
+        return Inputs(copies[0], inputs.holdout and copies[1])
 
 
 def _is_local(file: InputFile) -> bool:
