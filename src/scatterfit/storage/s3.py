@@ -4,6 +4,7 @@ import contextlib
 import re
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
+from itertools import chain
 from typing import TYPE_CHECKING
 
 import obstore
@@ -13,6 +14,7 @@ from obstore import exceptions
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
 from scatterfit.storage.interface import (
     INTACT_BODY_ATTRIBUTE,
@@ -32,6 +34,10 @@ REQUEST_TIMEOUT = timedelta(minutes=15)
 """A last resort: deadlines and hedging belong to the caller."""
 MAX_IDLE_CONNECTION_COUNT = 512
 """Over all buckets. A function has 1,024 file descriptors."""
+PAGE_KEY_COUNT = 1000
+MAX_SUBDIRECTORY_COUNT = 400
+"""Each takes a billed request, however few keys it has."""
+LISTING_CONCURRENCY = 16
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
 TRANSIENT_CODES = (
@@ -109,6 +115,23 @@ def _convert_metadata(metadata: "ObjectMeta") -> ObjectInfo:
     return ObjectInfo(metadata["path"], metadata["size"], metadata["e_tag"] or "", modified_time)
 
 
+async def _list_tree(
+    client: obstore.store.S3Store, path: str | None, concurrency: int
+) -> list["ObjectMeta"]:
+    """List the subdirectories of a large directory concurrently, since pages are sequential."""
+    stream = obstore.list(client, path, chunk_size=PAGE_KEY_COUNT)
+    objects = list(await anext(stream, []))
+    if len(objects) < PAGE_KEY_COUNT:
+        return objects
+    if concurrency > 1 and any("/" in item["path"][len(path or "") + 1 :] for item in objects):
+        level = await obstore.list_with_delimiter_async(client, path)
+        if 0 < len(children := level["common_prefixes"]) <= MAX_SUBDIRECTORY_COUNT:
+            share = concurrency // len(children)
+            trees = await map_concurrently(lambda child: _list_tree(client, child, share), children)
+            return [*level["objects"], *chain.from_iterable(trees)]
+    return [*objects, *await stream.collect_async()]
+
+
 class S3Store:
     """Implements `Store` with one attempt per call, for any bucket name.
 
@@ -166,7 +189,7 @@ class S3Store:
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         with _translate_errors(prefix):
             path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
-            listing = await obstore.list(self._get_client(prefix.bucket), path).collect_async()
+            listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
         # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
         return sorted(_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key))
 
