@@ -4,8 +4,12 @@ import asyncio
 import bisect
 import functools
 import math
+import os
+import threading
 import time
-from datetime import UTC, datetime
+from collections.abc import Iterator
+from itertools import islice
+from operator import itemgetter
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -15,12 +19,13 @@ from scatterfit.emulator.store.disk import Bucket, get_etag, sync_directory
 from scatterfit.emulator.store.wire import XmlFields, build_xml_response, parse_integer
 
 MAX_PAGE_SIZE = 1000
+MIN_IDLE_SECONDS = 1.0
+"""A directory's timestamp is coarse, so a change within this time of the last might not show."""
 
-Entries = list[tuple[str, bool]]
-"""Sorted pairs of a name and whether it is a common prefix."""
-
-_scans: dict[tuple[Path, str, str], tuple[int, Entries]] = {}
-"""The last scan that has several pages, and the monotonic time of its start."""
+_indexes: dict[Path, tuple[int, list[str]]] = {}
+"""The modification time and the sorted keys of each bucket that was idle when it was listed."""
+_page_lock = threading.Lock()
+"""A page takes a thousand system calls, after each of which threads would contend for the GIL."""
 
 
 async def list_objects(call: Call) -> Response:
@@ -29,34 +34,41 @@ async def list_objects(call: Call) -> Response:
     return await asyncio.to_thread(_build_page, call.bucket, call.request.query, hidden_keys)
 
 
-def _scan_entries(bucket: Bucket, prefix: str, delimiter: str, start_time: int) -> Entries:
-    """Return a scan that began after the listing did, so that not every page needs its own."""
-    scan_key = (bucket.path, prefix, delimiter)
-    scan_time, entries = _scans.get(scan_key, (-1, []))
-    if scan_time >= start_time:
-        return entries
-    scan_time = time.monotonic_ns()
-    names = set()
-    for key in bucket.iterate_keys(prefix):
-        index = key.find(delimiter, len(prefix)) if delimiter else -1
-        names.add((key if index < 0 else key[: index + len(delimiter)], index >= 0))
-    entries = sorted(names)
-    if len(entries) > MAX_PAGE_SIZE:
-        _scans.clear()
-        _scans[scan_key] = (scan_time, entries)
-    return entries
+def _list_keys(bucket: Bucket, prefix: str) -> list[str]:
+    """Return sorted keys, which include those that start with `prefix`."""
+    now = time.time()
+    status = bucket.path.stat()
+    if now - status.st_mtime < MIN_IDLE_SECONDS:
+        return sorted(bucket.iterate_keys(prefix))
+    if _indexes.get(bucket.path, (None,))[0] != status.st_mtime_ns:
+        _indexes[bucket.path] = (status.st_mtime_ns, sorted(bucket.iterate_keys("")))
+    return _indexes[bucket.path][1]
+
+
+def _iterate_entries(
+    keys: list[str], prefix: str, delimiter: str, start_after: str
+) -> Iterator[tuple[str, bool]]:
+    """Yield each name, and whether it is a common prefix."""
+    index = bisect.bisect_left(keys, max(prefix, start_after))
+    while index < len(keys) and (key := keys[index]).startswith(prefix):
+        end = key.find(delimiter, len(prefix)) if delimiter else -1
+        name = key if end < 0 else key[: end + len(delimiter)]
+        if name > start_after:
+            yield name, end >= 0
+        cut_key = itemgetter(slice(len(name)))
+        index = index + 1 if end < 0 else bisect.bisect_right(keys, name, index, key=cut_key)
 
 
 def _describe_object(bucket: Bucket, key: str, hidden_keys: dict[str, float]) -> XmlFields | None:
     try:
-        status = (bucket.path / bucket.get_file_name(key)).stat()
+        status = os.stat(f"{bucket.path}/{bucket.get_file_name(key)}")  # noqa: PTH116 (faster)
     except FileNotFoundError:
         return None
     if status.st_mtime >= hidden_keys.get(key, math.inf):
         return None
-    modified = datetime.fromtimestamp(int(status.st_mtime), UTC)  # S3 keeps whole seconds.
+    modified = time.gmtime(status.st_mtime)  # S3 keeps whole seconds.
     return [
-        ("LastModified", modified.strftime("%Y-%m-%dT%H:%M:%S.000Z")),
+        ("LastModified", time.strftime("%Y-%m-%dT%H:%M:%S.000Z", modified)),
         ("ETag", get_etag(status)),
         ("Size", status.st_size),
         ("StorageClass", "STANDARD"),
@@ -67,23 +79,24 @@ def _build_page(bucket: Bucket, query: dict[str, str], hidden_keys: dict[str, fl
     max_keys = parse_integer("max-keys", query.get("max-keys", "1000"), range(2**31))
     is_url_encoded = query.get("encoding-type") == "url"
     encode = functools.partial(quote, safe="/") if is_url_encoded else str
-    token, _, time_text = query.get("continuation-token", "").partition("/")
-    start_time = int(time_text) if time_text.isdecimal() else time.monotonic_ns()
-    entries = _scan_entries(bucket, query.get("prefix", ""), query.get("delimiter", ""), start_time)
-    first = bisect.bisect_right(entries, (max(query.get("start-after", ""), unquote(token)), True))
-    page = entries[first : first + min(max_keys, MAX_PAGE_SIZE)]
+    prefix = query.get("prefix", "")
+    start_after = max(query.get("start-after", ""), unquote(query.get("continuation-token", "")))
     items: list[tuple[str, XmlFields]] = []
-    for name, is_common_prefix in page:
-        if is_common_prefix:
-            items.append(("CommonPrefixes", [("Prefix", encode(name))]))
-        elif description := _describe_object(bucket, name, hidden_keys):
-            items.append(("Contents", [("Key", encode(name)), *description]))
+    with _page_lock:
+        keys = _list_keys(bucket, prefix)
+        entries = _iterate_entries(keys, prefix, query.get("delimiter", ""), start_after)
+        page = list(islice(entries, min(max_keys, MAX_PAGE_SIZE)))
+        for name, is_common_prefix in page:
+            if is_common_prefix:
+                items.append(("CommonPrefixes", [("Prefix", encode(name))]))
+            elif description := _describe_object(bucket, name, hidden_keys):
+                items.append(("Contents", [("Key", encode(name)), *description]))
     # The page may name an object whose writer has not synced the directory yet.
     sync_directory(bucket.path)
-    is_truncated = 0 < len(page) < len(entries) - first
+    is_truncated = bool(page and next(entries, None))
     fields: list[tuple[str, str | int]] = [
         ("Name", bucket.name),
-        ("Prefix", encode(query.get("prefix", ""))),
+        ("Prefix", encode(prefix)),
         ("KeyCount", len(items)),
         ("MaxKeys", max_keys),
         ("IsTruncated", str(is_truncated).lower()),
@@ -97,6 +110,6 @@ def _build_page(bucket: Bucket, query: dict[str, str], hidden_keys: dict[str, fl
     if is_url_encoded:
         fields.append(("EncodingType", "url"))
     if is_truncated:
-        fields.append(("NextContinuationToken", f"{quote(page[-1][0], '')}/{start_time}"))
+        fields.append(("NextContinuationToken", quote(page[-1][0], "")))
     items.sort(key=lambda item: item[0] == "CommonPrefixes")
     return build_xml_response("ListBucketResult", [*fields, *items])
