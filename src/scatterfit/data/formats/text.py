@@ -25,7 +25,7 @@ from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
 
 _LINE_FEED = re.compile(b"\n")
-_ROW_END = re.compile(rb"[\r\n]+|\}\s*(?=\{)")
+_ROW_END = re.compile(rb"[\r\n}](?:(?<!\})[\r\n]*|\s*(?=\{))")  # A leading set scans faster.
 
 
 class TextCursor:
