@@ -60,4 +60,6 @@ def is_hidden(component: str) -> bool:
 
 def get_natural_sort_key(key: str) -> tuple[str, str]:
     """Order by component, and numbers by value. One string compares far faster than lists."""
-    return _NUMBER.sub(lambda m: f"\1{chr(len(m[1]))}{m[1]}", key.replace("/", "\0")), key
+    parts = _NUMBER.split(key.replace("/", "\0"))
+    parts[1::2] = [f"\1{chr(len(digits))}{digits}" for digits in parts[1::2]]
+    return "".join(parts), key

@@ -73,7 +73,7 @@ class Sampler:
     """Decodes the same rows of `files` for each request. It downloads them once."""
 
     def __init__(self, files: Sequence[InputFile], source: FileSource, effort: float = 1) -> None:
-        """`effort` scales the number of samples and their download."""
+        """`effort` scales the samples and their download. Below 1, they are a unit's first rows."""
         self.files = files
         self.source = CachingSource(source, 2 * MAX_DOWNLOAD_SIZE)
         self.layout = Layout()
@@ -103,7 +103,7 @@ class Sampler:
             units = self._choose_units(self._efforts[0])
             samples = self._read_units(units, request, math.inf)
             row_count = sum(sample.rows.row_count for sample in samples)
-            if row_count >= MIN_KEPT_ROW_COUNT or len(self._efforts) == 1:
+            if row_count >= MIN_KEPT_ROW_COUNT * self._efforts[0] or len(self._efforts) == 1:
                 return samples
             del self._efforts[0]
 
@@ -148,13 +148,14 @@ class Sampler:
             unit_index = int(position * unit_count)
             start, end = (size * (unit_index + shift) // unit_count for shift in (0, 1))
             draws.append(FileRange(file_index, start, end))
-        draw_counts = Counter(sorted(draws))
         units = []
-        for index, (unit, draw_count) in enumerate(draw_counts.items()):
+        for index, (unit, draw_count) in enumerate(Counter(sorted(draws)).items()):
             # With these phases, the samples of all units together cover a unit evenly.
             phase = (0.5 + index * _GOLDEN_RATIO) % 1
+            part_count = math.ceil(sample_count * draw_count / count)
+            end = min(unit.end, unit.start + part_count * sample_size) if effort < 1 else unit.end
             ranges = []
-            for part in split_range(unit, math.ceil(sample_count * draw_count / count)):
+            for part in split_range(unit._replace(end=end), part_count):
                 start = part.start + int(phase * max(0, part.size - sample_size))
                 ranges.append(part._replace(start=start, end=min(part.end, start + sample_size)))
             units.append(_Unit(ranges, self.size * draw_count / count))
