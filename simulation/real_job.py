@@ -89,7 +89,9 @@ class RealRowSource(StoreRowSource):
         self._bridge = _LockstepBridge()
         self._lock = asyncio.Lock()
         bridge = cast(ThreadBridge, self._bridge)
-        super().__init__(run, inputs, bridge, Executor(), asyncio.Event())
+        has_kernels = asyncio.Event()
+        has_kernels.set()
+        super().__init__(run, inputs, bridge, Executor(), has_kernels)
 
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
         async with self._lock:

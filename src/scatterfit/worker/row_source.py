@@ -6,17 +6,33 @@ from concurrent.futures import Executor
 from functools import cached_property
 from itertools import islice
 
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_holdout_interval
 from scatterfit.data.reader import RowReader
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
+from scatterfit.storage.client import StoreClient
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
 MAX_JOINED_COUNT = 8
+
+
+class _GatedFileSource(StoreFileSource):
+    """Downloads at once, but returns the bytes only after `gate` is set."""
+
+    def __init__(self, client: StoreClient, bridge: ThreadBridge, gate: asyncio.Event) -> None:
+        super().__init__(client, bridge)
+        self._gate = gate
+
+    async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:
+        data = await super()._read_range(file, start, end)
+        await self._gate.wait()
+        return data
 
 
 class StoreRowSource:
@@ -30,12 +46,12 @@ class StoreRowSource:
         executor: Executor,
         has_kernels: asyncio.Event,
     ) -> None:
-        """Rows are read only after `has_kernels` is set: one thread at a time may import NumPy."""
+        """Rows are decoded only after `has_kernels` is set: two threads must not import NumPy."""
         self._run = run
         self._inputs = inputs
         self._executor = executor
         self._has_kernels = has_kernels
-        self._files = StoreFileSource(run.client, bridge)
+        self._files = _GatedFileSource(run.client, bridge, has_kernels)
         self._last_shard_index: int | None = None
 
     @property
@@ -50,7 +66,9 @@ class StoreRowSource:
             yield batch
 
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
-        await self._has_kernels.wait()
+        train = self._inputs.train
+        if train.is_resident or train.order.is_mixed:  # Their readers need NumPy before any bytes.
+            await self._has_kernels.wait()
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._executor, _join_next_batches, batches)
 
@@ -77,11 +95,13 @@ class StoreRowSource:
 
 def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:
     """An empty batch reports progress, and so is not delayed."""
-    from scatterfit.data.batches import concatenate_batches
-
     parts = []
     for batch in islice(batches, MAX_JOINED_COUNT):
         parts.append(batch)
         if not batch.row_count or sum(part.size for part in parts) >= MIN_BATCH_SIZE:
             break
-    return concatenate_batches(parts) if parts else None
+    if not parts:
+        return None
+    from scatterfit.data.batches import concatenate_batches
+
+    return concatenate_batches(parts)
