@@ -5,7 +5,6 @@ itself, so replacing it is atomic. `model.json` is a readable copy of the descri
 """
 
 import os
-import tempfile
 import uuid
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -17,7 +16,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
-from safetensors import SafetensorError, safe_open
+from safetensors import SafetensorError
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
@@ -29,6 +28,14 @@ from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.models.composite import CompositeReplica
+from scatterfit.models.export_files import (
+    DESCRIPTION_FILE_NAME,
+    METADATA_KEY,
+    TENSOR_FILE_NAME,
+    ExportHeader,
+    check_export_directory,
+    read_description,
+)
 from scatterfit.models.family import Predictor, get_row_options, load_family
 from scatterfit.models.serving_input import PathLike, PredictionInput, iterate_input_batches
 
@@ -37,16 +44,9 @@ if TYPE_CHECKING:
 
 FORMAT_VERSION = 3
 """A model is written with its feature version, so that a reader without those rules refuses it."""
-TENSOR_FILE_NAME = "model.safetensors"
-DESCRIPTION_FILE_NAME = "model.json"
-METADATA_KEY = "scatterfit"
 
 
-class _Header(msgspec.Struct, frozen=True):
-    scatterfit_format_version: int
-
-
-class ModelDescription(_Header, frozen=True):
+class ModelDescription(ExportHeader, frozen=True):
     model_digest: str
     model: ModelConfig
     training: TrainingConfig
@@ -107,28 +107,6 @@ class TrainedModel:
         yield from self.predictor.iterate_predictions(batches)
 
 
-def check_export_directory(directory: PathLike) -> None:
-    """Raise `InvalidJobError` if an export to `directory` would fail or replace another file."""
-    directory = Path(directory)
-    parent = next(path for path in (directory, *directory.parents) if os.path.lexists(path))
-    try:
-        tempfile.TemporaryFile(dir=parent).close()
-    except OSError as error:
-        raise InvalidJobError(
-            f"cannot export to {directory}: {parent} is not a directory that can be written to"
-        ) from error
-    readers = {TENSOR_FILE_NAME: _read_description, DESCRIPTION_FILE_NAME: Path.read_bytes}
-    for name, read_description in readers.items():
-        try:
-            msgspec.json.decode(read_description(directory / name), type=_Header)
-        except FileNotFoundError:
-            continue
-        except (OSError, SafetensorError, msgspec.DecodeError) as error:
-            raise InvalidJobError(
-                f"cannot export to {directory}: {name} exists and is not a scatterfit export"
-            ) from error
-
-
 def export_model(
     directory: PathLike,
     replica: Replica,
@@ -164,7 +142,7 @@ def load_model(path: PathLike) -> TrainedModel:
     """Load the export in directory `path`. Raises `InvalidInputError` if missing or damaged."""
     file = Path(path) if Path(path).is_file() else Path(path, TENSOR_FILE_NAME)
     try:
-        description = _decode_description(_read_description(file))
+        description = _decode_description(read_description(file))
         check_expressions(description.data)
         trained = TrainedModel(description, safetensors.numpy.load_file(file))
         _check_parameters(trained)
@@ -177,13 +155,8 @@ def load_model(path: PathLike) -> TrainedModel:
     return trained
 
 
-def _read_description(file: Path) -> bytes:
-    with safe_open(file, framework="numpy") as tensors:
-        return str((tensors.metadata() or {}).get(METADATA_KEY, "{}")).encode()
-
-
 def _decode_description(text: bytes) -> ModelDescription:
-    version = msgspec.json.decode(text, type=_Header).scatterfit_format_version
+    version = msgspec.json.decode(text, type=ExportHeader).scatterfit_format_version
     if not 1 <= version <= FORMAT_VERSION:
         raise ValueError(f"the format version is {version}, expected 1 to {FORMAT_VERSION}")
     return msgspec.json.decode(text, type=ModelDescription)

@@ -14,6 +14,7 @@ from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.invoker import LambdaLauncher
+from scatterfit.models.export_files import check_export_directory
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
 from scatterfit.platforms.selection import PlatformSource
@@ -68,7 +69,8 @@ def train(
     `InvalidInputError`. After that, the result's `state` and `reason` tell the outcome.
     """
     start_time = time.monotonic()
-    _check_output_directory(output_directory)
+    if output_directory is not None:
+        check_export_directory(output_directory)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
         launcher = connection.platform.create_launcher()
@@ -115,9 +117,10 @@ def resume(
     that has succeeded, which raises `RepairError` if that is impossible.
     """
     start_time = time.monotonic()
-    if output_directory is not None and detach:
-        raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
-    _check_output_directory(output_directory)
+    if output_directory is not None:
+        if detach:
+            raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
+        check_export_directory(output_directory)
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
         launcher = connection.platform.create_launcher()
@@ -143,7 +146,8 @@ def train_reference(
 ) -> RunResult:
     """Do the computation of `job` in this process. s3:// input and warm starts need a store."""
     start_time = time.monotonic()
-    _check_output_directory(output_directory)
+    if output_directory is not None:
+        check_export_directory(output_directory)
     with ExitStack() as stack:
         job = stack.enter_context(open_job(job))
         start_compilation(job.model)
@@ -188,37 +192,33 @@ async def finish_run(
     watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
-    from scatterfit.service.runs.export import export_run
+    from scatterfit.service.runs.export import export_run, prefetch_final_version
     from scatterfit.service.runs.promotion import repair_and_promote
 
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
-    result = await follow_run(launcher, run, on_progress, watcher)
-    if result.state == "stalled":
-        with suppress(StoreUnavailableError, EmulatorError):
-            fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
-            result = await add_platform_failures(run, result, fleet)
-    on_progress(result)
-    run.client = connection.client
     async with TaskScope() as scope:
+        download = None
+        if output_directory is not None:
+            download = scope.start(prefetch_final_version(run, connection.client))
+        result = await follow_run(launcher, run, on_progress, watcher)
+        if result.state == "stalled":
+            with suppress(StoreUnavailableError, EmulatorError):
+                fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
+                result = await add_platform_failures(run, result, fleet)
+        on_progress(result)
+        run.client = connection.client
         exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
             result = replace(result, promotion=await repair_and_promote(launcher, run))
         if result.state == "succeeded" and output_directory is not None:
-            await export_run(run, Path(output_directory))
+            await export_run(run, Path(output_directory), download and await download)
         await exits
     with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
         usage = await connection.platform.read_usage(run)
         result = add_bill(result, usage, connection.platform.prices)
     return result
-
-
-def _check_output_directory(output_directory: OutputDirectory) -> None:
-    if output_directory is not None:
-        from scatterfit.models.export import check_export_directory
-
-        check_export_directory(output_directory)
 
 
 async def _compute_reference(

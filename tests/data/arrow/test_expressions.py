@@ -26,7 +26,7 @@ from scatterfit.data.arrow.expressions.conversion import convert_column, resolve
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.export import METADATA_KEY, TENSOR_FILE_NAME
+from scatterfit.models.export_files import METADATA_KEY, TENSOR_FILE_NAME
 from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.formats import encode_csv, encode_table
 from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_intervals
