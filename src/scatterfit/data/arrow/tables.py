@@ -75,7 +75,7 @@ class TableConverter:
             for start in range(0, batch.num_rows, self.batch_row_count):
                 try:
                     part = batch.slice(start, self.batch_row_count)
-                    for rows in self._convert(part, max_skipped_count):
+                    for rows in self.iterate_rows(part, max_skipped_count):
                         max_skipped_count -= rows.skipped_row_count
                         yield rows
                 except MalformedRowError as error:
@@ -90,12 +90,12 @@ class TableConverter:
 
         `hashes` is like `RowBatch.hashes`, and has the fields of `hashed_names`. It is overwritten.
         """
-        return concatenate_batches(list(self._convert(batch, max_skipped_count, hashes)))
+        return concatenate_batches(list(self.iterate_rows(batch, max_skipped_count, hashes)))
 
-    def _convert(
+    def iterate_rows(
         self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
     ) -> Iterator[RowBatch]:
-        """Each result accounts for consecutive rows of `batch`."""
+        """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         offset = 0
         for arrays, source_rows in self._select_rows(batch):
             row_count = len(source_rows) - 1
