@@ -33,7 +33,7 @@ COLUMN_TYPES = {
     **{f"I{index}": pa.int64() for index in range(1, 14)},
     **{f"C{index}": pa.string() for index in range(1, 27)},
 }
-FORMATS = ("text", "gzip", "parquet", "small-text", "small-gzip", "small-jsonl")
+FORMATS = ("text", "gzip", "parquet", "small-text", "small-gzip", "small-parquet", "small-jsonl")
 
 
 def read_table(text):
@@ -48,7 +48,7 @@ def read_table(text):
 def encode_file(text, name):
     if name.endswith("text"):
         return text
-    if name == "parquet":
+    if name.endswith("parquet"):
         output = pa.BufferOutputStream()
         pyarrow.parquet.write_table(read_table(text), output)
         return output.getvalue()

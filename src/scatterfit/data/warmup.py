@@ -29,6 +29,7 @@ def compile_other_kernels() -> None:
     from scatterfit.data.text.boundaries import find_row_start
     from scatterfit.data.text.delimited import DelimitedDecoder
     from scatterfit.data.text.json_lines import JsonDecoder
+    from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
@@ -51,8 +52,10 @@ def compile_other_kernels() -> None:
     hash_categories(0, batch["label"])
     page = np.frombuffer(b"", np.uint8)
     parquet_kernels.parse_header(page, np.zeros((2, parquet_kernels.FIELD_COUNT), np.int64))
-    parquet_kernels.decode_indices(page, page, 0, 0, np.zeros(4, np.int64), np.zeros(0, np.uint32))
-    parquet_kernels.split_strings(page, np.zeros(0, np.int64), page.copy())
+    indices = np.zeros(0, np.uint32)
+    parquet_kernels.look_up_rows(page, page, True, indices, np.zeros(4, np.int64), indices)
+    parquet_kernels.split_strings(page, 0)
+    transpose_matrix(*np.zeros((2, 1, 1), np.float32))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]

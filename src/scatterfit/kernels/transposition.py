@@ -7,7 +7,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from scatterfit.kernels.vector import LANE_COUNT, VECTOR_TYPE, shuffle_lanes
+from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.vector import LANE_COUNT, VECTOR_TYPE, shuffle_lanes, store_vector
 
 _HALF_LANE_COUNT = LANE_COUNT // 2
 _INTERLEAVINGS = [0, 8, 1, 9, 4, 12, 5, 13], [2, 10, 3, 11, 6, 14, 7, 15]
@@ -63,3 +65,22 @@ the first of its elements that are the rows.
 """
 gather_two_columns = _create_gather(2)
 """Like `gather_four_columns`."""
+
+
+@kernel
+def transpose_matrix(source: Floats, target: Floats) -> None:
+    """Copy the bits of `source.T` to `target`. `source` may have more columns than that needs."""
+    row_count, column_count = target.shape
+    vector_row_count = row_count & -16 if column_count >= LANE_COUNT else 0
+    for start in range(0, vector_row_count, 16):
+        for group_start in range(0, column_count, LANE_COUNT):
+            column = min(group_start, column_count - LANE_COUNT)
+            for row in range(start, start + 16, 4):
+                first, second, third, fourth = gather_four_columns(source, column, row)
+                store_vector(target, row, column, first)
+                store_vector(target, row + 1, column, second)
+                store_vector(target, row + 2, column, third)
+                store_vector(target, row + 3, column, fourth)
+    for row in range(vector_row_count, row_count):
+        for column in range(column_count):
+            target[row, column] = source[column, row]

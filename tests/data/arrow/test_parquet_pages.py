@@ -11,12 +11,17 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import FileRange
 from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_kernels, parquet_pages
 from scatterfit.data.arrow.columns import hash_categories
 from scatterfit.data.arrow.parquet_footer import locate_leaves, read_footer
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.reading import FileReader
+from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
@@ -78,8 +83,16 @@ def decode_file(content, first_row=0, batch_size=1000, buffer_size=0):
     footer = read_footer(reader)
     leaves = locate_leaves(reader, footer, [(index, ()) for index in range(len(footer.schema))])
     groups = list(range(footer.metadata.num_row_groups))
-    arguments = (leaves, first_row, batch_size, buffer_size)
-    return list(parquet_decoding.decode_row_groups(reader, footer, groups, *arguments))
+    batches = []
+    span = parquet_decoding.Span(groups, reader, buffer_size)
+    for part in parquet_decoding.split_span(span, footer, leaves):
+        decoder = parquet_decoding.SpanDecoder(part, footer, leaves, batch_size, {}, 0)
+        row_count = sum(footer.metadata.row_group(index).num_rows for index in part.group_indices)
+        while first_row < row_count:
+            batches.append(decoder.decode_rows(first_row, row_count).batch)
+            first_row += len(batches[-1])
+        first_row = 0
+    return batches
 
 
 def check_against_pyarrow(content, rng):
@@ -168,13 +181,14 @@ def test_kernels_stay_inside_their_buffers():
         indices = np.full(count + 1, 77, np.uint32)
         levels = data if rng.integers(2) else np.frombuffer(b"\x7e\x01", np.uint8)
         state = np.zeros(4, np.int64)
-        if parquet_kernels.decode_indices(levels, data, 50, 0, state, indices[:-1]) > 0:
-            accepted_count += 1
-            assert indices[:-1].max() <= 50
-        text = np.full(len(data) + 17, 7, np.uint8)
-        offsets = np.zeros(count // 8, np.int64)
-        assert parquet_kernels.split_strings(data, offsets, text[:-1]) <= len(data)
-        assert (fields[2].min(), fields[2].max(), indices[-1], text[-1]) == (7, 7, 77, 7)
+        table = np.arange(51, dtype=np.uint32)
+        is_plain = rng.random() < 0.2
+        if parquet_kernels.look_up_rows(levels, data, is_plain, table, state, indices[:-1]):
+            accepted_count += indices[:-1].any()
+            assert indices[:-1].max(initial=0) <= 50
+        offsets, text = parquet_kernels.split_strings(data, count // 8)
+        assert offsets[-1] + 4 * (len(offsets) - 2) <= len(data) <= len(text) - 16
+        assert (fields[2].min(), fields[2].max(), indices[-1]) == (7, 7, 77)
     assert accepted_count > 200
 
 
@@ -188,7 +202,8 @@ def test_page_with_a_wrong_checksum_is_refused():
 
 def test_skipped_pages_are_not_decompressed(monkeypatch):
     table = pa.table({"x": range(10_000)})
-    content = encode_table(table, use_dictionary=False, write_batch_size=100, data_page_size=1)
+    options = {"use_dictionary": False, "write_batch_size": 100, "data_page_size": 1}
+    content = encode_table(table, compression="zstd", data_page_version="1.0", **options)
     calls = []
     decompress = pa.decompress
     monkeypatch.setattr(pa, "decompress", lambda *a, **k: calls.append(a) or decompress(*a, **k))
@@ -197,8 +212,9 @@ def test_skipped_pages_are_not_decompressed(monkeypatch):
     assert len(calls) == 2
 
 
+@pytest.mark.parametrize("version", [1, 3])
 @pytest.mark.parametrize("seed", range(8))
-def test_rows_and_errors_equal_those_of_pyarrow(seed, monkeypatch):
+def test_rows_and_errors_equal_those_of_pyarrow(seed, version, monkeypatch):
     rng = random.Random(seed)
     values = {
         "label": [0, 1],
@@ -219,6 +235,7 @@ def test_rows_and_errors_equal_those_of_pyarrow(seed, monkeypatch):
         categorical=("identifier", "token"),
         max_skipped_row_count=seed // 4,
     )
+    config = replace(config, features=replace(get_features(config), version=version))
     monkeypatch.setattr("scatterfit.data.arrow.tables.BATCH_VALUE_COUNT", 2000)
     start = rng.randrange(storage.files[0].size // 2)
     results = []
@@ -229,6 +246,46 @@ def test_rows_and_errors_equal_those_of_pyarrow(seed, monkeypatch):
         except InvalidInputError as error:
             results.append(str(error))
     assert results[0] == results[1]
+
+
+def read_ranges(storage, request, offsets):
+    """Return the rows of three ranges with gaps between them, read by one cursor."""
+    cursor = RangeReader(storage.files, request, storage).open_cursor(FileRange(0, *offsets[::5]))
+    ranges = zip(offsets[::2], offsets[1::2], strict=True)
+    return list_rows([batch for pair in ranges for batch in cursor.read_rows(*pair)])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_hashes_of_plain_columns_equal_those_of_pyarrow(seed, monkeypatch):
+    rng = random.Random(seed)
+    table = generate_table(seed, 2500).drop_columns("c19")
+    numeric_names = rng.sample(table.column_names[:14], 5)
+    names = [name for name in table.column_names if name not in numeric_names]
+    config = DataConfig(
+        train=(),
+        numeric=tuple(numeric_names),
+        categorical=tuple(rng.sample(names, rng.choice([2, 3, 14]))),
+        filter=rng.choice([None, "c0 IS NULL OR c0 > 0 OR label = 1"]),
+    )
+    table = table.append_column("label", pa.array(rng.choices([0, 1], k=len(table))))
+    storage = MemoryStorage(encode_table(table, **draw_options(rng) | {"compression": "snappy"}))
+    monkeypatch.setattr("scatterfit.data.arrow.tables.BATCH_VALUE_COUNT", rng.choice([4000, 10**6]))
+    monkeypatch.setattr(
+        "scatterfit.data.formats.parquet.MAX_SPAN_SIZE", rng.choice([-(2**30), 2**30])
+    )
+    request = inspect_files(storage.files, config, storage)[0].request
+    hashed_counts = []
+    hash_rows = parquet_pages.PageDecoder.hash_rows
+    monkeypatch.setattr(
+        parquet_pages.PageDecoder,
+        "hash_rows",
+        lambda *arguments: hash_rows(*arguments) or hashed_counts.append(len(arguments[2])),
+    )
+    offsets = sorted(rng.sample(range(storage.files[0].size), 6))
+    rows = read_ranges(storage, request, offsets)
+    assert sum(hashed_counts) >= 2 * len(rows) > 0
+    monkeypatch.setattr(parquet_decoding, "MIN_PAGED_ROW_COUNT", 10**9)
+    assert rows == read_ranges(storage, request, offsets)
 
 
 def test_dictionary_is_hashed_once_and_unused_entries_are_not_refused():

@@ -4,8 +4,11 @@ The footer does not tell the decoded size of a column: dictionary and delta enco
 repeated string once. So a string column is either left as a dictionary or decoded in small steps.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -13,12 +16,16 @@ from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile, open_reader
 from scatterfit.data.arrow.parquet_pages import (
     MAX_UNCHECKED_CHUNK_SIZE,
+    InvalidEntryError,
     PageDecoder,
+    PlainField,
     get_entry_type,
 )
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
+from scatterfit.kernels.arrays import Indices
+from scatterfit.kernels.transposition import transpose_matrix
 
 MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
@@ -39,49 +46,133 @@ Chunks = Sequence[pq.ColumnChunkMetaData]
 """One column of consecutive row groups."""
 
 
-def decode_row_groups(
-    reader: FileReader,
-    footer: Footer,
-    group_indices: list[int],
-    leaves: Sequence[Leaf],
-    first_row: int,
-    batch_size: int,
-    buffer_size: int,
-) -> Iterator[pa.RecordBatch]:
-    """Yield `leaves` from row `first_row` of the first group on, up to `batch_size` rows at a time.
+class Span(NamedTuple):
+    """Row groups that are downloaded together."""
 
-    With a `buffer_size` of 0, each chunk is read as a whole.
-    """
-    groups = list(map(footer.metadata.row_group, group_indices))
-    row_counts = [group.num_rows for group in groups]
-    chunks = {leaf: [group.column(leaf.leaf_index) for group in groups] for leaf in leaves}
-    for leaf in leaves:
-        _check_value_size(reader.file.name, leaf, chunks[leaf], row_counts)
-    is_paged = sum(row_counts) >= MIN_PAGED_ROW_COUNT * len(groups)
+    group_indices: list[int]
+    reader: FileReader
+    buffer_size: int
+    """The bytes that are read of each column at a time, or 0 if `reader` holds them all."""
+
+
+class DecodedRows(NamedTuple):
+    """Consecutive rows, of which each leaf is in `batch` or in `hashes`."""
+
+    batch: pa.RecordBatch
+    hashed_names: tuple[str, ...]
+    hashes: Indices | None
+    """Like `RowBatch.hashes`. Only the fields of `hashed_names` are filled."""
+
+
+def split_span(span: Span, footer: Footer, leaves: Sequence[Leaf]) -> list[Span]:
+    """Return the parts of `span` that one `SpanDecoder` each can decode."""
+    indices = span.group_indices
+    row_count = sum(footer.metadata.row_group(index).num_rows for index in indices)
     # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
-    if len(groups) > 1 and (is_paged or any(pa.types.is_dictionary(leaf.kind) for leaf in leaves)):
-        for index in group_indices:
-            yield from decode_row_groups(
-                reader, footer, [index], leaves, first_row, batch_size, buffer_size
-            )
-            first_row = 0
+    has_dictionary = any(pa.types.is_dictionary(leaf.kind) for leaf in leaves)
+    if has_dictionary or row_count >= MIN_PAGED_ROW_COUNT * len(indices):
+        return [span._replace(group_indices=[index]) for index in indices]
+    return [span]
+
+
+class SpanDecoder:
+    """Decodes ascending ranges of rows. `PageDecoder` takes the leaves that it supports."""
+
+    def __init__(
+        self,
+        span: Span,
+        footer: Footer,
+        leaves: Sequence[Leaf],
+        batch_size: int,
+        plain_fields: Mapping[str, PlainField],
+        field_count: int,
+    ) -> None:
+        """`plain_fields` are by the name of their stored column."""
+        groups = list(map(footer.metadata.row_group, span.group_indices))
+        row_counts = [group.num_rows for group in groups]
+        self._row_count = sum(row_counts)
+        self._batch_size = min(batch_size, self._row_count)
+        self._field_count = field_count
+        self._openers: dict[str, Callable[[], PageDecoder]] = {}
+        is_paged = len(groups) == 1 and self._row_count >= MIN_PAGED_ROW_COUNT
+        schema = footer.metadata.schema
+        other_chunks = {}
+        few_valued = []
+        for leaf in leaves:
+            chunks = [group.column(leaf.leaf_index) for group in groups]
+            _check_value_size(span.reader.file.name, leaf, chunks, row_counts)
+            column = schema.column(leaf.leaf_index)
+            # For other annotations, such as JSON, pyarrow has an extension type that `kind` lacks.
+            is_plain = is_paged and column.logical_type.type in _PLAIN_TYPES
+            is_flat = is_plain and not leaf.is_nested and chunks[0].num_values == self._row_count
+            if is_flat and (entry_type := get_entry_type(leaf.kind, chunks[0])) is not None:
+                arguments = (entry_type, column.max_definition_level > 0, span.buffer_size)
+                opener = partial(PageDecoder, span.reader, chunks[0], *arguments)
+                self._openers[leaf.column_name] = opener
+                continue
+            other_chunks[leaf] = chunks
+            if is_plain and _has_few_strings(leaf, chunks[0]):
+                few_valued.append(leaf)
+        self._batches = _read_batches(
+            span, footer, other_chunks, few_valued, row_counts, self._batch_size
+        )
+        self._batch = pa.record_batch({})
+        self._batch_start = self._row_index = 0
+        self._open_decoders(plain_fields)
+
+    def decode_rows(self, first: int, last: int) -> DecodedRows:
+        """Return at least one and up to `batch_size` of the rows `first` to `last`."""
+        while self._batch_start + len(self._batch) <= first:
+            self._batch_start += len(self._batch)
+            if (batch := next(self._batches, None)) is None:
+                raise pa.ArrowInvalid("a row group has fewer rows than the footer declares")
+            self._batch = batch
+        row_count = min(last, self._row_count, self._batch_start + len(self._batch)) - first
+        row_count = min(row_count, self._batch_size)
+        for name, decoder in self._decoders.items():
+            decoder.skip_rows(first - self._row_index)
+            if name not in self._plain_fields:
+                row_count = decoder.load_rows(row_count)
+        try:
+            hashes = self._hash_rows(row_count) if self._plain_fields else None
+        except InvalidEntryError:
+            self._open_decoders({})
+            return self.decode_rows(first, last)
+        self._row_index = first + row_count
+        batch = self._batch.slice(first - self._batch_start, row_count)
+        if names := [name for name in self._decoders if name not in self._plain_fields]:
+            arrays = batch.columns + [self._decoders[name].decode_rows(row_count) for name in names]
+            batch = pa.RecordBatch.from_arrays(arrays, batch.schema.names + names)
+        hashed_names = tuple(plain.field.name for plain in self._plain_fields.values())
+        return DecodedRows(batch, hashed_names, hashes)
+
+    def _open_decoders(self, fields: Mapping[str, PlainField]) -> None:
+        self._decoders = {name: open_decoder() for name, open_decoder in self._openers.items()}
+        self._plain_fields = {name: fields[name] for name in self._decoders if name in fields}
+        self._row_index = 0
+
+    def _hash_rows(self, row_count: int) -> Indices:
+        # With a power of two as their stride, the columns would compete for cache sets.
+        columns = np.empty((self._field_count, row_count | 16), np.uint32)
+        for name, field in self._plain_fields.items():
+            self._decoders[name].hash_rows(field, columns[field.field_index, :row_count])
+        hashes = np.empty((row_count, self._field_count), np.uint32)
+        transpose_matrix(columns.view(np.float32), hashes.view(np.float32))
+        return hashes
+
+
+def _read_batches(
+    span: Span,
+    footer: Footer,
+    chunks: Mapping[Leaf, Chunks],
+    few_valued: list[Leaf],
+    row_counts: list[int],
+    batch_size: int,
+) -> Iterator[pa.RecordBatch]:
+    """Yield the leaves that pyarrow decodes. Those of `few_valued` can remain dictionaries."""
+    if not chunks:
+        yield pa.record_batch([pa.nulls(sum(row_counts))], [""]).select([])
         return
-    decoders = {}
-    columns = {leaf: footer.metadata.schema.column(leaf.leaf_index) for leaf in leaves if is_paged}
-    # For other annotations, such as JSON, pyarrow returns an extension type that `kind` lacks.
-    plain_leaves = [leaf for leaf in columns if columns[leaf].logical_type.type in _PLAIN_TYPES]
-    for leaf in plain_leaves:
-        chunk = chunks[leaf][0]
-        entry_type = get_entry_type(leaf.kind, chunk)
-        if entry_type is not None and not leaf.is_nested and chunk.num_values == row_counts[0]:
-            del chunks[leaf]
-            is_optional = columns[leaf].max_definition_level > 0
-            decoder = PageDecoder(reader, chunk, entry_type, is_optional, buffer_size)
-            decoder.skip_rows(first_row)
-            decoders[leaf.column_name] = decoder
-    few_valued = [
-        leaf for leaf in plain_leaves if leaf in chunks and _has_few_strings(leaf, chunks[leaf][0])
-    ]
     stepped_names = {
         leaf.column_name
         for leaf in chunks
@@ -90,6 +181,7 @@ def decode_row_groups(
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
+    group_indices, reader, buffer_size = span
     with RandomAccessFile(reader) as source:
         indices = [leaf.leaf_index for leaf in few_valued if leaf.column_name not in stepped_names]
         file = open_reader(source, footer.metadata, buffer_size, indices)
@@ -97,27 +189,7 @@ def decode_row_groups(
         if stepped_indices:
             stepped = _SteppedReader(file, group_indices, stepped_indices)
             batches = stepped.extend_batches(batches, batch_size)
-        for batch in batches:
-            yield from _add_paged_columns(batch[first_row:], decoders)
-            first_row = max(0, first_row - len(batch))
-
-
-def _add_paged_columns(
-    batch: pa.RecordBatch, decoders: dict[str, PageDecoder]
-) -> Iterator[pa.RecordBatch]:
-    """Yield `batch` with a column from each decoder, in parts if their pages are large."""
-    start = 0
-    while row_count := len(batch) - start:
-        for decoder in decoders.values():
-            row_count = decoder.load_rows(row_count)
-        part = batch.slice(start, row_count)
-        if decoders:
-            arrays = part.columns + [
-                decoder.decode_rows(row_count) for decoder in decoders.values()
-            ]
-            part = pa.RecordBatch.from_arrays(arrays, [*batch.schema.names, *decoders])
-        yield part
-        start += row_count
+        yield from batches
 
 
 def _bound_list_values(chunks: Chunks, row_counts: list[int], batch_size: int) -> int:

@@ -1,16 +1,17 @@
-"""Kernels that decode Parquet pages. They accept any bytes, and return -1 for invalid ones."""
+"""Kernels that decode Parquet pages. They accept any bytes."""
 
 import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from scatterfit.kernels.arrays import Bytes, Indices
+from scatterfit.kernels.bit_packing import MAX_BIT_WIDTH, unpack_values
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import load_byte, load_word, store_word
-
-Bytes = NDArray[np.uint8]
+from scatterfit.kernels.intrinsics import load_byte, load_uint32, load_word, store_word
 
 FIELD_COUNT = 9
 """Thrift fields with a larger id are skipped."""
+ABSENT = 1 << 62
 _STOP, _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
 _BLOCK_ROW_COUNT = 2048
 
@@ -40,12 +41,13 @@ def _load_bounded_word(address: int, end: int) -> uint64:
 
 @kernel
 def parse_header(data: Bytes, fields: NDArray[np.int64]) -> int:
-    """Return the size of the page header, which is a struct in Thrift's compact protocol.
+    """Return the size of the page header, which is a struct in Thrift's compact protocol, or -1.
 
     `fields[0]` receives its integers and booleans by id, and `fields[1]` those of its child.
     """
     address = int(np.int64(data.ctypes.data))
     end = address + len(data)
+    fields[:] = ABSENT
     field_ids = np.zeros(8, np.int64)
     depth = 0
     while address < end and depth < len(field_ids):
@@ -75,7 +77,7 @@ def parse_header(data: Bytes, fields: NDArray[np.int64]) -> int:
 
 @inline_kernel_without_refcounts
 def _decode_runs(
-    data: Bytes, bit_width: int, state: NDArray[np.int64], output: NDArray[np.uint32], count: int
+    data: Bytes, bit_width: int, state: NDArray[np.int64], output: Indices, count: int
 ) -> bool:
     """Decode `count` values of the hybrid of run-length encoding and bit-packing.
 
@@ -84,6 +86,7 @@ def _decode_runs(
     """
     base = int(np.int64(data.ctypes.data))
     end = base + len(data)
+    target = int(np.int64(output.ctypes.data))
     mask = uint64((1 << bit_width) - 1)
     run_address = base + state[0]
     first = state[1]
@@ -106,14 +109,11 @@ def _decode_runs(
             for start in range(index, index + length, 16):
                 for lane in range(16):
                     output[uint64(start + lane)] = value
-        elif used_end + 40 <= end:
+        elif used_end + 32 <= end and bit_width <= MAX_BIT_WIDTH:
+            source = address + (bit >> 3)
             for start in range(index, index + length, 8):
-                for lane in range(8):
-                    shift = (bit & 7) + lane * bit_width
-                    word = load_word(address + (bit >> 3) + (shift >> 3))
-                    output[uint64(start + lane)] = (word >> uint64(shift & 7)) & mask
-                address += bit_width
-            address -= ((length + 7) >> 3) * bit_width
+                unpack_values(source, bit & 7, bit_width, target + 4 * start)
+                source += bit_width
         else:
             for lane in range(length):
                 shift = bit + lane * bit_width
@@ -130,69 +130,75 @@ def _decode_runs(
 
 
 @kernel
-def decode_indices(
+def look_up_rows(
     levels: Bytes,
     values: Bytes,
-    entry_count: int,
-    null_index: int,
+    is_plain: bool,
+    table: Indices,
     state: NDArray[np.int64],
-    indices: NDArray[np.uint32],
-) -> int:
-    """Decode the next rows of a data page, and return the number of those that are not null.
+    output: Indices,
+) -> bool:
+    """Decode the next rows of a data page, and return whether they are valid.
 
-    A row with entry i gets `null_index + 1 + i`. A negative `entry_count` means plain encoding,
-    where the entries are the values of these rows. `state` is four zeros at the start of a page.
+    A null gets `table[0]`, and entry i gets `table[1 + i]`. The entries of a plain page are its own
+    values. An empty `table` skips the rows. `state` is four zeros at the start of a page.
     """
     is_present = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     entries = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     bit_width = int(np.int64(values[0])) if len(values) else 0
-    total_count = 0
-    for start in range(0, len(indices), _BLOCK_ROW_COUNT):
-        block = indices[start : start + _BLOCK_ROW_COUNT]
+    for start in range(0, len(output), _BLOCK_ROW_COUNT):
+        block = output[start : start + _BLOCK_ROW_COUNT]
         if not _decode_runs(levels, 1, state[:2], is_present, len(block)):
-            return -1
-        count = int(np.int64(is_present[: len(block)].sum()))
-        if entry_count < 0:
+            return False
+        count = np.uint32(0)
+        for row in range(len(block)):
+            count = np.uint32(count + is_present[row])
+        if is_plain:
+            first = state[2]
             for index in range(count):
-                entries[index] = total_count + index
-        elif count:
-            if bit_width > 32 or not _decode_runs(values[1:], bit_width, state[2:], entries, count):
-                return -1
-            maximum = np.uint32(0)
-            for index in range(count):
-                maximum = max(maximum, entries[index])
-            if maximum >= entry_count:
-                return -1
-        total_count += count
+                entries[index] = first + index
+            state[2] += count
+        elif count and (
+            bit_width > 32
+            or not _decode_runs(values[1:], bit_width, state[2:], entries, int(count))
+        ):
+            return False
+        maximum = np.uint32(0)
+        for index in range(count):
+            maximum = max(maximum, entries[index])
+        if not len(table):
+            continue
+        if count and maximum >= len(table) - 1:
+            return False
         if count == len(block):
             for row in range(len(block)):
-                block[row] = entries[row] + 1 + null_index
+                block[row] = table[uint64(entries[row]) + uint64(1)]
             continue
         position = uint64(0)
         for row in range(len(block)):
-            block[row] = (entries[position] + 1) * is_present[row] + null_index
+            block[row] = table[(uint64(entries[position]) + uint64(1)) * is_present[row]]
             position += uint64(is_present[row])
-    return total_count
+    return True
 
 
 @kernel
-def split_strings(values: Bytes, offsets: NDArray[np.int64], data: Bytes) -> int:
-    """Copy plain strings to `data`, which has 16 bytes of padding, and return their stored size.
-
-    `offsets` receives the end of each string.
-    """
+def split_strings(values: Bytes, max_count: int) -> tuple[NDArray[np.int64], Bytes]:
+    """Return the offsets and the padded bytes of an empty string and the complete plain ones."""
+    offsets = np.empty(2 + max_count, np.int64)
+    data = np.empty(len(values) + 16, np.uint8)
     address = int(np.int64(values.ctypes.data))
     end = address + len(values)
     target = int(np.int64(data.ctypes.data))
-    offset = 0
-    for index in range(len(offsets)):
-        size = int(np.int64(_load_bounded_word(address, end) & uint64(0xFFFFFFFF)))
+    offsets[0] = offsets[1] = offset = 0
+    for index in range(2, len(offsets)):
+        size = load_uint32(address) if address + 4 <= end else len(values)
         address += 4
         if size > end - address:
-            return -1
-        for start in range(0, size, 8):
+            return offsets[:index], data
+        store_word(target + offset, np.int64(_load_bounded_word(address, end)))
+        for start in range(8, size, 8):
             store_word(target + offset + start, np.int64(_load_bounded_word(address + start, end)))
         address += size
         offset += size
         offsets[index] = offset
-    return len(values) - (end - address)
+    return offsets, data

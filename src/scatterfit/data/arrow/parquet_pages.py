@@ -1,23 +1,31 @@
 """Decodes the pages of a flat column without expanding its dictionary.
 
 pyarrow expands a dictionary of numbers, and builds a hash table for one of strings. Here each
-entry is decoded once, so that `RowHasher` also hashes it once.
+entry is decoded and hashed once. Null is entry 0.
 """
 
 from collections import deque
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass
 from itertools import islice
+from typing import Any, NamedTuple
 
+import cramjam
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from isal.isal_zlib import crc32
 from numpy.typing import NDArray
 
-from scatterfit.data.arrow import parquet_kernels
+from scatterfit.config.features import Field
+from scatterfit.data.arrow import columns, parquet_kernels
 from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
-from scatterfit.data.arrow.parquet_kernels import FIELD_COUNT, Bytes
+from scatterfit.data.arrow.parquet_kernels import ABSENT, FIELD_COUNT
+from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.canonical_kernels import INVALID_TEXT
+from scatterfit.data.features.column_kernels import hash_canonical_strings
 from scatterfit.data.files.reading import FileReader
+from scatterfit.kernels.arrays import Bytes, Indices
 
 MAX_QUEUED_SIZE = 2 << 20
 """A batch ends when the uncompressed pages of one of its columns reach this size."""
@@ -30,7 +38,6 @@ _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
 _ENCODINGS = {"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE"}
 _VALUE_SIZES = {"INT32": 4, "INT64": 8, "FLOAT": 4, "DOUBLE": 8}
 _CODECS = {"UNCOMPRESSED", "SNAPPY", "ZSTD", "GZIP", "BROTLI"}
-_ABSENT = 1 << 62
 _ALL_PRESENT = np.frombuffer(b"\xfe\xff\xff\xff\x0f\x01", np.uint8)
 """The definition levels of a required column: one run of 2**31 - 1 ones."""
 
@@ -57,6 +64,28 @@ def get_byte_range(chunk: pq.ColumnChunkMetaData) -> range:
     return range(start, start + chunk.total_compressed_size)
 
 
+class PlainField(NamedTuple):
+    """A field that is the only use of its column, and so needs no Arrow array."""
+
+    field_index: int
+    field: Field
+    version: int
+    mask: int
+
+
+class InvalidEntryError(Exception):
+    """Only `TableConverter` knows whether a row that the filter keeps has the entry."""
+
+
+@dataclass(slots=True)
+class _Entries:
+    """Up to `count` plain values: a dictionary, or those of one data page."""
+
+    values: Bytes
+    count: int
+    converted: Any = None
+
+
 @dataclass(slots=True)
 class _Page:
     """The rows of a data page that have not been decoded."""
@@ -64,12 +93,15 @@ class _Page:
     row_count: int
     levels: Bytes
     values: Bytes
-    is_plain: bool
-    state: NDArray[np.int64] = field(default_factory=lambda: np.zeros(4, np.int64))
+    entries: _Entries
+    state: NDArray[np.int64]
 
 
 class PageDecoder:
-    """Decodes one column chunk. Raises `pa.ArrowInvalid` or `OSError` if it is corrupt."""
+    """Decodes one column chunk, either with `hash_rows` or with `decode_rows`.
+
+    Raises `pa.ArrowInvalid` or `OSError` if it is corrupt.
+    """
 
     def __init__(
         self,
@@ -82,7 +114,8 @@ class PageDecoder:
         """With a `buffer_size` of 0, the chunk is read as a whole."""
         self._reader = reader
         self._chunk = chunk
-        self._type = pa.dictionary(pa.uint32(), entry_type)
+        self._type = entry_type
+        self._value_size = _VALUE_SIZES.get(chunk.physical_type)
         self._is_optional = is_optional
         self._codec = chunk.compression
         self._unread = get_byte_range(chunk)
@@ -92,104 +125,132 @@ class PageDecoder:
         self._unread_row_count = chunk.num_values
         self._max_page_size = max(chunk.total_uncompressed_size, MAX_UNCHECKED_CHUNK_SIZE)
         self._pages: deque[_Page] = deque()
-        self._dictionary: pa.Array | None = None
+        self._dictionary = _Entries(self._buffer, 0)
         self._check(self._unread.start >= 0, "a negative offset")
 
     def skip_rows(self, row_count: int) -> None:
-        """Skip the chunk's first rows. Only the headers of their pages are decoded."""
-        end = self._unread_row_count - row_count
-        while self._unread_row_count > end:
-            row_count = self._unread_row_count - end
-            if page := self._read_page(row_count):
-                self._pages.append(page)
-        row_count = row_count if self._pages else 0
+        """Of the pages that are skipped as a whole, only the headers are decoded."""
         while row_count:
-            row_count -= len(self.decode_rows(min(row_count, 1 << 16)))
+            if self._pages:
+                output = np.empty(min(row_count, 1 << 16), np.uint32)
+                row_count -= self._look_up_rows(output[:0], output)
+            else:
+                row_count -= self._read_page(row_count)
+
+    def hash_rows(self, field: PlainField, hashes: Indices) -> None:
+        """Fill `hashes` with those of the next rows, or raise `InvalidEntryError`."""
+        start = 0
+        while start < len(hashes):
+            while not self._pages:
+                self._read_page(0)
+            entries = self._pages[0].entries
+            if entries.converted is None:
+                entries.converted = self._hash_entries(entries, field)
+            start += self._look_up_rows(entries.converted, hashes[start:])
 
     def load_rows(self, max_row_count: int) -> int:
         """Decompress pages, and return the number of rows that `decode_rows` can then decode."""
         row_count = sum(page.row_count for page in self._pages)
         size = sum(len(page.values) for page in islice(self._pages, 1, None))
         while row_count < max_row_count and size < MAX_QUEUED_SIZE:
-            if page := self._read_page(0):
-                self._pages.append(page)
-                row_count += page.row_count
-                size += len(page.values)
+            page_count = len(self._pages)
+            self._read_page(0)
+            if len(self._pages) > page_count:
+                row_count += self._pages[-1].row_count
+                size += len(self._pages[-1].values)
         return min(row_count, max_row_count)
 
     def decode_rows(self, row_count: int) -> pa.DictionaryArray:
-        """Return the next rows. Null is an entry, and the entries need not be distinct."""
+        """Return the next rows. The entries need not be distinct."""
         indices = np.empty(row_count, np.uint32)
         parts: list[pa.Array] = []
-        start = 0
+        start = end_index = 0
         while start < row_count:
-            page = self._pages[0]
-            output = indices[start : start + page.row_count]
-            if not page.is_plain and parts and parts[-1] is self._dictionary:
-                parts.pop()
-            entry_count = -1 if page.is_plain else len(self._dictionary or [None]) - 1
-            value_count = parquet_kernels.decode_indices(
-                page.levels, page.values, entry_count, sum(map(len, parts)), page.state, output
-            )
-            self._check(value_count >= 0, "invalid definition levels or dictionary indices")
-            entries = self._dictionary
-            if page.is_plain or entries is None:
-                entries, page.values = self._decode_entries(page.values, value_count)
-            parts.append(entries)
-            start += len(output)
-            page.row_count -= len(output)
-            if not page.row_count:
-                self._pages.popleft()
-        entries = pa.concat_arrays(parts) if len(parts) > 1 else parts[0]
+            entries = self._pages[0].entries
+            if entries.converted is None:
+                entries.converted = self._decode_entries(entries)
+            if not parts or parts[-1] is not entries.converted:
+                parts.append(entries.converted)
+                table = np.arange(end_index, end_index + len(parts[-1]), dtype=np.uint32)
+                end_index += len(table)
+            start += self._look_up_rows(table, indices[start:])
+        values = pa.concat_arrays(parts) if len(parts) > 1 else parts[0]
+        kind = pa.dictionary(pa.uint32(), self._type)
         buffers = [None, pa.py_buffer(indices)]
-        return pa.DictionaryArray.from_buffers(self._type, row_count, buffers, entries, 0)
+        return pa.DictionaryArray.from_buffers(kind, row_count, buffers, values, 0)
 
-    def _decode_entries(self, values: Bytes, count: int) -> tuple[pa.Array, Bytes]:
-        """Return a null followed by `count` plain values, and the rest of `values`."""
-        kind = self._type.value_type
-        value_size = _VALUE_SIZES.get(self._chunk.physical_type)
-        size = count * (value_size or 4)
-        self._check(size <= len(values), "a page with too few values")
-        if value_size:
-            numbers = np.zeros(1 + count, f"<u{kind.byte_width}")
-            numbers[1:] = values[:size].view(f"<u{value_size}")
-            buffers = [numbers]
+    def _look_up_rows(self, table: Indices, output: Indices) -> int:
+        """Fill the start of `output` from the first page, and return the number of rows."""
+        page = self._pages[0]
+        output = output[: page.row_count]
+        is_plain = page.entries is not self._dictionary
+        is_valid = parquet_kernels.look_up_rows(
+            page.levels, page.values, is_plain, table, page.state, output
+        )
+        self._check(is_valid, "invalid definition levels, invalid indices or too few values")
+        page.row_count -= len(output)
+        if not page.row_count:
+            self._pages.popleft()
+        return len(output)
+
+    def _hash_entries(self, entries: _Entries, plain_field: PlainField) -> Indices:
+        _, field, version, mask = plain_field
+        if field.kind == "categorical" and version > 1 and not self._value_size:
+            strings = parquet_kernels.split_strings(entries.values, entries.count)
+            is_binary = self._type in BINARY_TYPES
+            results = hash_canonical_strings(field.hash_key, mask, *strings, is_binary)
+            if results.max() < INVALID_TEXT:
+                return results.astype(np.uint32)
+            raise InvalidEntryError
+        array = self._decode_entries(entries)
+        with suppress(columns.ColumnTypeError, pa.ArrowNotImplementedError):
+            if field.kind == "numeric":
+                numbers, is_valid = columns.convert_numbers(array, version)
+                hashes = hash_numeric_field(field, numbers)
+            else:
+                hashes, is_valid = columns.hash_categories(field.hash_key, array, version, mask)
+            if is_valid is None or is_valid.all():
+                return hashes
+        raise InvalidEntryError
+
+    def _decode_entries(self, entries: _Entries) -> pa.Array:
+        if size := self._value_size:
+            numbers = np.zeros(1 + entries.count, f"<u{self._type.byte_width}")
+            numbers[1:] = entries.values[: entries.count * size].view(f"<u{size}")
+            buffers: tuple[NDArray[Any], ...] = (numbers,)
         else:
-            buffers = [np.zeros(2 + count, np.int64), np.empty(len(values) + 16, np.uint8)]
-            size = parquet_kernels.split_strings(values, buffers[0][2:], buffers[1])
-            self._check(size >= 0, "a string that exceeds its page")
-        validity = np.full(count // 8 + 1, 0xFF, np.uint8)
-        validity[0] = 0xFE
+            buffers = parquet_kernels.split_strings(entries.values, entries.count)
+        length = len(buffers[0]) + 1 - len(buffers)
+        validity = b"\xfe" + b"\xff" * (length // 8)
         arrow_buffers = list(map(pa.py_buffer, [validity, *buffers]))
-        return pa.Array.from_buffers(kind, 1 + count, arrow_buffers, 1), values[size:]
+        return pa.Array.from_buffers(self._type, length, arrow_buffers, 1)
 
-    def _read_page(self, max_skipped_count: int) -> _Page | None:
-        """Return the next page, if it is a data page with more than `max_skipped_count` rows."""
-        fields = np.full((2, FIELD_COUNT), _ABSENT)
+    def _read_page(self, max_skipped_count: int) -> int:
+        """Load the next page, or skip and count its rows if it has at most `max_skipped_count`."""
+        fields = np.empty((2, FIELD_COUNT), np.int64)
         for size in (1, min(self._buffer_size, _MAX_HEADER_SIZE), _MAX_HEADER_SIZE):
             if (header_size := parquet_kernels.parse_header(self._fill_buffer(size), fields)) > 0:
                 break
-        (_, page_type, size, stored_size, checksum, *_), details = fields.tolist()
+        header, details = fields.tolist()
+        page_type, size, stored_size, checksum = header[1:5]
         end = header_size + stored_size
         is_valid = 0 < header_size <= end <= len(self._unread) and 0 <= size <= self._max_page_size
-        is_valid &= page_type not in _CHILD_IDS or fields[0, _CHILD_IDS[page_type]] != _ABSENT
+        is_valid &= page_type not in _CHILD_IDS or header[_CHILD_IDS[page_type]] != ABSENT
         self._check(is_valid, "an invalid or missing page header")
         row_count = details[1] if page_type in (_DATA_PAGE, _DATA_PAGE_V2) else 0
         self._check(0 <= row_count <= self._unread_row_count, "more values than the footer says")
         self._unread_row_count -= row_count
-        page = None
         if page_type == _DICTIONARY_PAGE or row_count > max_skipped_count:
             body = self._fill_buffer(end)[header_size:end]
-            is_valid = checksum == _ABSENT or crc32(body.data) == checksum & 0xFFFFFFFF
+            is_valid = checksum == ABSENT or crc32(body.data) == checksum & 0xFFFFFFFF
             self._check(is_valid, "a page with a wrong CRC checksum")
-            page = self._load_page(page_type, details, body, size)
+            self._load_page(page_type, details, body, size)
+            row_count = 0
         self._buffer = self._buffer[end:]
         self._unread = self._unread[end:]
-        return page
+        return int(row_count)
 
-    def _load_page(
-        self, page_type: int, details: list[int], body: Bytes, size: int
-    ) -> _Page | None:
+    def _load_page(self, page_type: int, details: list[int], body: Bytes, size: int) -> None:
         """`details` has the fields of the header's child struct, by their ids in parquet.thrift."""
         count, encoding, level_encoding = details[1:4]
         if page_type == _DATA_PAGE_V2:
@@ -201,38 +262,40 @@ class PageDecoder:
             values = self._decompress(values, size - level_end) if is_compressed else values
         else:
             levels = values = self._decompress(body, size)
-        if page_type == _DICTIONARY_PAGE:
-            is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY) and count >= 0
-            self._check(is_valid and self._dictionary is None, "an invalid dictionary page")
-            self._dictionary = self._decode_entries(values, count)[0]
-            return None
         if page_type == _DATA_PAGE and self._is_optional:
             level_end = 4 + int.from_bytes(values[:4].data, "little")
             self._check(level_encoding == _RLE and level_end <= len(values), "invalid levels")
             levels = values[4:level_end]
             values = values[level_end:]
+        entries = _Entries(values, min(count, len(values) // (self._value_size or 4)))
+        if page_type == _DICTIONARY_PAGE:
+            is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY) and entries.count == count >= 0
+            self._check(is_valid and not self._dictionary.count, "an invalid dictionary page")
+            self._dictionary.values, self._dictionary.count = values, count
+            self._dictionary.converted = None
+            return
         is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
         self._check(is_valid, "a page whose encoding the footer does not list")
         levels = levels if self._is_optional else _ALL_PRESENT
-        return _Page(count, levels, values, encoding == _PLAIN)
+        entries = entries if encoding == _PLAIN else self._dictionary
+        self._pages.append(_Page(count, levels, values, entries, np.zeros(4, np.int64)))
 
     def _decompress(self, body: Bytes, size: int) -> Bytes:
         """`pa.decompress` does not report a shorter result, except for zstd."""
         if self._codec == "UNCOMPRESSED" or not size:
             return body if size else body[:0]
-        if self._codec in ("GZIP", "BROTLI"):
-            data = pa.CompressedInputStream(pa.py_buffer(body), self._codec).read(size + 1)
-        else:
+        if self._codec == "SNAPPY":  # pyarrow takes twice as long.
+            data: Any = np.empty(size, np.uint8)
+            try:
+                data = data[: cramjam.snappy.decompress_raw_into(body.data, data.data)]
+            except cramjam.DecompressionError as error:
+                self._check(False, f"a corrupt page ({error})")
+        elif self._codec == "ZSTD":
             data = pa.decompress(body, size, self._codec, asbytes=True)
-        stored_size = len(data)
-        if self._codec == "SNAPPY":
-            stored_size = 0
-            for index, byte in enumerate(body[:5].tolist()):
-                stored_size |= (byte & 127) << 7 * index
-                if byte < 128:
-                    break
-        self._check(stored_size == size, "a page whose size differs from its header")
-        return np.frombuffer(data, np.uint8)
+        else:
+            data = pa.CompressedInputStream(pa.py_buffer(body), self._codec).read(size + 1)
+        self._check(len(data) == size, "a page whose size differs from its header")
+        return np.frombuffer(memoryview(data).toreadonly(), np.uint8)
 
     def _fill_buffer(self, size: int) -> Bytes:
         """Return at least `size` of the unread bytes, or all."""

@@ -32,11 +32,13 @@ class Projection:
         """Return the stored columns and fields that the `paths` of `schema` need."""
         return paths
 
-    def project_batches(
-        self, batches: Iterable[pa.RecordBatch], names: list[str]
-    ) -> Iterable[pa.RecordBatch]:
-        """Return batches with the columns `names` of `schema`, given those of `map_paths`."""
-        return batches
+    def get_stored_name(self, name: str) -> str | None:
+        """Return the stored column whose values are those of the column `name`, without a cast."""
+        return name
+
+    def project_batch(self, batch: pa.RecordBatch, names: list[str]) -> pa.RecordBatch:
+        """Return the columns `names` of `schema`, given those of `map_paths`."""
+        return batch
 
 
 def create_projection(stored_schema: pa.Schema, file: InputFile, config: DataConfig) -> Projection:
@@ -80,12 +82,14 @@ class _TableProjection(Projection):
             stored_paths.append((self._stored_schema.get_field_index(stored.name), stored_path))
         return stored_paths
 
-    def project_batches(
-        self, batches: Iterable[pa.RecordBatch], names: list[str]
-    ) -> Iterator[pa.RecordBatch]:
-        for batch in batches:
-            arrays = {name: self._project_column(batch, self.schema.field(name)) for name in names}
-            yield pa.record_batch(arrays) if arrays else batch
+    def get_stored_name(self, name: str) -> str | None:
+        stored = self._columns.get(name)
+        kinds = {stored and stored.type, self.schema.field(name).type}
+        return stored.name if stored and (len(kinds) == 1 or kinds <= STRING_TYPES) else None
+
+    def project_batch(self, batch: pa.RecordBatch, names: list[str]) -> pa.RecordBatch:
+        arrays = {name: self._project_column(batch, self.schema.field(name)) for name in names}
+        return pa.record_batch(arrays) if arrays else batch
 
     def _match_fields(
         self, fields: Iterable[pa.Field], stored_fields: Iterable[pa.Field]

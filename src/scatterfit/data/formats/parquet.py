@@ -1,27 +1,29 @@
 """Parquet. Only the job's columns are downloaded, and offsets map linearly to row indices."""
 
 from bisect import bisect_left, bisect_right
+from collections import Counter, deque
 from collections.abc import Iterator, Sequence
-from functools import partial
+from functools import cache, partial
 from itertools import accumulate
-from typing import NamedTuple
 
-import pyarrow as pa
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.arrow.parquet_decoding import decode_row_groups
+from scatterfit.data.arrow.parquet_decoding import DecodedRows, Span, SpanDecoder, split_span
 from scatterfit.data.arrow.parquet_footer import (
     count_row_group_rows,
     locate_leaves,
     read_footer,
     translate_parquet_errors,
 )
-from scatterfit.data.arrow.parquet_pages import get_byte_range
-from scatterfit.data.arrow.parquet_projection import create_projection
+from scatterfit.data.arrow.parquet_pages import PlainField, get_byte_range
+from scatterfit.data.arrow.parquet_projection import Projection, create_projection
+from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.arrow.tables import TableConverter
+from scatterfit.data.arrow.usage import list_plain_names
+from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.files.content import (
     READ_SIZE,
     WHOLE_FILE_SIZE,
@@ -31,6 +33,8 @@ from scatterfit.data.files.content import (
 )
 from scatterfit.data.files.reading import FileReader, ReadAhead
 from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import ColumnPath
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_SIZE = 64 << 20
@@ -40,15 +44,6 @@ MAX_GAP_SIZE = 256 << 10
 MAX_IN_MEMORY_SIZE = 512 << 20
 
 _MIN_BUFFER_SIZE = 64 << 10
-
-
-class _Span(NamedTuple):
-    """Row groups that are downloaded together."""
-
-    group_indices: list[int]
-    reader: FileReader
-    buffer_size: int
-    """The bytes that are read of each column at a time, or 0 if `reader` holds them all."""
 
 
 class ParquetCursor:
@@ -71,20 +66,29 @@ class ParquetCursor:
             self._footer = read_footer(self._reader)
             self._projection = create_projection(self._footer.schema, self._reader.file, config)
             schema = self._projection.schema
-            has_label = not request.is_prediction
-            self._converter = TableConverter(schema.names, name, config, request.columns, has_label)
-            paths = self._projection.map_paths(self._converter.selector.list_field_paths(schema))
+            names = schema.names
+            arguments = (names, name, config, request.columns, not request.is_prediction)
+            self._get_converter = cache(partial(TableConverter, *arguments))
+            converter = self._get_converter(hashed_names=())
+            paths = self._projection.map_paths(converter.selector.list_field_paths(schema))
             self._leaves = locate_leaves(self._reader, self._footer, paths)
             self._offsets = [0, *accumulate(count_row_group_rows(self._footer, self._leaves))]
+        self._create_decoder = partial(
+            SpanDecoder,
+            footer=self._footer,
+            leaves=self._leaves,
+            batch_size=converter.batch_row_count,
+            plain_fields=_find_plain_fields(request, converter.selector, names, self._projection),
+            field_count=request.columns.field_count,
+        )
+        self._config = config
         self._allowed_skip_count = config.max_skipped_row_count
         self._scheduled_count = bisect_right(self._offsets, self._locate_row(start)) - 1
         """The row groups that have been skipped or added to `_spans`."""
-        self._row_index = self._offsets[self._scheduled_count]
-        """That of the first row of `_batch`."""
-        self._batch = pa.record_batch({})
-        self._batches: Iterator[pa.RecordBatch] = iter(())
-        self._span_end = self._row_index
-        self._spans = ReadAhead[_Span](READ_SIZE + 1 if self._size > WHOLE_FILE_SIZE else 0)
+        self._spans = ReadAhead[Span](READ_SIZE + 1 if self._size > WHOLE_FILE_SIZE else 0)
+        self._parts: deque[Span] = deque()
+        self._decoder: SpanDecoder | None = None
+        self._decoder_rows = range(0)
         if self._locate_row(start) < self._locate_row(end):
             self.prefetch_until(end)
 
@@ -111,11 +115,18 @@ class ParquetCursor:
             return
         self.prefetch_until(end)
         with translate_parquet_errors(self._name):
-            stored_batches = self._iterate_batches(first, last)
-            batches = self._projection.project_batches(stored_batches, self._converter.column_names)
-            for rows in self._converter.convert_batches(batches, first, self._allowed_skip_count):
-                self._allowed_skip_count -= rows.skipped_row_count
-                yield rows
+            while first < last:
+                batch, hashed_names, hashes = self._decode_rows(first, last)
+                converter = self._get_converter(hashed_names=hashed_names)
+                batch = self._projection.project_batch(batch, converter.column_names)
+                try:
+                    for rows in converter.iterate_rows(batch, self._allowed_skip_count, hashes):
+                        self._allowed_skip_count -= rows.skipped_row_count
+                        yield rows
+                except MalformedRowError as error:
+                    position = f"{self._name}: row {first + error.offset + 1}"
+                    raise create_row_error(position, error, self._config) from None
+                first += len(batch)
 
     def describe_layout(self) -> Layout:
         """See `Cursor`."""
@@ -133,49 +144,53 @@ class ParquetCursor:
     def _locate_row(self, offset: int) -> int:
         return -(-offset * self._offsets[-1] // self._size)
 
-    def _iterate_batches(self, first: int, last: int) -> Iterator[pa.RecordBatch]:
-        """Yield the rows `first` to `last`."""
-        while self._row_index < last:
-            if not self._batch.num_rows:
-                self._batch = self._decode_batch(first)
-            batch = self._batch[: last - self._row_index]
-            skipped_count = max(0, first - self._row_index)
-            self._batch = self._batch[batch.num_rows :]
-            self._row_index += batch.num_rows
-            if skipped_count < batch.num_rows:
-                yield batch[skipped_count:]
-
-    def _decode_batch(self, first: int) -> pa.RecordBatch:
-        """Return the next rows. A new span skips those of its first row group before `first`."""
-        if self._row_index == self._span_end:
-            self._batches = iter(())  # Frees the previous span first.
-            indices, reader, buffer_size = self._spans.take_result()
-            self._span_end = self._offsets[indices[-1] + 1]
-            skipped_count = min(first, self._offsets[indices[0] + 1] - 1) - self._row_index
-            skipped_count = max(0, skipped_count)
-            self._row_index += skipped_count
-            batch_size = min(self._converter.batch_row_count, self._span_end - self._row_index)
-            self._batches = decode_row_groups(
-                reader, self._footer, indices, self._leaves, skipped_count, batch_size, buffer_size
-            )
-        batch = next(self._batches, None)
-        if batch is None:
-            raise pa.ArrowInvalid("a row group has fewer rows than the footer declares")
-        return batch[: self._span_end - self._row_index]
+    def _decode_rows(self, first: int, last: int) -> DecodedRows:
+        """Return some rows from `first` on."""
+        while first not in self._decoder_rows:
+            self._decoder = None  # Frees the previous span first.
+            if not self._parts:
+                self._parts += split_span(self._spans.take_result(), self._footer, self._leaves)
+            part = self._parts.popleft()
+            indices = part.group_indices
+            self._decoder_rows = range(self._offsets[indices[0]], self._offsets[indices[-1] + 1])
+            self._decoder = self._create_decoder(part) if first in self._decoder_rows else None
+        assert self._decoder is not None
+        start = self._decoder_rows.start
+        return self._decoder.decode_rows(first - start, last - start)
 
     def _list_byte_ranges(self, group_indices: Sequence[int]) -> list[range]:
         groups = map(self._footer.metadata.row_group, group_indices)
         return [get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
 
-    def _download_span(self, group_indices: list[int], size: int) -> _Span:
+    def _download_span(self, group_indices: list[int], size: int) -> Span:
         if size > MAX_SPAN_SIZE + READ_SIZE:
             buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))
-            return _Span(group_indices, self._reader, buffer_size)
+            return Span(group_indices, self._reader, buffer_size)
         ranges = _coalesce_ranges(self._list_byte_ranges(group_indices))
-        return _Span(group_indices, self._reader.prefetch_ranges(ranges), 0)
+        return Span(group_indices, self._reader.prefetch_ranges(ranges), 0)
 
 
 open_cursor = ParquetCursor
+
+
+def _find_plain_fields(
+    request: RowRequest, selector: ColumnSelector, names: list[str], projection: Projection
+) -> dict[str, PlainField]:
+    """Return the fields that are the only use of a stored column, by the name of that column."""
+    features = request.columns.features
+    plain_names = set(list_plain_names(request.config, request.columns, not request.is_prediction))
+    use_counts = Counter([*selector.sources.values(), *(field.name for field in features.fields)])
+    plain_fields = {}
+    for index, field in enumerate(features.scalar_fields):
+        source = selector.sources.get(field.name)
+        if field.name not in plain_names or not isinstance(source, ColumnPath):
+            continue
+        has_one_use = use_counts[source] == use_counts[field.name] == 1
+        if has_one_use and not features.get_value_rules(field.name).time_unit:
+            mask = get_value_mask(features, field.name, request.is_prediction)
+            if stored_name := projection.get_stored_name(names[source.column_index]):
+                plain_fields[stored_name] = PlainField(index, field, features.version, mask)
+    return plain_fields
 
 
 def _load_into_memory(content: SequentialContent) -> FileReader:
