@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.parquet_decoding import DecodedRows, Span, SpanDecoder, split_span
 from scatterfit.data.arrow.parquet_footer import (
     count_row_group_rows,
@@ -20,7 +21,6 @@ from scatterfit.data.arrow.parquet_footer import (
 )
 from scatterfit.data.arrow.parquet_pages import PlainField, get_byte_range
 from scatterfit.data.arrow.parquet_projection import Projection, create_projection
-from scatterfit.data.arrow.selection import ColumnSelector
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.features.notations import get_value_mask
