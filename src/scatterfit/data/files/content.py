@@ -46,7 +46,7 @@ class StoredBlocks:
     def __init__(self, reader: FileReader, start: int) -> None:
         self._reader = reader
         self._scheduled_end = start
-        self._downloads = ReadAhead[Block](READ_AHEAD_SIZE)
+        self._downloads = ReadAhead[Block](READ_AHEAD_SIZE * (reader.file.size > WHOLE_FILE_SIZE))
 
     def prefetch_until(self, end: int) -> None:
         """Schedule the bytes up to `end`, in the fewest equal requests."""
