@@ -16,6 +16,7 @@ from scatterfit.protocol.topology import RoundKind
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
+JOINED_SIZE = 8 << 20
 MAX_JOINED_COUNT = 8
 
 
@@ -82,6 +83,8 @@ def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:
     parts = []
     for batch in islice(batches, MAX_JOINED_COUNT):
         parts.append(batch)
-        if not batch.row_count or sum(part.size for part in parts) >= MIN_BATCH_SIZE:
+        if not batch.row_count or batch.size >= MIN_BATCH_SIZE:
+            break
+        if sum(part.size for part in parts) >= JOINED_SIZE:
             break
     return concatenate_batches(parts) if parts else None
