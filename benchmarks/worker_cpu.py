@@ -4,6 +4,7 @@
 
 DIRECTORY keeps the generated files between runs. A job repeats them as hard links, which a worker
 reads like new files. Link use is the input's bytes over what the link carries in the billed time.
+The retail formats are Parquet files under the jobs of `feature_throughput.py`.
 """
 
 import argparse
@@ -18,12 +19,14 @@ import pyarrow.parquet
 from isal import igzip
 
 import scatterfit
+from benchmarks.feature_throughput import JOBS
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.emulator.client import get_run_usage
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.emulator.store.seeding import link_file
 from scatterfit.storage.interface import Location
+from scatterfit.synthetic.retail_workload import RetailWorkload
 
 LARGE_ROW_COUNT = 400_000
 SMALL_ROW_COUNT = 7000
@@ -34,6 +37,7 @@ COLUMN_TYPES = {
     **{f"C{index}": pa.string() for index in range(1, 27)},
 }
 FORMATS = ("text", "gzip", "parquet", "small-text", "small-gzip", "small-parquet", "small-jsonl")
+RETAIL_JOBS = {f"retail-{name}": data for name, data in JOBS.items()}
 
 
 def read_table(text):
@@ -73,21 +77,41 @@ def list_files(directory, name):
     return sorted((directory / name).iterdir())
 
 
+def list_retail_files(directory):
+    """Return files of `LARGE_ROW_COUNT` rows, and the holdout."""
+    directory /= "retail"
+    if not directory.exists():
+        row_count = GENERATED_FILE_COUNT * LARGE_ROW_COUNT
+        scatterfit.generate_logs(
+            directory, row_count, workload=RetailWorkload(), holdout_row_count=50_000
+        )
+        table = pyarrow.parquet.read_table(directory / "train", partitioning=None)
+        for start in range(0, row_count, LARGE_ROW_COUNT):
+            pyarrow.parquet.write_table(
+                table[start:][:LARGE_ROW_COUNT], directory / f"{start}.parquet"
+            )
+    return sorted(directory.glob("*.parquet")), sorted(directory.glob("holdout/**/*.parquet"))
+
+
 def measure_job(arguments, name):
     file_row_count = SMALL_ROW_COUNT if name.startswith("small") else LARGE_ROW_COUNT
-    files = list_files(arguments.directory, name)
+    if name in RETAIL_JOBS:
+        files, holdout = list_retail_files(arguments.directory)
+    else:
+        files = list_files(arguments.directory, name)
+        holdout = sorted((arguments.directory / "source" / "holdout").iterdir())
     paths = list(islice(cycle(files), arguments.row_count // file_row_count))
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
         open_local_emulator(Path(directory), EmulatorConfig()) as platform,
     ):
         bucket = platform.store.buckets[0]
-        holdout = sorted((arguments.directory / "source" / "holdout").iterdir())
         for role, role_paths in (("train", paths), ("holdout", holdout)):
             for index, path in enumerate(role_paths):
                 link_file(Path(directory, "store"), Location(bucket, f"{role}/{index:06}"), path)
+        data = {role: f"s3://{bucket}/{role}/" for role in ("train", "holdout")}
         job = {
-            "data": {role: f"s3://{bucket}/{role}/" for role in ("train", "holdout")},
+            "data": data | RETAIL_JOBS.get(name, {}),
             "model": {"parameter_count": arguments.parameter_count},
             "training": {"shard_count": arguments.shard_count},
             "workers": {"count": arguments.shard_count, "memory_mb": arguments.memory_mb},
@@ -99,7 +123,7 @@ def measure_job(arguments, name):
     billed_seconds = sum(record.billed_ms for record in records) / 1000
     link_seconds = sum(path.stat().st_size for path in paths) / WORKER_BYTES_PER_SECOND
     print(
-        f"| {name} | {1e6 * sum(record.cpu_seconds for record in records) / row_count:.2f} "
+        f"| {name} | {1e6 * sum(record.cpu_seconds for record in records) / row_count:.3f} "
         f"| {1e6 * billed_seconds / row_count:.2f} | {link_seconds / billed_seconds:.0%} "
         f"| {result.cost_usd.requests:.5f} "
         f"| {max(record.peak_rss_bytes for record in records) / 2**20:.0f} "
@@ -111,7 +135,7 @@ def measure_job(arguments, name):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS)
+    parser.add_argument("--formats", nargs="+", choices=[*FORMATS, *RETAIL_JOBS], default=FORMATS)
     parser.add_argument("--row-count", type=int, default=70_000_000)
     parser.add_argument("--parameter-count", type=int, default=4_000_000)
     parser.add_argument("--shard-count", type=int, default=2)
