@@ -1,6 +1,7 @@
 """The page decoder against pyarrow, on the files of several writers and on corrupt bytes."""
 
 import ctypes
+import json
 import mmap
 import random
 from contextlib import suppress
@@ -15,14 +16,17 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange
-from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_kernels, parquet_pages
+from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_pages
 from scatterfit.data.arrow.columns import hash_categories
 from scatterfit.data.arrow.parquet_footer import locate_leaves, read_footer
+from scatterfit.data.arrow.parquet_projection import FIELD_ID_KEY
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.reading import FileReader
+from scatterfit.data.files.snapshots import ICEBERG_KEY
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
+from scatterfit.kernels import parquet as parquet_kernels
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 
@@ -286,6 +290,33 @@ def test_hashes_of_plain_columns_equal_those_of_pyarrow(seed, monkeypatch):
     assert sum(hashed_counts) >= 2 * len(rows) > 0
     monkeypatch.setattr(parquet_decoding, "MIN_PAGED_ROW_COUNT", 10**9)
     assert rows == read_ranges(storage, request, offsets)
+
+
+@pytest.mark.parametrize("names", [("x", "X"), ("x", "x.y"), ("x.y",)])
+def test_column_with_several_uses_or_an_absent_field_is_not_plain(names, monkeypatch):
+    storage = MemoryStorage(encode_table(pa.table({"label": [0, 1], "x": ["a", "b"]})))
+    config = DataConfig(train=(), categorical=names, optional_columns=names)
+    rows = list_rows(read_file_range(storage, config))
+    monkeypatch.setattr(parquet_decoding, "MIN_PAGED_ROW_COUNT", 10**9)
+    assert rows == list_rows(read_file_range(storage, config))
+
+
+def test_plain_columns_of_a_table_follow_their_field_ids_and_types():
+    def create_schema(*columns):
+        fields = [pa.field(*c, metadata={FIELD_ID_KEY: str(i)}) for i, c in enumerate(columns)]
+        return pa.schema(fields, {ICEBERG_KEY: json.dumps({"names": {}, "default_ids": []})})
+
+    values = [[0, 1], ["a", None], ["b", "c"], [0.1, 2.0]]
+    stored = create_schema(("label", "int32"), ("x", "string"), ("y", "string"), ("z", "float"))
+    current = create_schema(("label", "int32"), ("y", "string"), ("x", "string"), ("z", "double"))
+    table = pa.table(values, stored)
+    schemas = {"key": current.serialize().to_pybytes()}
+    config = DataConfig(train=(), categorical=("x", "y", "z"), table_schemas=schemas)
+    storage = MemoryStorage(encode_table(table))
+    storage.files = [replace(storage.files[0], table_key="key")]
+    rewritten = MemoryStorage(encode_table(table.rename_columns(current.names).cast(current)))
+    expected = list_rows(read_file_range(rewritten, config))
+    assert list_rows(read_file_range(storage, config)) == expected
 
 
 def test_dictionary_is_hashed_once_and_unused_entries_are_not_refused():

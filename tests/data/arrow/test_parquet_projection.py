@@ -26,7 +26,7 @@ def project_batch(batch, schema, name="file.parquet"):
     schema = schema.with_metadata({ICEBERG_KEY: json.dumps({"names": {}, "default_ids": []})})
     config = DataConfig(train=(), table_schemas={"key": schema.serialize().to_pybytes()})
     projection = create_projection(batch.schema, InputFile(name, 1, table_key="key"), config)
-    return next(iter(projection.project_batches([batch], schema.names)))
+    return projection.project_batch(batch, schema.names)
 
 
 @pytest.mark.parametrize("start", range(4))

@@ -31,7 +31,7 @@ MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
 MAX_STEP_ROW_COUNT = 1024
 """Bounds the one step in which strings suddenly become longer."""
-MIN_PAGED_ROW_COUNT = 3000
+MIN_PAGED_ROW_COUNT = 2000
 """pyarrow decodes smaller row groups faster, because its batches span several of them."""
 MAX_DICTIONARY_SIZE_PER_VALUE = 4
 """With more uncompressed bytes, a nested leaf has too many distinct values for a dictionary."""

@@ -34,7 +34,6 @@ from scatterfit.data.files.content import (
 from scatterfit.data.files.reading import FileReader, ReadAhead
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
-from scatterfit.data.schema import ColumnPath
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_SIZE = 64 << 20
@@ -73,12 +72,14 @@ class ParquetCursor:
             paths = self._projection.map_paths(converter.selector.list_field_paths(schema))
             self._leaves = locate_leaves(self._reader, self._footer, paths)
             self._offsets = [0, *accumulate(count_row_group_rows(self._footer, self._leaves))]
+        fields = _find_plain_fields(request, converter.selector, names, self._projection)
         self._create_decoder = partial(
             SpanDecoder,
             footer=self._footer,
             leaves=self._leaves,
-            batch_size=converter.batch_row_count,
-            plain_fields=_find_plain_fields(request, converter.selector, names, self._projection),
+            # Plain columns take no memory besides their hashes.
+            batch_size=converter.batch_row_count * (1 + (2 * len(fields) > len(self._leaves))),
+            plain_fields=fields,
             field_count=request.columns.field_count,
         )
         self._config = config
@@ -177,18 +178,22 @@ def _find_plain_fields(
     request: RowRequest, selector: ColumnSelector, names: list[str], projection: Projection
 ) -> dict[str, PlainField]:
     """Return the fields that are the only use of a stored column, by the name of that column."""
-    features = request.columns.features
+    features = request.columns.declared_features
+    if features is None:
+        return {}
     plain_names = set(list_plain_names(request.config, request.columns, not request.is_prediction))
-    use_counts = Counter([*selector.sources.values(), *(field.name for field in features.fields)])
+    paths = {name: path for name, path in selector.sources.items() if not isinstance(path, str)}
+    use_counts = Counter(path.column_index for path in paths.values())
+    field_counts = Counter(field.name for field in features.fields)
     plain_fields = {}
     for index, field in enumerate(features.scalar_fields):
-        source = selector.sources.get(field.name)
-        if field.name not in plain_names or not isinstance(source, ColumnPath):
+        path = paths.get(field.name)
+        if field.name not in plain_names or not path or path.field_name is not None:
             continue
-        has_one_use = use_counts[source] == use_counts[field.name] == 1
+        has_one_use = use_counts[path.column_index] == field_counts[field.name] == 1
         if has_one_use and not features.get_value_rules(field.name).time_unit:
             mask = get_value_mask(features, field.name, request.is_prediction)
-            if stored_name := projection.get_stored_name(names[source.column_index]):
+            if stored_name := projection.get_stored_name(names[path.column_index]):
                 plain_fields[stored_name] = PlainField(index, field, features.version, mask)
     return plain_fields
 
