@@ -71,7 +71,7 @@ def detect_grouping(
     # All samples of a period, or of a label, may be from one row group with one time.
     is_ordered = is_clustered | agreements.find_clustered_fields(agreements.distinct_pairs)
     within_blocks = agreements.compute_mean(np.eye(len(blocks), dtype=bool))
-    is_ordered |= within_blocks == 1
+    is_ordered |= (within_blocks == 1) & (not dataset.is_exact)
     is_coarse = agreements.compute_mean(agreements.distinct_pairs) >= MIN_TIME_AGREEMENT
     time_indices = np.flatnonzero(is_time & is_ordered & is_coarse).tolist()
     is_key = is_clustered & ~is_time
