@@ -103,3 +103,30 @@ These figures are measured on another generator, with 600 ads in 30 campaigns an
 - One shard does better on MovieLens-1M in sorted order (103.5 to 104.5%) than shuffled (100%).
 - Frappe by item, forced through the path of a large input, retains 94% with 1 shard and 90% with 8.
 - A timestamp counts only if it is a categorical feature or a coarse number. Other columns are not decoded.
+
+## Two margins that the order does not widen
+
+Measured, once each. Neither change was kept.
+
+**Few gzip files that are sorted by campaign,** 6M rows on 8 shards, two seeds. A small campaign is in one block, and
+so in one round. More blocks help slowly, and each skips half a file:
+
+| Skipped bytes allowed | One file | CPU seconds | Eight files | CPU seconds |
+| --- | --- | --- | --- | --- |
+| 1 GiB (kept) | 97.5, 97.4% | 123 | 98.6, 98.7% | 31 |
+| 4 GiB | 97.9, 97.4% | 121 | 99.4, 99.1% | 52 |
+| 16 GiB | 98.7, 98.1% | 233 | | |
+
+Untried: each shard reads the files once, and keeps its share of small blocks in memory.
+
+**The retail logs,** 3.4M rows, relative to one shard on shuffled rows. One shard in time order retains 98.4%. I
+guessed that the last rounds cover too few hours, but rounds of whole days gain little. A longer strided part gains
+half a point, and loses ten times as much under full drift.
+
+| Order | Retail, 8 and 32 shards | Full drift, 8 and 32 shards |
+| --- | --- | --- |
+| The default | 97.0, 97.4% | 107.0, 103.9% |
+| 16 rounds instead of 24 | 97.2% (32) | 99.9% (32) |
+| The last third in 3 or 2 strided segments | 97.5, 97.5% (32) | 104.0, 101.6% (32) |
+| Blocks shuffled within each day | 97.5, 97.3% | |
+| Strided up to 85% instead of 67% | 97.6, 97.8% | 99.6, 98.9% |
