@@ -17,7 +17,14 @@ def test_defaults_are_filled_and_explicit_values_are_kept():
 
 @pytest.mark.parametrize(
     ("row_count", "expected"),
-    [(1_650_000_000, 12), (900_000_000, 12), (240_000_000, 16), (30_000_000, 24), (900, 6)],
+    [
+        (1_650_000_000, 10),
+        (1_100_000_000, 12),
+        (900_000_000, 12),
+        (240_000_000, 16),
+        (30_000_000, 24),
+        (900, 6),
+    ],
 )
 def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
     summary = replace(SUMMARY, row_count=row_count)
@@ -26,19 +33,17 @@ def test_round_count_follows_from_the_rows_per_shard(row_count, expected):
 
 
 @pytest.mark.parametrize(
-    ("positive_rate", "keys", "expected"),
+    ("keys", "expected"),
     [
-        (0.03, {}, (0.001, "strided", 12)),
-        (0.03, {"round_count": 9}, (0.001, "strided", 9)),
-        (0.001, {"round_count": 9}, (0.001, "strided", 9)),
-        (0.03, {"round_count": 12}, (0.001, "strided", 12)),
-        (0.03, {"schedule": "equal"}, (0.001, "equal", 12)),
-        (0.03, {"pilot_fraction": 0.0}, (0, "strided", 12)),
-        (0.03, {"epoch_count": 2}, (0, "strided", 24)),
+        ({}, (0.001, "strided", 10)),
+        ({"round_count": 9}, (0.001, "strided", 9)),
+        ({"schedule": "equal"}, (0.001, "equal", 10)),
+        ({"pilot_fraction": 0.0}, (0, "strided", 12)),
+        ({"epoch_count": 2}, (0, "strided", 24)),
     ],
 )
-def test_large_job_gets_a_pilot_round_unless_a_key_excludes_it(positive_rate, keys, expected):
-    summary = replace(SUMMARY, row_count=10**9, positive_rate=positive_rate)
+def test_large_job_has_fewer_rounds_only_with_a_pilot_round(keys, expected):
+    summary = replace(SUMMARY, row_count=10**9)
     _, training = resolve_model(ModelConfig(), TrainingConfig(shard_count=24, **keys), summary)
     assert (training.pilot_fraction, training.schedule, training.round_count) == expected
 

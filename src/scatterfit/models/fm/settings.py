@@ -18,6 +18,10 @@ FEATURES_PER_LARGE_HASH_BUCKET = 16
 """A larger table mostly stays unused, yet every version stores it. See journal/user-wait.md."""
 ROUND_COUNTS = ((2_000_000, 12), (500_000, 16), (0, 24))
 """Pairs of a minimum row count per shard and a round count. Smaller shards need more merges."""
+LARGE_INPUT_ROW_COUNT = 1_000_000_000
+LARGE_SHARD_ROW_COUNT = 4_000_000
+LARGE_ROUND_COUNT = 10
+"""With a pilot round, such an input retains 99% in this many rounds: see journal/pilot-round.md."""
 PILOT_ROW_COUNT = 1_000_000
 MAX_PILOT_FRACTION = 0.1
 MIN_PILOT_ROW_COUNT = 50_000
@@ -70,6 +74,9 @@ def resolve_hashed_defaults(
     pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
+    large_row_count = max(LARGE_INPUT_ROW_COUNT, LARGE_SHARD_ROW_COUNT * shard_count)
+    if has_pilot and summary.row_count >= large_row_count:
+        epoch_round_count = LARGE_ROUND_COUNT
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
