@@ -1,11 +1,9 @@
-"""The Python API that runs jobs."""
+"""The Python API that runs jobs. It imports no kernel, so that those load in the background."""
 
 import asyncio
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from importlib import import_module
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,11 +11,10 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, JobSource
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
-from scatterfit.data import warmup
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
 from scatterfit.fleet.deaths import DeathWatcher
-from scatterfit.models import factory
-from scatterfit.models.export import check_export_directory
+from scatterfit.fleet.invoker import LambdaLauncher
+from scatterfit.models.export_files import check_export_directory
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
 from scatterfit.platforms.selection import PlatformSource
@@ -26,10 +23,14 @@ from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.reference import run_reference
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.operations import operate_on_run, read_billed_status
-from scatterfit.service.preparation.compilation import start_compilation, wait_for_compilation
+from scatterfit.service.preparation.compilation import (
+    fill_kernel_cache,
+    start_compilation,
+    start_imports,
+    wait_for_compilation,
+)
 from scatterfit.service.preparation.defaults import (
     log_unused_workers,
     resolve_computation,
@@ -40,11 +41,9 @@ from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
 from scatterfit.service.preparation.uploads import upload_inputs
-from scatterfit.service.runs.export import export_run, write_export
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
-from scatterfit.service.runs.promotion import repair_and_promote
 from scatterfit.service.runs.status import (
     RunResult,
     add_bill,
@@ -74,16 +73,18 @@ def train(
         check_export_directory(output_directory)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
-        watcher = DeathWatcher(connection.platform.create_launcher())
-        run = await submit_job(connection, loaded_job, watcher)
+        launcher = connection.platform.create_launcher()
+        watcher = DeathWatcher(launcher)
+        async with TaskScope() as scope:
+            if isinstance(launcher, LambdaLauncher):
+                scope.start(asyncio.to_thread(launcher.create_watching_client))
+            run = await submit_job(connection, loaded_job, watcher)
         return await finish_run(connection, run, output_directory, on_progress, watcher)
 
     with ExitStack() as stack:
         loaded_job = stack.enter_context(open_job(job))
-        with ThreadPoolExecutor(1) as executor:  # The emulator takes as long to start.
-            executor.submit(import_module, "boto3")
-            executor.submit(warmup.compile_kernels)
-            connection = stack.enter_context(open_connection(platform, loaded_job))
+        start_imports()
+        connection = stack.enter_context(open_connection(platform, loaded_job))
         return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
 
 
@@ -174,14 +175,13 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
         raise InvalidJobError("; ".join(refusals))
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
-    if connection.platform.shares_client_disk:
-        warmup.compile_kernels()  # Local workers share this machine's kernel cache.
-        if not wait_for_compilation(job.model):
-            factory.compile_kernels(job.model)
     while True:
         run_id = create_run_id(job)
         if copies := await upload_inputs(connection, KeyLayout(run_id, connection.buckets), inputs):
-            return create_spec(run_id, job, copies, connection.buckets)
+            break
+    if connection.platform.shares_client_disk:
+        fill_kernel_cache(job.model)
+    return create_spec(run_id, job, copies, connection.buckets)
 
 
 async def finish_run(
@@ -192,22 +192,28 @@ async def finish_run(
     watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
+    from scatterfit.service.runs.export import export_run, prefetch_final_version
+    from scatterfit.service.runs.promotion import repair_and_promote
+
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
-    result = await follow_run(launcher, run, on_progress, watcher)
-    if result.state == "stalled":
-        with suppress(StoreUnavailableError, EmulatorError):
-            fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
-            result = await add_platform_failures(run, result, fleet)
-    on_progress(result)
-    run.client = connection.client
     async with TaskScope() as scope:
+        download = None
+        if output_directory is not None:
+            download = scope.start(prefetch_final_version(run, connection.client))
+        result = await follow_run(launcher, run, on_progress, watcher)
+        if result.state == "stalled":
+            with suppress(StoreUnavailableError, EmulatorError):
+                fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
+                result = await add_platform_failures(run, result, fleet)
+        on_progress(result)
+        run.client = connection.client
         exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
             result = replace(result, promotion=await repair_and_promote(launcher, run))
         if result.state == "succeeded" and output_directory is not None:
-            await export_run(run, Path(output_directory))
+            await export_run(run, Path(output_directory), download and await download)
         await exits
     with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
         usage = await connection.platform.read_usage(run)
@@ -218,6 +224,9 @@ async def finish_run(
 async def _compute_reference(
     job: Job, connection: Connection | None, output_directory: OutputDirectory
 ) -> RunResult:
+    from scatterfit.reference import run_reference
+    from scatterfit.service.runs.export import write_export
+
     client = connection.client if connection else None
     base = None
     job, inputs = await freeze_inputs(job, connection)
