@@ -192,15 +192,14 @@ async def finish_run(
     watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
-    from scatterfit.service.runs.export import export_run, prefetch_final_version
+    from scatterfit.service.runs.export import export_run, preload_final_version
     from scatterfit.service.runs.promotion import repair_and_promote
 
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
     async with TaskScope() as scope:
-        download = None
         if output_directory is not None:
-            download = scope.start(prefetch_final_version(run, connection.client))
+            preload = scope.start(preload_final_version(run, connection.client))
         result = await follow_run(launcher, run, on_progress, watcher)
         if result.state == "stalled":
             with suppress(StoreUnavailableError, EmulatorError):
@@ -213,7 +212,7 @@ async def finish_run(
             await exits
             result = replace(result, promotion=await repair_and_promote(launcher, run))
         if result.state == "succeeded" and output_directory is not None:
-            await export_run(run, Path(output_directory), download and await download)
+            await export_run(run, Path(output_directory), await preload)
         await exits
     with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
         usage = await connection.platform.read_usage(run)

@@ -1,3 +1,4 @@
+import gzip
 import io
 
 import numpy as np
@@ -7,7 +8,7 @@ import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.inspection.files import inspect_files
-from tests.data.helpers import MemoryStorage
+from tests.data.helpers import MemoryStorage, generate_lines
 
 ROW_COUNT = 24_000
 CONFIG = DataConfig(train=(), label="clicked", numeric=("minute",), categorical=("hour",))
@@ -35,3 +36,13 @@ def test_download_of_one_day_covers_all_hours(monkeypatch, day_count, group_coun
     # The samples are binned without being decoded again.
     _, decoded_rows = inspect_files(storage.files, dataset.config, storage)
     np.testing.assert_array_equal(rows.hashes, decoded_rows.hashes)
+
+
+def test_reduced_effort_downloads_only_the_start_of_a_compressed_file(monkeypatch):
+    content = gzip.compress(b"\n".join(generate_lines(4000)) + b"\n") * 50
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", len(content))
+    storage = MemoryStorage(content, content)
+    dataset, _ = inspect_files(storage.files, DataConfig(train=()), storage, effort=0.25)
+    assert dataset.summary.row_count == pytest.approx(400_000, rel=0.05)
+    assert sum(storage.read_sizes) < len(content) / 2

@@ -2,6 +2,7 @@
 
 import base64
 import io
+import os
 import random
 import urllib.error
 import urllib.request
@@ -89,6 +90,21 @@ def test_listing_repeats_its_position_and_has_the_time_of_head(client):
     page = client.list_objects_v2(Bucket="main", ContinuationToken=token)
     assert page["ContinuationToken"] == token
     assert page["Contents"][0]["LastModified"] == client.head_object(**TARGET)["LastModified"]
+
+
+@pytest.mark.parametrize("page_size", [1, 1000])
+def test_listing_of_an_idle_bucket_shows_later_changes(client, tmp_path, page_size):
+    def list_directory():
+        return sorted(list_names(client, Prefix="a/", Delimiter="/", MaxKeys=page_size))
+
+    for key in ("a", "a/b/1", "a/b/2", "a/b0", "a/c/d/1", "b/1"):
+        client.put_object(Bucket="main", Key=key)
+    os.utime(tmp_path / "buckets/main", (1, 1))
+    assert list_directory() == ["a/b/", "a/b0", "a/c/"]
+    client.put_object(Bucket="main", Key="a/d")
+    assert list_directory() == ["a/b/", "a/b0", "a/c/", "a/d"]
+    os.utime(tmp_path / "buckets/main", (2, 2))
+    assert list_directory() == ["a/b/", "a/b0", "a/c/", "a/d"]
 
 
 def test_invalid_bulk_deletions_delete_nothing(client):

@@ -7,56 +7,60 @@ from scatterfit.config.job import Job
 from scatterfit.core.model import Metrics, Replica
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
+from scatterfit.models.composite import apply_intercept
 from scatterfit.models.export import export_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
-from scatterfit.service.runs.reader import ModelVersion, read_version
+from scatterfit.service.runs.reader import read_version
 from scatterfit.service.runs.replicas import create_replica, get_input_summary
 from scatterfit.storage.client import StoreClient
 
 CHECK_INTERVAL_SECONDS = 0.02
 
 
-async def prefetch_final_version(run: Run, client: StoreClient) -> ModelVersion | None:
-    """Read the last version through `client` while the workers evaluate it. None if that fails.
+async def preload_final_version(run: Run, client: StoreClient) -> Replica | None:
+    """Load the last version through `client` while the workers evaluate it. None if that fails.
 
     This waits until the follower of `run` has seen that version, and sends no request before.
     """
     while run.get_open_round_index() <= run.spec.round_count:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     try:
-        return await read_version(Run(client, run.spec, run.spec_digest), run.spec.round_count)
+        return await _load_final_version(Run(client, run.spec, run.spec_digest))
     except ScatterfitError:  # A repair may succeed before the export reads it again.
         return None
 
 
-async def export_run(run: Run, directory: Path, version: ModelVersion | None = None) -> None:
+async def export_run(run: Run, directory: Path, preloaded: Replica | None = None) -> None:
     """Export the final version, provided that the run has succeeded."""
     if not await read_success(run):
         raise ScatterfitError(f"run {run.spec.run_id} has not succeeded, so it has no model")
-    await export_final_version(run, directory, version)
+    await export_final_version(run, directory, preloaded)
 
 
-async def export_final_version(
-    run: Run, directory: Path, version: ModelVersion | None = None
-) -> None:
+async def export_final_version(run: Run, directory: Path, preloaded: Replica | None = None) -> None:
     """Export a run that is known to have succeeded."""
-    replica = await load_final_replica(run, version)
+    replica = await load_final_replica(run, preloaded)
     metrics = (await read_evaluation(run)).metrics
     write_export(directory, replica, run.spec.job, get_input_summary(run), metrics, run.spec.run_id)
 
 
-async def load_final_replica(run: Run, version: ModelVersion | None = None) -> Replica:
+async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Replica:
     """Return the model of a run that has a result. It has the digest that the workers computed."""
-    if conflict := describe_layout_conflict(run.spec):
-        raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
-    version = version or await read_version(run, run.spec.round_count)
+    replica = preloaded or await _load_final_version(run)
     evaluation = await read_evaluation(run)
-    replica = create_replica(run, version.slices, evaluation.intercept)
+    replica = apply_intercept(replica, evaluation.intercept)
     if replica.compute_digest() != evaluation.model_digest:
         raise CorruptObjectError(f"the slices of run {run.spec.run_id} do not match model_digest")
     return replica
+
+
+async def _load_final_version(run: Run) -> Replica:
+    if conflict := describe_layout_conflict(run.spec):
+        raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
+    version = await read_version(run, run.spec.round_count)
+    return await asyncio.to_thread(create_replica, run, version.slices, None)
 
 
 def write_export(
