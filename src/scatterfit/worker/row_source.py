@@ -19,6 +19,7 @@ from scatterfit.storage.client import StoreClient
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
+JOINED_SIZE = 8 << 20
 MAX_JOINED_COUNT = 8
 
 
@@ -98,7 +99,9 @@ def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:
     parts = []
     for batch in islice(batches, MAX_JOINED_COUNT):
         parts.append(batch)
-        if not batch.row_count or sum(part.size for part in parts) >= MIN_BATCH_SIZE:
+        if not batch.row_count or batch.size >= MIN_BATCH_SIZE:
+            break
+        if sum(part.size for part in parts) >= JOINED_SIZE:
             break
     if not parts:
         return None
