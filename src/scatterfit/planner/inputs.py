@@ -20,7 +20,9 @@ CSV_SECONDS_PER_BYTE = 1.0e-9
 JSON_SECONDS_PER_BYTE = 3e-9
 ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 """In addition, for each value of delimited text that does not bypass Arrow."""
-PARQUET_SECONDS_PER_FIELD = 13e-9
+PARQUET_SECONDS_PER_FIELD = 7e-9
+ARROW_PARQUET_SECONDS_PER_FIELD = 15e-9
+"""In addition, for each value that does not bypass Arrow."""
 DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
 """Per byte of text."""
 EXPRESSION_SECONDS_PER_ROW = 100e-9
@@ -128,14 +130,15 @@ def _count_gets(dataset: Dataset, file_size: int) -> int:
 def _estimate_row_seconds(dataset: Dataset) -> float:
     layout = dataset.layout
     value_count = dataset.summary.mean_value_count
+    plain_count = len(list_plain_names(dataset.config, dataset.columns, has_label=True))
     if layout.format == "parquet":
-        return PARQUET_SECONDS_PER_FIELD * value_count
+        arrow_seconds = ARROW_PARQUET_SECONDS_PER_FIELD * (value_count - plain_count)
+        return PARQUET_SECONDS_PER_FIELD * value_count + arrow_seconds
     text_size = layout.row_size * layout.expansion
     seconds = (layout.expansion != 1) * DECOMPRESSION_SECONDS_PER_BYTE * text_size
     if layout.format == "jsonl":
         return seconds + JSON_SECONDS_PER_BYTE * text_size
     if needs_arrow(layout.format, dataset.config, dataset.columns):
-        plain_count = len(list_plain_names(dataset.config, dataset.columns, has_label=True))
         seconds += ARROW_TEXT_SECONDS_PER_FIELD * (1 + value_count - plain_count)
     byte_seconds = CRITEO_SECONDS_PER_BYTE if layout.format == "criteo" else CSV_SECONDS_PER_BYTE
     return seconds + text_size * byte_seconds
