@@ -20,6 +20,7 @@ def compile_other_kernels() -> None:
 
     from scatterfit.config.data import DataConfig
     from scatterfit.config.features import FeatureSpec, HoldoutKey
+    from scatterfit.data.arrow import parquet_kernels
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.arrow.tables import TableConverter
     from scatterfit.data.features import column_kernels, lists
@@ -28,7 +29,6 @@ def compile_other_kernels() -> None:
     from scatterfit.data.text.boundaries import find_row_start
     from scatterfit.data.text.delimited import DelimitedDecoder
     from scatterfit.data.text.json_lines import JsonDecoder
-    from scatterfit.kernels import parquet as parquet_kernels
     from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)

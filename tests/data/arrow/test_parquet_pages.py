@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange
-from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_pages
+from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_kernels, parquet_pages
 from scatterfit.data.arrow.columns import hash_categories
 from scatterfit.data.arrow.parquet_footer import locate_leaves, read_footer
 from scatterfit.data.arrow.parquet_projection import FIELD_ID_KEY
@@ -26,7 +26,6 @@ from scatterfit.data.files.snapshots import ICEBERG_KEY
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
-from scatterfit.kernels import parquet as parquet_kernels
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 

@@ -18,15 +18,14 @@ from isal.isal_zlib import crc32
 from numpy.typing import NDArray
 
 from scatterfit.config.features import Field
-from scatterfit.data.arrow import columns
+from scatterfit.data.arrow import columns, parquet_kernels
 from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
+from scatterfit.data.arrow.parquet_kernels import ABSENT, FIELD_COUNT
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.column_kernels import hash_canonical_strings
 from scatterfit.data.files.reading import FileReader
-from scatterfit.kernels import parquet as parquet_kernels
 from scatterfit.kernels.arrays import Bytes, Indices
-from scatterfit.kernels.parquet import ABSENT, FIELD_COUNT
 
 MAX_QUEUED_SIZE = 2 << 20
 """A batch ends when the uncompressed pages of one of its columns reach this size."""
