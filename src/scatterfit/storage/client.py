@@ -42,6 +42,8 @@ class StoreClient:
         """This client's own count, for platforms that report no bill."""
         self.last_outage_time = -math.inf
         """The monotonic time at which a request last failed after a second or more of retries."""
+        self.pending_request_count = 0
+        """The requests that are in flight, or that wait for a retry."""
         self._retried_errors: dict[object, str] = {}
         self._downloads = Hedger(p95_latency_seconds=0.075, adaptation_rate=0.08)
         self._uploads = Hedger(p95_latency_seconds=0.095, adaptation_rate=0.4)
@@ -154,6 +156,7 @@ class StoreClient:
         backoff_seconds = 0.05
         attempt_count = 0
         token = object()
+        self.pending_request_count += 1
         try:
             while True:
                 attempt_count += 1
@@ -170,6 +173,7 @@ class StoreClient:
                 await asyncio.sleep(backoff_seconds * self.random.uniform(0.5, 1.0))
                 backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * backoff_seconds)
         finally:
+            self.pending_request_count -= 1
             self._retried_errors.pop(token, None)
 
     def get_retried_error(self) -> str | None:
