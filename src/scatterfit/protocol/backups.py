@@ -1,7 +1,7 @@
 """Records with further copies, which stand in for one that is damaged or deleted at rest.
 
 Every copy is written once. The primary decides a race between writers, and the backup is created
-after it with the same bytes. The spare is created only in place of a corrupt copy.
+after it with the same bytes. A spare is created only in place of a corrupt copy or spare.
 
 Everybody reads by one rule: the backup counts, and without an intact backup the spare or else the
 primary. So a late writer that finds the primary deleted changes nothing.
@@ -127,13 +127,26 @@ async def recreate_record(
     )
 
 
+async def find_spare(
+    client: StoreClient, copies: RecordCopies, record_type: type[Record]
+) -> tuple[Location, StoredRecord[Record] | None]:
+    """Return the first spare key that is not corrupt, and its record unless it is missing."""
+    index = 0
+    while True:
+        location = copies.get_spare(index)
+        with suppress(CorruptObjectError):
+            return location, await read_copy(client, location, record_type)
+        index += 1
+
+
 async def _find_intact_copy(
     client: StoreClient, copies: RecordCopies, record_type: type[Record]
 ) -> StoredRecord[Record] | None:
-    for location in (copies.backup, copies.spare, copies.primary):
-        if stored := await read_intact_copy(client, location, record_type):
-            return stored
-    return None
+    return (
+        await read_intact_copy(client, copies.backup, record_type)
+        or (await find_spare(client, copies, record_type))[1]
+        or await read_intact_copy(client, copies.primary, record_type)
+    )
 
 
 async def _create_missing_copies(
@@ -144,4 +157,6 @@ async def _create_missing_copies(
             if await read_copy(client, location, record_type) is None:
                 await client.create(location, data)
         except CorruptObjectError:
-            await client.create(copies.spare, data)
+            spare_location, spare = await find_spare(client, copies, record_type)
+            if spare is None:
+                await client.create(spare_location, data)

@@ -21,10 +21,9 @@ class RecordCopies(NamedTuple):
     primary: Location
     backup: Location
 
-    @property
-    def spare(self) -> Location:
-        """The key that takes the place of a corrupt copy, which is never overwritten."""
-        return Location(self.backup.bucket, f"{self.backup.key}.spare")
+    def get_spare(self, index: int) -> Location:
+        """Return a substitute key for a corrupt copy or, if `index` > 0, for a corrupt spare."""
+        return Location(self.backup.bucket, f"{self.backup.key}.spare{index or ''}")
 
 
 class KeyLayout:

@@ -9,9 +9,9 @@ from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPr
 from scatterfit.nightly.promotion import Promotion
 from scatterfit.protocol.backups import (
     StoredRecord,
+    find_spare,
     read_copy,
     read_either_copy,
-    read_intact_copy,
 )
 from scatterfit.protocol.control import Control, find_last_control_record
 from scatterfit.protocol.coverage import check_complete
@@ -112,7 +112,8 @@ async def _read_record(
             return stored
     except CorruptObjectError as error:
         problem = str(error)
-    if await read_intact_copy(run.client, copies.spare, record_type) is None:
+    _, spare = await find_spare(run.client, copies, record_type)
+    if spare is None:
         problems.append(f"{problem}; `resume` restores it from its backup")
     return stored
 
