@@ -25,7 +25,7 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 MAX_RESTART_COUNT = 3
-NEW_FLEET_SECONDS = 15.0
+QUEUE_GRACE_SECONDS = 15.0
 MIN_OBSERVATION_SECONDS = 12.0
 """Workers that could not write during an outage show a sign of life within this time after it."""
 MAX_CLOCK_ERROR_SECONDS = 2.0
@@ -72,8 +72,8 @@ async def read_activity(run: Run) -> Activity:
 async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False) -> None:
     """Observe `run` twice, and restart it if nothing happened in between. Trusts no clock.
 
-    An observer that `uses_quota` leaves a new fleet to the next check, because the fleet's events
-    may be queued behind the observer's own invocation.
+    An observer that `uses_quota` leaves a fleet to the next check if the fleet's events may be
+    queued behind the observer's own invocation.
     """
     activity = await read_activity(run)
     if activity.control.replay is not None:
@@ -87,8 +87,7 @@ async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False
     if control.state != "running":
         await remove_active_markers(run, control)
         return
-    launch_age_seconds = abs(launcher.get_wall_time() - control.launch_time)
-    if uses_quota and control.launch_epoch > 0 and launch_age_seconds < NEW_FLEET_SECONDS:
+    if uses_quota and await _may_be_queued(run, activity, launcher.get_wall_time()):
         return
     reports = await run.client.list_objects(run.keys.report_prefix)
     silent_seconds = await _read_silent_seconds(launcher, run, activity)
@@ -104,6 +103,16 @@ async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False
         return  # The fleet may be queued behind the events of earlier launches, which now exit.
     invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
     await restart_or_stall(launcher, run, control, invoke)
+
+
+async def _may_be_queued(run: Run, activity: Activity, now: float) -> bool:
+    """Return whether the fleet is a new relaunch, or has just been active behind a quota."""
+    control = activity.control
+    if control.launch_epoch > 0 and abs(now - control.launch_time) < QUEUE_GRACE_SECONDS:
+        return True
+    if abs(now - activity.last_time) >= QUEUE_GRACE_SECONDS:
+        return False
+    return await run.client.head(run.keys.get_failure("quota")) is not None
 
 
 async def _read_silent_seconds(launcher: WorkerLauncher, run: Run, activity: Activity) -> float:
