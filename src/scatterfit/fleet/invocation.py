@@ -28,6 +28,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     predecessor_id: str | None = None
     """The invocation that hands over to this one."""
     has_predecessor_progressed: bool = False
+    is_predecessor_starved: bool = False
+    """Such a successor continues however little CPU time it gets, since a third would too."""
     durations: dict[str, float] = msgspec.field(default_factory=dict)
     """The invoker's typical durations, from which this invocation derives its first deadlines."""
 

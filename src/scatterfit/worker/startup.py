@@ -20,6 +20,7 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
+from scatterfit.worker.liveness.starvation import hand_over_when_starved
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import MeteredRowSource, UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher, RowKey
@@ -135,6 +136,13 @@ class Startup:
         )
         await claim_manager.join(is_ready=False)
         self.scope.start(supervisor.enforce_idle_timeouts())
+        if not invocation.is_predecessor_starved:
+            memory_mb = invocation.fleet.memory_mb
+            self.scope.start(
+                hand_over_when_starved(
+                    runtime, self.client, self.progress, claim_manager, memory_mb
+                )
+            )
         if supervisor.is_core_worker:
             self.scope.start(supervisor.record_stalls())
         self.scope.start(store_failures(run, self.children, supervisor.find_own_failure))

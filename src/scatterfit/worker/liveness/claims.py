@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -106,6 +107,18 @@ class ClaimManager:
             )
             claim = self.held[self.own_index]
             await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
+
+    async def replace_starved_invocation(self) -> None:
+        """Start the successor of this invocation, which is about to exit."""
+        if self.own_index in self.list_current_indices():
+            invocation = replace(
+                self._create_invocation(),
+                predecessor_id=self._runtime.launcher_id,
+                is_predecessor_starved=True,
+            )
+            self._is_handing_over = True
+            with suppress(FunctionError):  # A takeover or a restart follows, as after a death.
+                await self._runtime.invoke(invocation)
 
     async def refresh(self) -> None:
         """Learn which held indices have a newer claim."""

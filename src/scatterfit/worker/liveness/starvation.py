@@ -1,0 +1,44 @@
+"""Replaces an invocation that gets almost no CPU time, also if no other worker could evict it."""
+
+import asyncio
+from typing import NoReturn
+
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU
+from scatterfit.storage.client import StoreClient
+from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.timing import Progress
+
+MIN_CPU_FRACTION = 0.05
+"""Of the function's CPU share. An overloaded machine still gives each worker more."""
+MAX_STARVED_SECONDS = 10.0
+TICK_SECONDS = 0.5
+
+
+async def hand_over_when_starved(
+    runtime: Runtime,
+    client: StoreClient,
+    progress: Progress,
+    claim_manager: ClaimManager,
+    memory_mb: int,
+) -> NoReturn:
+    """Start a successor and exit, since the successor may be queued behind this invocation.
+
+    Only a busy worker with no pending request needs the CPU. This counts ticks, so that a pause of
+    the process is not starvation.
+    """
+    min_cpu_seconds = MIN_CPU_FRACTION * min(1.0, memory_mb / MEMORY_MB_PER_VCPU) * TICK_SECONDS
+    starved_seconds = 0.0
+    while starved_seconds < MAX_STARVED_SECONDS or not claim_manager.has_joined:
+        start_cpu_seconds = runtime.get_cpu_seconds()
+        await asyncio.sleep(TICK_SECONDS)
+        if (
+            not progress.busy_count
+            or runtime.get_cpu_seconds() > start_cpu_seconds + min_cpu_seconds
+        ):
+            starved_seconds = 0.0
+        elif not client.pending_request_count:
+            starved_seconds += TICK_SECONDS
+    await claim_manager.replace_starved_invocation()
+    raise WorkerExit("starved of CPU time")
