@@ -27,7 +27,7 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     round_attempt_count: int
     """The number of claims in `round_index` that followed a failure, this one included."""
     is_eviction: bool = False
-    """Whether this takeover replaces a live but slow holder, which then does not reclaim."""
+    """Whether this is a takeover from a slow holder, which reclaims only if it finishes first."""
 
 
 class Utilization(NamedTuple):

@@ -81,6 +81,8 @@ class Progress:
         self.finished_task_count = 0
         self.has_started_task = False
         self.has_waited_for_others = False
+        self.was_last_output_first = False
+        """Whether the last output that this worker wrote preceded that of any other attempt."""
 
     def is_advancing(self, default: bool) -> bool:
         """Return whether a task has finished, or only other workers keep it from finishing.

@@ -51,6 +51,7 @@ class ClaimManager:
         self._claim_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._is_handing_over = False
+        self._won_round_index = 0
         self._runtime = runtime
         self._run = run
         self._invocation = invocation
@@ -120,6 +121,15 @@ class ClaimManager:
             with suppress(FunctionError):  # A takeover or a restart follows, as after a death.
                 await self._runtime.invoke(invocation)
 
+    def reject_eviction(self, round_index: int) -> None:
+        """Keep the own index, whose rows no other attempt has trained sooner in this round.
+
+        The cause of the delay is then the task or its bucket, which would slow a replacement too.
+        """
+        self._won_round_index = round_index
+        self._superseded_indices.discard(self.own_index)
+        self._scope.start(self.refresh_index(self.own_index))
+
     async def refresh(self) -> None:
         """Learn which held indices have a newer claim."""
         await gather(self.refresh_index(index) for index in self.list_current_indices())
@@ -160,12 +170,13 @@ class ClaimManager:
     async def refresh_index(self, worker_index: int) -> bool:
         """Return whether this invocation still has the last claim of `worker_index`.
 
-        It is alive, so it claims its own index again after a takeover that is no eviction.
+        It is alive, so it claims its own index again after a takeover or a rejected eviction.
         """
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
-            if not is_spurious_takeover or latest.is_eviction or self._is_handing_over:
+            is_evicted = latest.is_eviction and latest.round_index > self._won_round_index
+            if not is_spurious_takeover or is_evicted or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
             await self._create_claim(worker_index, latest, "reclaim")

@@ -12,6 +12,7 @@ from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.budget import STEP_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
 from scatterfit.worker.timing import ROW_PHASE
 
@@ -115,11 +116,16 @@ class ShardScheduler:
     def _record_row_phase(self) -> None:
         worker = self._worker
         self.row_phase_end_time = get_monotonic_time()
-        if is_pilot_round(worker.run.spec.job.training, self._round_index):
-            return  # A shard without rows says nothing about the duration of shard 0's task.
         own_shards = worker.get_shards(worker.claim_manager.own_index)
-        if not any(shard in own_shards for shard in self._unread_shards):
-            worker.durations.add_sample(ROW_PHASE, self.row_phase_end_time - self._start_time)
+        if any(shard in own_shards for shard in self._unread_shards):
+            return
+        seconds = self.row_phase_end_time - self._start_time
+        if worker.progress.was_last_output_first and seconds > FIRST_HEARTBEAT_SECONDS:
+            worker.claim_manager.reject_eviction(self._round_index)
+            self.plan_prefetch()
+        # A shard without rows says nothing about the duration of shard 0's task.
+        if not is_pilot_round(worker.run.spec.job.training, self._round_index):
+            worker.durations.add_sample(ROW_PHASE, seconds)
 
     def _add_unread_shards(self, worker_indices: Iterable[int]) -> None:
         for index in worker_indices:

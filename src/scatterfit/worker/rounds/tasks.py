@@ -143,7 +143,8 @@ class TaskOperations:
             identity = outputs.get_identity(task)
             slot_sizes = outputs.get_slot_sizes(task)
             data = encode_object(identity, coverage, sizes, payloads, slot_sizes)
-            await self._worker.run.client.create(outputs.get_location(task), data)
+            is_first = await self._worker.run.client.create(outputs.get_location(task), data)
+        self._worker.progress.was_last_output_first = is_first
         self._waiter.present.add(task)
 
     async def write_manifest(self, skipped_row_count: int, **fields: Any) -> None:
