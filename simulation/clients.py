@@ -98,7 +98,7 @@ class Clients:
             if status.state == "stalled":
                 history.stall_reasons.append(str(status.reason))
             delay = self._get_seconds_to_fault_end() if remaining_count == 1 else 1.0
-            await self._run_operation(resume_run, delay)
+            await self._run_operation(self._resume_run, delay)
             await asyncio.sleep(history.visibility_delay_seconds)
         history.final_state = status.state
         if status.state == "succeeded" and scenario.model != "sized":
@@ -116,6 +116,10 @@ class Clients:
             with suppress(StoreUnavailableError):
                 await start_run(self._watcher or agent, agent.create_client(), spec)
                 return attempt_count == 1
+
+    async def _resume_run(self, agent: SimulatedRuntime, run: Run) -> None:
+        self._watcher = DeathWatcher(agent) if self._scenario.is_client_attached else None
+        await resume_run(agent, run, invoke=self._watcher.invoke if self._watcher else None)
 
     def _get_seconds_to_fault_end(self) -> float:
         end_time = self._scenario.fault_end_seconds + self._scenario.get_max_fault_seconds()

@@ -70,12 +70,13 @@ class DeathWatcher:
         is_first_failure = not control.get_restart_count(run.get_open_round_index())
         if control.state != "running" or run.is_finished() or not is_first_failure:
             return
-        if await read_round_age(run, control) > control.limits.stall_timeout_seconds / 2:
-            return  # The round may be stalling, and another attempt would postpone the report.
         dead = [item for item in dead if item.launch_epoch == control.launch_epoch]
         if sum(1 + item.descendant_count for item in dead) >= control.launched_count:
             await restart_or_stall(self._launcher, run, control, self.invoke)
-        elif not await is_budget_spent(run, control):
+            return
+        # Later in the round, a successor's attempt would postpone the report of a stall.
+        is_early = await read_round_age(run, control) < control.limits.stall_timeout_seconds / 2
+        if is_early and not await is_budget_spent(run, control):
             await gather(self._start_successor(run, control, item) for item in dead)
 
     async def _start_successor(self, run: Run, control: Control, dead: Invocation) -> None:

@@ -130,11 +130,13 @@ def resume(
         check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
         fleet = await connection.platform.fetch_fleet_report(run_id)
         is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time()) if fleet else None
-        control = await resume_run(launcher, run, changes, is_alive)
+        watcher = DeathWatcher(launcher)
+        invoke = None if detach else watcher.invoke
+        control = await resume_run(launcher, run, changes, is_alive, invoke)
         if detach:
             return await read_billed_status(connection, run)
         await follow_replay(launcher, run, control)
-        result = await finish_run(connection, run, output_directory, on_progress)
+        result = await finish_run(connection, run, output_directory, on_progress, watcher)
         return add_total_seconds(result, start_time)
 
     return operate_on_run(run_id, platform, resume_and_finish, keep_running=detach)

@@ -9,7 +9,7 @@ from scatterfit.config.section import ConfigSection
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.errors import FunctionError, InvalidJobError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.fleet.launch import relaunch_fleet
+from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
@@ -79,12 +79,14 @@ async def resume_run(
     run: Run,
     changes: RunChanges = NO_CHANGES,
     is_fleet_alive: bool | None = None,
+    invoke: Invoke | None = None,
 ) -> Control:
     """Make sure that `run` has workers with the requested settings, and return the last record.
 
     A run that has failed stays as it is. So does one that has succeeded, or a live one unless
     `changes` alters a setting, provided that it needs no repair. `is_fleet_alive` is what the
     platform reports. With None, the store is observed for up to the inactivity timeout.
+    `invoke` replaces `launcher.invoke`, unless the fleet has to replay a round.
     """
     control = await find_last_control_record(run)
     if control.state == "failed" and not control.follows_success:
@@ -102,11 +104,11 @@ async def resume_run(
             is_fleet_alive = await _observe_fleet(launcher, view)
         if is_fleet_alive or view.is_finished():
             return control
-    control = await _relaunch_run(launcher, view, control, fleet, limits, replay)
+    control = await _relaunch_run(launcher, view, control, fleet, limits, replay, invoke)
     if control.author == launcher.launcher_id or control.state == "cancelled":
         return control
     # A rival took the epoch. If its record says running, it has workers.
-    return await resume_run(launcher, run, changes, is_fleet_alive=True)
+    return await resume_run(launcher, run, changes, is_fleet_alive=True, invoke=invoke)
 
 
 async def _check_kernel_version(run: Run) -> None:
@@ -161,6 +163,7 @@ async def _relaunch_run(
     fleet: Fleet,
     limits: LimitsConfig,
     replay: Replay | None,
+    invoke: Invoke | None,
 ) -> Control:
     """An earlier replay is dropped, since the damaged object may have been restored."""
 
@@ -183,6 +186,7 @@ async def _relaunch_run(
             run,
             control,
             "resumed",
+            invoke if replay is None else None,
             fleet=fleet,
             limits=limits,
             replay=replay,
