@@ -37,7 +37,7 @@ class HeartbeatWriter:
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
 
     async def write_task_heartbeats(self) -> None:
-        """Show that a long task is alive."""
+        """Show that a long task is alive, at intervals that double."""
         while True:
             busy_seconds = self._progress.get_busy_seconds()
             if not self._progress.busy_count:
@@ -45,8 +45,7 @@ class HeartbeatWriter:
             elif busy_seconds < FIRST_HEARTBEAT_SECONDS:
                 await asyncio.sleep(FIRST_HEARTBEAT_SECONDS - busy_seconds + 0.01)
             else:
-                interval = max(FIRST_HEARTBEAT_SECONDS, busy_seconds / 4)
-                interval = min(interval, self._max_interval_seconds)
+                interval = min(busy_seconds, self._max_interval_seconds)
                 await self._write_heartbeat(interval)
                 await asyncio.sleep(interval)
 
