@@ -104,8 +104,9 @@ class Progress:
         self.idle_seconds = 0.0
 
     def record_advance(self) -> None:
-        """Note that this worker's own work has advanced, which counts as progress of the run."""
-        self._advance_time = self._loop.time()  # Tasks call this from threads without a loop.
+        """Note that this worker's own work has advanced. Its startup is no progress of the run."""
+        if self.has_started_task:
+            self._advance_time = self._loop.time()  # Tasks call this from threads without a loop.
         self.reset_idle_time()
 
     @contextmanager
@@ -116,8 +117,7 @@ class Progress:
         self.busy_count += 1
         try:
             yield
-            if self.has_started_task:  # Loading the kernels is no progress of the run.
-                self.record_advance()
+            self.record_advance()
         finally:
             self.busy_count -= 1
             self.reset_idle_time()
