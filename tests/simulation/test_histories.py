@@ -62,6 +62,21 @@ def test_history_that_once_broke_promise_5(seed, monkeypatch):
     check_seed(seed)
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(1000487, id="a worker is starved while it loads the kernels"),
+        pytest.param(1005787, id="the only worker is starved"),
+        pytest.param(1005915, id="a successor is starved"),
+        pytest.param(1008665, id="the only worker that started is starved"),
+        pytest.param(1003565, id="the fleet is queued behind the watchdog"),
+        pytest.param(842301, id="the spec and its spare are corrupt"),
+    ],
+)
+def test_history_that_once_broke_a_promise(seed):
+    check_seed(seed)
+
+
 def test_a_seed_replays_in_any_process_order_and_hash_seed():
     seeds = [seed for seed in range(10) if not needs_torch(seed)]
     assert any(create_chaos_scenario(seed).real_job for seed in seeds)

@@ -7,11 +7,13 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.protocol.progress import MAX_COMPUTATION_GRACE_SECONDS
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
 from simulation.limit_scenarios import create_cost_scenario
 from simulation.scenario import HeldBucket, Scenario, Workload
 from simulation.world import simulate
+from tests.simulation.test_scripted_faults import list_writes
 
 LONG_RUN = Scenario(model="sized", round_count=1000, workload=Workload(train_seconds=2))
 COST_CASES = {
@@ -213,6 +215,19 @@ def test_a_silent_computation_postpones_a_stall_within_the_bound(
     history = simulate(scenario).history
     assert (history.final_state, history.limit_violations) == (state, [])
     assert state == "succeeded" or "such as loading the kernels" in history.final_reason
+
+
+def test_downloads_while_the_kernels_load_do_not_postpone_the_stall():
+    scenario = Scenario(
+        workload=Workload(
+            import_seconds=100, input_bytes=800e6, chunk_bytes=400e6, byte_scale=1 << 16
+        ),
+        limits=LimitsConfig(stall_timeout_seconds=15),
+        max_resume_count=0,
+    )
+    world = simulate(scenario)
+    assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])
+    assert list_writes(world, "control/0001")[0].time < 15 + MAX_COMPUTATION_GRACE_SECONDS + 3
 
 
 def test_worker_that_wakes_from_a_pause_does_not_postpone_the_stall():

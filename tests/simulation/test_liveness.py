@@ -101,6 +101,14 @@ def test_the_watchdog_does_not_restart_a_long_merge_phase():
     assert len(list_workers(world)) == 1
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_the_watchdog_does_not_restart_a_fleet_that_is_queued_behind_it(seed):
+    scenario = replace(ONE_LEVEL, seed=seed, concurrency_quota=1, lifetime_seconds=10)
+    world = simulate_and_check(scenario, workload=Workload(train_seconds=3), round_count=8)
+    assert any(runtime.invocation is None for runtime in world.functions.started)
+    assert b"succeeded" in list_writes(world, "control/0001")[0].body
+
+
 def test_a_new_fleet_does_not_repeat_stored_tasks():
     fault = Fault("kill", "manifests/0002.json")
     world = simulate_and_check(WITHOUT_RESUME, fault, worker_count=1)

@@ -296,6 +296,17 @@ def test_backup_stands_in_for_a_record_until_resume_restores_it(damage, key):
     assert run.list_problems() == run.list_locations("replays/") == []
 
 
+def test_resume_restores_a_record_whose_spare_is_corrupt_too():
+    run = SimulatedRun(replace(ONE_LEVEL, round_count=2))
+    run.follow()
+    for key in ("spec.json", "backups/run.spare", "backups/run.spare1"):
+        run.damage("corrupt", key)
+        (problem,) = run.list_problems()
+        assert "spec.json" in problem
+        run.assert_reference_result(run.resume())
+        assert run.list_problems() == []
+
+
 @with_each_damage
 def test_backups_keep_a_run_succeeded(damage):
     run = SimulatedRun(ONE_LEVEL)

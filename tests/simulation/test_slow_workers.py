@@ -1,5 +1,6 @@
 """A slow or dead worker delays one round, and a healthy worker with a long task is left alone."""
 
+import asyncio
 import math
 from dataclasses import replace
 from itertools import pairwise
@@ -37,6 +38,10 @@ def get_max_round_seconds(world):
     return max(second.time - first.time for first, second in pairwise(world.commit_snapshots))
 
 
+def list_exit_reasons(world):
+    return [worker.report.exit_reason for worker in list_workers(world) if worker.report]
+
+
 def count_evictions(world):
     return sum(
         b'"is_eviction":true' in (write.body or b"") for write in list_writes(world, "/claim-")
@@ -53,7 +58,7 @@ def test_a_worker_with_a_tenth_of_the_cpu_is_evicted_once(worker_index, start_ke
     assert world.faults.counts["slow_cpu"] == count_evictions(world) == 1
     assert get_seconds(world) < 1.3 * get_seconds(baseline)
     assert get_bill(world) < 1.3 * get_bill(baseline)
-    assert [worker.report.exit_reason for worker in list_workers(world)].count("superseded") == 1
+    assert list_exit_reasons(world).count("superseded") == 1
 
 
 @pytest.mark.parametrize("start_key", ["*2/claim-0.json", "0015/*/contribution-0002"])
@@ -99,6 +104,45 @@ def test_no_worker_is_evicted_from_a_fleet_in_which_all_are_slow():
     assert count_evictions(simulate_and_check(SCENARIO, fault, round_count=3)) == 0
 
 
+def test_a_worker_whose_bucket_is_slow_is_not_replaced(monkeypatch):
+    iterate_batches = SimulatedRowSource.iterate_batches
+
+    async def iterate_slowly(self, round_index, shard_index):
+        async for batch in iterate_batches(self, round_index, shard_index):
+            await asyncio.sleep(0.6 if shard_index == 1 else 0)
+            yield batch
+
+    monkeypatch.setattr(SimulatedRowSource, "iterate_batches", iterate_slowly)
+    workload = replace(CPU_BOUND, parse_seconds=1, train_seconds=0.5, import_seconds=3)
+    world = simulate_and_check(SCENARIO, workload=workload, round_count=4)
+    assert count_evictions(world) > 0
+    assert "superseded" not in list_exit_reasons(world)
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+@pytest.mark.parametrize("start_seconds", [1, 6], ids=["loading the kernels", "training"])
+def test_a_starved_worker_without_a_peer_replaces_itself(start_seconds, is_attached):
+    workload = Workload(import_seconds=2, train_seconds=3)
+    scenario = replace(SCENARIO, workload=workload, shard_count=1, concurrency_quota=1)
+    faults = [Fault("slow_cpu", at_seconds=start_seconds + delay) for delay in (0, 0.1)]
+    world = simulate_and_check(scenario, *faults, is_client_attached=is_attached)
+    assert list_exit_reasons(world).count("starved of CPU time") == 1
+
+
+def test_the_successor_of_a_starved_worker_continues_although_it_is_starved_too():
+    fault = Fault("slow_cpu", methods=("start",), max_count=math.inf)
+    workload = Workload(import_seconds=0.2, train_seconds=0.2)
+    world = simulate_and_check(SCENARIO, fault, fault, workload=workload, shard_count=1)
+    assert list_exit_reasons(world) == ["starved of CPU time", "the run is complete"]
+
+
+@pytest.mark.parametrize("kind", ["pause", "cut_off", "outage", "slow_link"])
+def test_a_worker_that_waits_for_the_store_or_is_paused_is_not_starved(kind):
+    fault = Fault(kind, seconds=25, at_seconds=3)
+    world = simulate_and_check(SCENARIO, fault, shard_count=1, round_count=4)
+    assert "starved of CPU time" not in list_exit_reasons(world)
+
+
 def test_a_slow_worker_does_not_stall_a_run_that_allows_few_attempts():
     fault = Fault("slow_cpu", "*1/claim-0.json")
     simulate_and_check(SCENARIO, fault, round_count=3, limits=LimitsConfig(max_attempt_count=2))
@@ -111,6 +155,15 @@ def test_an_attached_client_restarts_a_dead_fleet_within_seconds(shard_count):
     restart = list_writes(world, "control/0001")[0]
     assert b"all workers died" in restart.body
     assert restart.time < 6 + 2
+
+
+def test_an_attached_resume_restarts_a_dead_fleet_within_seconds():
+    fault = Fault("kill_all", at_seconds=20)
+    world = simulate_and_check(SCENARIO, fault, cancel_times=(5,), max_resume_count=2)
+    assert b"resumed" in list_writes(world, "control/0002")[0].body
+    restart = list_writes(world, "control/0003")[0]
+    assert b"all workers died" in restart.body
+    assert restart.time < 20 + 2
 
 
 def test_an_attached_client_replaces_a_dead_worker_before_its_task_is_overdue():
