@@ -11,7 +11,7 @@ from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
 MIN_CPU_FRACTION = 0.05
-"""Of the function's CPU share. An overloaded machine still gives each worker more."""
+"""Of the function's CPU share. A machine needs over 20 busy workers per core to give less."""
 MAX_STARVED_SECONDS = 10.0
 TICK_SECONDS = 0.5
 
