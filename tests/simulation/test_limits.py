@@ -139,6 +139,7 @@ def test_a_successor_that_repeats_a_blocked_task_does_not_postpone_the_stall(
     )
     history = simulate(scenario).history
     assert (history.final_state, history.limit_violations) == ("stalled", [])
+    assert "computation" not in history.final_reason
 
 
 @pytest.mark.parametrize("seed", range(12))

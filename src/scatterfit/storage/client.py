@@ -166,8 +166,10 @@ class StoreClient:
                     self.usage.requests.throttled += isinstance(error, StoreThrottledError)
                     if backoff_seconds > 1:
                         self.last_outage_time = get_monotonic_time()
+                    elapsed_seconds = get_monotonic_time() - start_time
+                    if elapsed_seconds > 1:
                         self._retried_errors[token] = str(error)
-                    is_late = get_monotonic_time() - start_time > self.retry_timeout_seconds
+                    is_late = elapsed_seconds > self.retry_timeout_seconds
                     if is_late and attempt_count >= min_attempt_count:
                         raise
                 await asyncio.sleep(backoff_seconds * self.random.uniform(0.5, 1.0))
