@@ -95,12 +95,17 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
     if stall_time > now:
         return stall_time
     heartbeats = await _read_heartbeats(run, now - timeout_seconds - RETRY_GRACE_SECONDS)
-    stall_time = max([stall_time, *(item.get_stall_time(timeout_seconds) for item in heartbeats)])
+    first_attempts = [item for item in heartbeats if not item.heartbeat.is_retry]
+    stall_time = max(
+        [stall_time, *(item.get_stall_time(timeout_seconds) for item in first_attempts)]
+    )
     if stall_time <= now:
         stall_time = max(stall_time, await read_output_time(run) + timeout_seconds)
     if alive_times := [item.get_alive_time() for item in heartbeats if item.heartbeat.is_computing]:
         grace_end_time = stall_time - margin_seconds + MAX_COMPUTATION_GRACE_SECONDS
         stall_time = max(stall_time, min(max(alive_times), grace_end_time))
+    # Retries count last, so that the grace of a computation does not add to theirs.
+    stall_time = max([stall_time, *(item.get_stall_time(timeout_seconds) for item in heartbeats)])
     if stall_time <= now and control.get_restart_count(run.get_open_round_index()) == 1:
         launch = await run.client.head(run.keys.get_control(control.launch_epoch))
         launch_time = now if launch is None else launch.modified_time
