@@ -71,3 +71,9 @@ during such a download: 59 invocations in 900 s, without an end.
 Now a worker that has started a task and finished none is excused only if it has found an input of
 another worker missing. One that hands over before either takes its predecessor's verdict. The job
 stalls after 21 s (measured) and names the lifetime, and the simulated one after 10 invocations.
+
+## Heartbeats of lean workers
+
+With 24 lean workers and tasks of 10 to 30 s, heartbeats were a tenth of the planned bill. Their interval was a quarter
+of the task's age, which gives 7 in 16 s. It is now the whole age, still at most 7.5 s, which gives 4. A death that
+nobody reports is then noticed up to 11 s later (computed).

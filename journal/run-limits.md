@@ -165,3 +165,13 @@ They had three causes, and later sweeps found two more.
 | The simulated submitter retried for 3,600 s | It has the real client's timeout, and follows no run after a failed submission |
 | An outage while the client attached: two nested retry loops doubled its timeout, and its stall timer then began at zero | The outer loop adds no attempt, and a client that attaches late reads the round's age |
 | A worker that a restart had replaced woke from a pause, and its heartbeat counted as progress | A worker reads the control log before each heartbeat |
+
+Slow processors and links in the histories, and a new order of the commit, showed these. Starved workers are in
+`slow-workers.md`.
+
+| Cause | Fix |
+| --- | --- |
+| Seed 1003565: under a quota of 1, the scheduled watchdog held the only slot, saw no activity and restarted the fleet. The 22 queued events then took 20 s to exit | It leaves a run alone that was active in the last 15 s and has met the quota. Doing so for every run was rejected on paper: a dead fleet would wait up to 15 s longer |
+| Seed 842301: the spec and its spare were corrupt, and a spare is written once. The first guess, a corrupt backup, was wrong | Spares form a chain. Deleting a corrupt one was rejected on paper, because a late deletion could remove the only intact copy |
+| Workers that ran out of memory while loading the kernels had downloaded their model, which counted as progress. That left time for a restart, its grace of 8 s, and the exits of the new fleet | A startup is no progress. Measured at a timeout of 15 s, `resume` returns after 33.5 and 33.8 s instead of 46.1 to 47.9. Watching the fleet, tried first, gave 47.3 and 47.5 s, because the deaths were over a second apart |
+| An upload that hung counted as a computation for a minute, and the grace of a computation was added to that of a retry: 33 s after the timeout | A request is failing once an attempt has failed after a second, and the two graces no longer add up |

@@ -63,7 +63,58 @@ Simulated with `benchmarks/simulate_job.py`, 8 rounds, one run each. The slowest
 
 Seed 0 without a fault now has one round of 7.1 s, with a spurious takeover and no eviction. Its cause was not found.
 
+## A slow bucket looks like a slow worker
+
+One full-size run without a fault had 319 invocations and took 79 s instead of about 50. Its claims were not kept,
+so its cause is not proven. A simulation of 300 workers whose 32 input buckets each send 300 MB/s gave nearly the same
+figures. The readers of the busiest buckets were evicted, and their replacements, which had no prefetched rows and the
+same bucket, were evicted again, for up to five rounds. At 64 workers, only one of four such runs had an eviction.
+
+| Simulated, one run each | Time | Bill | Healthy workers replaced |
+| --- | --- | --- | --- |
+| Before | 77.2 s | $1.44 | 32 |
+| A threshold of 20% instead of 40% | 75.7 s | $1.39 | 9 |
+| No evictions at all | 70.0 s | $1.29 | 0 |
+| An evicted worker that writes its contribution first keeps its index: chosen | 72.8 s | $1.36 | 0 |
+
+The takeover already repeats the task on another worker, so its outcome tells the two causes apart without a guess.
+The 48 evictions of the last row each still start a replacement, which finds the new claim and exits. Starting it only
+after the race was rejected on paper: a worker that really is slow would cost its taker one more double round.
+
+Measured again with 4 workers on MinIO, alternating, on a loaded machine: one worker at a tenth of the speed costs
+1.25, 1.17 and 1.12 times the time and 1.22, 1.16 and 1.13 times the bill. The slowest round takes 2.7 to 2.9 s
+instead of 1.2 to 1.4. Simulated at 300 workers: 1.19 to 1.20 times the time, 1.15 to 1.16 times the bill, and a
+slowest round of 7.3 to 7.5 s.
+
+## A starved worker with no peer
+
+Four of 10,000 simulated histories slowed the only running worker twice, to a hundredth of its speed. Eviction needs a
+peer, and the timeout of a hanging task expires together with the run's.
+
+| Option | Verdict |
+| --- | --- |
+| Shorten the timeout of a hanging task | Rejected on paper: it would end a healthy worker in a long silent computation |
+| Exit below 5% of the CPU share, and leave the rest to the watchdog | Rejected on paper: after an outage, the watchdog's minute can exceed the stall timeout |
+| Invoke a successor and exit after 10 s below 5%, counting only ticks with no pending request | Chosen |
+
+The successor never does the same, so a machine with over 20 busy workers per core costs one more start for each.
+A lone worker at a tenth of its speed is not replaced.
+
+## One recovery path less?
+
+`fleet/deaths.py` restarts a fleet through the watchdog's own `restart_or_stall`, so only its trigger differs. Its
+successor for a single death could go, but a killed worker of 24 would then cost 1.13 times the bill instead of 1.05.
+It stays, and an attached `resume` now uses it too: a dead fleet is restarted within 2 s instead of 32 (simulated).
+
 ## Not reached
 
-At 300 workers, killing 5% still costs more than 1.2 times the bill. Nearly every round then has a death,
-and on plain text the redo of a task needs 2.1 s of a 3.3 s round just to download its rows.
+With exactly 15 of 300 workers killed at uniform times, simulated with 12 rounds and 32 input buckets:
+
+| Logs | Bill | Time | Slowest round after the first |
+| --- | --- | --- | --- |
+| 128 GB, 0.55 s of CPU a task, like Parquet; two seeds | 1.17 and 1.17 | 1.23 and 1.24 | 3.8 and 3.1 s, against 2.3 and 2.4 |
+| 400 GB of text, 1 s of CPU a task; three seeds | 1.37, 1.28 and 1.25 | 1.47, 1.36 and 1.33 | 4.7, 5.1 and 4.2 s, against 2.6 to 3.0 |
+
+Text misses 1.2. Detection is not the cause: the takeover follows a reported death by 0.15 s. The taker needs 1.4 s of a
+2 s round just to download the rows again, and two rounds in three have a death. Only a task that several workers can
+share would avoid that, and a shard's training is sequential.
