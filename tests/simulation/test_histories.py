@@ -71,6 +71,7 @@ def test_history_that_once_broke_promise_5(seed, monkeypatch):
         pytest.param(1008665, id="the only worker that started is starved"),
         pytest.param(1003565, id="the fleet is queued behind the watchdog"),
         pytest.param(842301, id="the spec and its spare are corrupt"),
+        pytest.param(2030619, id="replacements lengthen the queue behind a quota"),
     ],
 )
 def test_history_that_once_broke_a_promise(seed):

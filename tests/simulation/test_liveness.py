@@ -109,6 +109,13 @@ def test_the_watchdog_does_not_restart_a_fleet_that_is_queued_behind_it(seed):
     assert b"succeeded" in list_writes(world, "control/0001")[0].body
 
 
+def test_the_queue_behind_a_quota_does_not_grow_with_each_lifetime():
+    scenario = replace(ONE_LEVEL, shard_count=9, concurrency_quota=1, lifetime_seconds=10)
+    world = simulate_and_check(scenario, workload=Workload(train_seconds=3), round_count=5)
+    end_time = world.commit_snapshots[-1].time
+    assert sum(runtime.start_time > end_time for runtime in list_workers(world)) < 3 * 9
+
+
 def test_a_new_fleet_does_not_repeat_stored_tasks():
     fault = Fault("kill", "manifests/0002.json")
     world = simulate_and_check(WITHOUT_RESUME, fault, worker_count=1)

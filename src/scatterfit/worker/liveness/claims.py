@@ -20,6 +20,8 @@ REINVOCATION_DELAYS_SECONDS = (15, 45, 180, 600)
 """An event can be dropped. It can also be queued behind a quota, so repetitions get rarer."""
 MAX_UNANSWERED_TAKEOVER_COUNT = 8
 """More replacements that do not start indicate a quota, whose queue repetitions would lengthen."""
+MAX_QUOTA_FAILURE_AGE_SECONDS = 60.0
+"""For this long after an invocation was queued, a takeover omits its first invocation."""
 
 
 class ClaimManager:
@@ -240,9 +242,8 @@ class ClaimManager:
         waited_seconds = 0.0
         for delay in REINVOCATION_DELAYS_SECONDS:
             elapsed_seconds = invocation.elapsed_seconds + waited_seconds
-            is_quota_reached = len(self.held) > MAX_UNANSWERED_TAKEOVER_COUNT
             try:
-                if not (waited_seconds and claim.kind == "takeover" and is_quota_reached):
+                if claim.kind != "takeover" or not await self._is_quota_reached(waited_seconds):
                     await invoke(replace(invocation, elapsed_seconds=elapsed_seconds))
             except FunctionError:
                 delay = REINVOCATION_DELAYS_SECONDS[0]
@@ -250,3 +251,11 @@ class ClaimManager:
             waited_seconds += delay
             if self.held.get(index) != claim or index in self._superseded_indices:
                 return
+
+    async def _is_quota_reached(self, waited_seconds: float) -> bool:
+        """Return whether a replacement would only lengthen the queue of invocations."""
+        if waited_seconds:
+            return len(self.held) > MAX_UNANSWERED_TAKEOVER_COUNT
+        info = await self._run.client.head(self._run.keys.get_failure("quota"))
+        now = self._runtime.get_wall_time()
+        return info is not None and abs(now - info.modified_time) < MAX_QUOTA_FAILURE_AGE_SECONDS
