@@ -146,6 +146,7 @@ class TaskOperations:
             slot_sizes = outputs.get_slot_sizes(task)
             data = encode_object(identity, coverage, sizes, payloads, slot_sizes)
             is_stored = await self._worker.run.client.create(outputs.get_location(task), data)
+        self._worker.progress.was_last_output_first = is_stored
         self._waiter.present.add(task)
         return is_stored
 
