@@ -16,11 +16,10 @@ def columns(request):
 
 def generate_batch(columns):
     random = np.random.default_rng(0)
-    return batches.build_batch(
-        columns,
+    return RowBatch(
         random.random(ROW_COUNT, np.float32),
         random.integers(2**32, size=(ROW_COUNT, columns.field_count), dtype=np.uint32),
-        random.random((ROW_COUNT, columns.value_count), np.float32),
+        random.random((ROW_COUNT, 2), np.float32) if columns.value_count else None,
     )
 
 

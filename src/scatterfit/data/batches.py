@@ -25,16 +25,6 @@ _ROW_ARRAY_NAMES = (
 """The arrays of a batch whose first axis is the row."""
 
 
-def build_batch(
-    columns: Columns,
-    labels: NDArray[np.float32],
-    hashes: NDArray[np.uint32],
-    numeric_values: NDArray[np.float32],
-) -> RowBatch:
-    """Return a batch of these arrays, without those that `columns.options` does not ask for."""
-    return RowBatch(labels, hashes, numeric_values if columns.options.has_numeric_values else None)
-
-
 def create_empty_batch(columns: Columns) -> RowBatch:
     """Return a batch without rows."""
 
@@ -43,10 +33,11 @@ def create_empty_batch(columns: Columns) -> RowBatch:
 
     list_count = columns.list_count
     segment_count = columns.segment_count
-    hashes = create_array(np.uint32, columns.field_count)
-    values = create_array(np.float32, columns.value_count)
-    return replace(
-        build_batch(columns, create_array(np.float32), hashes, values),
+    has_values = columns.options.has_numeric_values
+    return RowBatch(
+        labels=create_array(np.float32),
+        hashes=create_array(np.uint32, columns.field_count),
+        numeric_values=create_array(np.float32, columns.value_count) if has_values else None,
         weights=create_array(np.float32) if columns.has_weights else None,
         list_lengths=create_array(np.int32, list_count) if list_count else None,
         list_hashes=create_array(np.uint32) if list_count else None,

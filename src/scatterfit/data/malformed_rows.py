@@ -15,6 +15,10 @@ class MalformedRowError(Exception):
         """The offset of the row in the parsed text, or its index in a table."""
 
 
+class InvalidValueError(MalformedRowError):
+    """A row of text has the right columns, and an invalid value in one."""
+
+
 class OverlongRowError(MalformedRowError):
     """A row of text exceeds the limit. It cannot be skipped, because its end is unknown."""
 

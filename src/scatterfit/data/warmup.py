@@ -9,7 +9,7 @@ _COLUMNS = Columns(field_count=2, numeric_count=1)
 
 def compile_kernels() -> None:
     """Compile the kernels that Criteo text needs, or load them from the cache."""
-    TextParser(create_criteo_schema(2), _COLUMNS).parse_text(b"", 0, is_final=True)
+    TextParser(create_criteo_schema(2), _COLUMNS).parse_text(b"\n", 1, is_final=True)
 
 
 def compile_other_kernels() -> None:
@@ -27,23 +27,19 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.holdout_split import SplitHasher
     from scatterfit.data.text.boundaries import find_row_start
-    from scatterfit.data.text.delimited import DelimitedDecoder
     from scatterfit.data.text.json_lines import JsonDecoder
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
-    DelimitedDecoder(create_criteo_schema(2), [], parser).decode_text(b"\n", 1, is_final=True)
-    rows, _ = parser.parse_text(b"", 0, is_final=True)
+    rows, _ = parser.parse_text(b"\n", 1, is_final=True)
     SplitHasher(replace(_COLUMNS.features, holdout_key=HoldoutKey((), False))).hash_rows(rows)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
-    JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser).decode_text(
-        b'{"a": {"b": 1}}', 1, is_final=True
-    )
+    JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser).decode_text(b'{"a": {"b": 1}}', 1, True, 0)
     features = FeatureSpec(fields=_COLUMNS.features.fields, is_provisional=True)
     sampling_parser = TextParser(
         create_criteo_schema(2), _COLUMNS._replace(declared_features=features)
     )
-    sampling_parser.parse_text(b"", 0, is_final=True)
+    sampling_parser.parse_text(b"\n", 1, is_final=True)
     batch = pa.record_batch({"label": ["1"], "I1": [0.5], "C1": [1.5]})
     config = DataConfig(train=(), numeric_field_count=1, categorical_field_count=1)
     converter = TableConverter(batch.schema.names, "", config, _COLUMNS, has_label=True)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.core.rows import Columns
 from scatterfit.data.malformed_rows import MalformedRowError
 from scatterfit.data.schema import MAX_ROW_SIZE, create_criteo_schema
-from scatterfit.data.text import criteo, field_kernels, text_kernels
+from scatterfit.data.text import criteo, row_kernels, text_kernels
 from scatterfit.data.text.parser import TextParser
 from scatterfit.data.warmup import compile_kernels
 from tests.data.helpers import (
@@ -163,7 +163,7 @@ def test_every_buffer_type_uses_one_signature():
     compile_kernels()
     for buffer_type in (bytes, bytearray, memoryview):
         assert len(parse_lines(buffer_type(make_line())).labels) == 1
-    assert len(field_kernels.parse_rows.signatures) == 1
+    assert len(row_kernels.parse_rows.signatures) == 1
     assert len(text_kernels.count_line_feeds.signatures) == 1
 
 

@@ -90,9 +90,10 @@ def check_row(columns, row, record):
                 assert leaf == expected.encode()
 
 
-def decode_records(text, is_final=True):
-    rows = JsonDecoder("", NAMES, dict.fromkeys(NAMES, "")).decode_text(text, len(text), is_final)
-    return rows, {name: convert_to_python(rows.table[name]) for name in NAMES}
+def decode_records(text):
+    decoder = JsonDecoder("", NAMES, dict.fromkeys(NAMES, ""))
+    rows, arrays = decoder.decode_text(text, len(text), True, len(text))
+    return rows, {name: convert_to_python(arrays[name]) for name in NAMES}
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -102,11 +103,11 @@ def test_decoder_accepts_the_same_records_with_the_same_values(seed):
     records = [corrupt_record(rng, record) if rng.random() < 0.5 else record for record in records]
     rows, columns = decode_records(b"\n".join(records))
     row_indices = {offset: row for row, offset in enumerate(rows.row_offsets.tolist())}
-    error_offsets = {error.offset for error in rows.errors}
+    assert rows.skipped_count >= sum(load_record(record) is None for record in records)
     offset = 0
     for record in records:
         expected = load_record(record)
-        assert (offset in error_offsets) == (expected is None), record
+        assert (offset in row_indices) == (expected is not None), record
         if expected is not None:
             check_row(columns, row_indices[offset], expected)
         offset += len(record) + 1
@@ -120,19 +121,18 @@ def test_rows_and_errors_do_not_depend_on_where_the_text_is_cut(separator):
     decoder = JsonDecoder("", [], {})
 
     def list_offsets(start, end):
-        rows = decoder.decode_text(text[start:end], end - start, is_final=end == len(text))
-        offsets = [(start + offset, True) for offset in rows.row_offsets.tolist()]
-        offsets += [(start + error.offset, False) for error in rows.errors]
-        return sorted(offsets), start + rows.size
+        rows, _ = decoder.decode_text(text[start:end], end - start, end == len(text), len(text))
+        return (start + rows.row_offsets).tolist(), rows.skipped_count, start + rows.size
 
-    expected, _ = list_offsets(0, len(text))
-    assert len(expected) > 6
+    expected, expected_skipped_count, _ = list_offsets(0, len(text))
+    assert len(expected) + expected_skipped_count > 6
     for end in range(len(text)):
-        first, size = list_offsets(0, end)
-        assert first + list_offsets(size, len(text))[0] == expected
+        first, first_count, size = list_offsets(0, end)
+        second, second_count, _ = list_offsets(size, len(text))
+        assert (first + second, first_count + second_count) == (expected, expected_skipped_count)
 
 
 @pytest.mark.parametrize(("depth", "error_count"), [(64, 0), (65, 1), (100_000, 1)])
 def test_nesting_is_limited(depth, error_count):
     rows, _ = decode_records(b'{"a": %b%b}' % (b"[" * depth, b"]" * depth))
-    assert len(rows.errors) == error_count
+    assert rows.skipped_count == error_count

@@ -129,7 +129,7 @@ def test_expression_input_tells_json_strings_and_absent_keys():
     config = replace(CONFIG, numeric=(), categorical=("a",), optional_columns=("d", "e"))
     schema = detect_schema(text, "", replace(config, filter="d > e"), is_prediction=False)
     decoder = JsonDecoder("", list("abcde"), dict.fromkeys("abcde", ""), schema.absent_keys)
-    table = decoder.decode_text(text, len(text), is_final=True).table
+    _, table = decoder.decode_text(text, len(text), True, 0)
     expected = [pa.string(), pa.large_string(), pa.large_list(pa.string()), pa.string(), pa.null()]
     assert [table[name].type for name in "abcde"] == expected
 

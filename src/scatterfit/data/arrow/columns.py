@@ -1,6 +1,8 @@
 """Converts an Arrow array of any common type to numbers or to categorical hashes."""
 
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,7 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.data.features import column_kernels, notations
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
+from scatterfit.data.features.notations import VERSION_1
 from scatterfit.data.features.profiles import hash_text
 
 _PADDING = np.zeros(8, np.uint8)
@@ -27,6 +30,7 @@ _UNIT_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 
 Validity = NDArray[np.bool_] | None
 """Whether each value is valid. None means that all are."""
+Converted = tuple[NDArray[Any], Validity]
 HashedValues = tuple[NDArray[np.uint32], Validity]
 
 
@@ -44,9 +48,7 @@ def convert_numbers(
     array = _get_storage(array)
     kind = array.type
     if pa.types.is_dictionary(kind):
-        entries, indices = _split_dictionary(array)
-        numbers, is_valid = convert_numbers(entries, version)
-        return np.append(numbers, np.nan)[indices], _expand_validity(is_valid, indices)
+        return _convert_entries(array, partial(convert_numbers, version=version), np.nan)
     if kind in STRING_TYPES or pa.types.is_decimal(kind):
         return column_kernels.parse_strings(*get_strings(array), version > 1)
     if version > 1 and _is_time_type(kind):
@@ -61,31 +63,27 @@ def convert_numbers(
     return numbers, None
 
 
-def hash_categories(
-    hash_key: int, array: pa.Array, version: int = FEATURE_VERSION, mask: int = 0
-) -> HashedValues:
+def hash_categories(hash_key: int, array: pa.Array, mask: int = 0) -> HashedValues:
     """Return the hashes that the values have as text, and whether each is valid under `mask`."""
     array = _get_storage(array)
     kind = array.type
     if pa.types.is_nested(kind):
         raise ColumnTypeError(f"has the nested type {kind}, expected one value per row")
     if pa.types.is_dictionary(kind):
-        entries, indices = _split_dictionary(array)
-        hashes, is_valid = hash_categories(hash_key, entries, version, mask)
-        hashes = np.append(hashes, np.uint32(hash_text(hash_key, b""))).take(indices)
-        return hashes, _expand_validity(is_valid, indices)
+        missing = np.uint32(hash_text(hash_key, b""))
+        return _convert_entries(array, partial(hash_categories, hash_key, mask=mask), missing)
     if kind in STRING_TYPES:
-        return _hash_text(hash_key, array, version, mask)
+        return _hash_text(hash_key, array, mask)
     _check_spelling(array, mask)
     if mask & notations.LONG_INTEGER and (pa.types.is_integer(kind) or pa.types.is_floating(kind)):
-        return _hash_text(hash_key, array, version, mask & notations.CLASS_MASK)
+        return _hash_text(hash_key, array, mask & notations.CLASS_MASK)
     if pa.types.is_floating(kind):
-        return _hash_floats(hash_key, array, version, mask & notations.LONG_FRACTION), None
-    if version > 1 and pa.types.is_boolean(kind) and not mask & notations.BOOLEAN_WORD:
+        return _hash_floats(hash_key, array, mask & (notations.LONG_FRACTION | VERSION_1)), None
+    if pa.types.is_boolean(kind) and not mask & (notations.BOOLEAN_WORD | VERSION_1):
         array = array.cast(pa.int8())
     if not pa.types.is_integer(array.type):
         is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
-        return _hash_text(hash_key, array, version, 0 if is_typed else mask)
+        return _hash_text(hash_key, array, mask & VERSION_1 if is_typed else mask)
     hashes = _hash_integers(hash_key, view_numbers(array).astype(np.int64), kind != pa.uint64())
     if array.null_count:
         hashes[_get_null_mask(array)] = hash_text(hash_key, b"")
@@ -184,28 +182,28 @@ def _convert_seconds(array: pa.Array) -> NDArray[np.float64]:
     return np.where(is_missing, np.nan, seconds + fractions / units_per_second)
 
 
-def _hash_text(hash_key: int, array: pa.Array, version: int, mask: int) -> HashedValues:
+def _hash_text(hash_key: int, array: pa.Array, mask: int) -> HashedValues:
     kind = array.type
-    if version == 1:
-        return column_kernels.hash_strings(hash_key, *get_strings(array)), None
-    if pa.types.is_timestamp(kind):
+    is_binary = kind in BINARY_TYPES or (
+        pa.types.is_fixed_size_binary(kind) and not pa.types.is_decimal(kind)
+    )
+    if mask & VERSION_1:
+        is_binary = False
+    elif pa.types.is_timestamp(kind):
         array = array.view(pa.timestamp(kind.unit)).cast(pa.string())  # The stored value is UTC.
     elif pa.types.is_duration(kind):
         exponent = f"e-{_UNIT_DIGIT_COUNTS[kind.unit]}"
         array = pc.binary_join_element_wise(array.view(pa.int64()).cast(pa.string()), exponent, "")
-    is_binary = kind in BINARY_TYPES or (
-        pa.types.is_fixed_size_binary(kind) and not pa.types.is_decimal(kind)
-    )
-    hashes = column_kernels.hash_canonical_strings(hash_key, mask, *get_strings(array), is_binary)
+    hashes = column_kernels.hash_strings(hash_key, mask, *get_strings(array), is_binary)
     is_valid = None if hashes.max(initial=0) < INVALID_TEXT else hashes < INVALID_TEXT
     return hashes.astype(np.uint32), is_valid
 
 
-def _hash_floats(hash_key: int, array: pa.Array, version: int, mask: int) -> NDArray[np.uint32]:
+def _hash_floats(hash_key: int, array: pa.Array, mask: int) -> NDArray[np.uint32]:
     """Hash whole numbers as integers: pandas stores an integer column with nulls as floats."""
     values = array.to_numpy(zero_copy_only=False)
     # From version 2 the limit itself is refused, because the next integer is rounded to it.
-    if (np.abs(values) > 2 ** (np.finfo(values.dtype).nmant + 1) - (version > 1)).any():
+    if (np.abs(values) > 2 ** (np.finfo(values.dtype).nmant + 1) - (not mask & VERSION_1)).any():
         raise ColumnTypeError(
             f"has type {array.type} and values too large to be exact identifiers; "
             "store it as integers or strings"
@@ -215,7 +213,7 @@ def _hash_floats(hash_key: int, array: pa.Array, version: int, mask: int) -> NDA
     hashes = _hash_integers(hash_key, integers, is_signed=True)
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
-        hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), version, mask)[0]
+        hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), mask)[0]
     hashes[is_missing] = hash_text(hash_key, b"")
     return hashes
 
@@ -226,12 +224,10 @@ def _hash_integers(
     return column_kernels.hash_integers(hash_key, integers, is_signed, np.zeros(32, np.uint8))
 
 
-def _expand_validity(is_entry_valid: Validity, indices: NDArray[np.int64]) -> Validity:
-    return None if is_entry_valid is None else np.append(is_entry_valid, True)[indices]
-
-
-def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
-    """Return the entries and the index of each row's entry, where a null has the next index.
+def _convert_entries(
+    array: pa.Array, convert: Callable[[pa.Array], Converted], missing: float | np.uint32
+) -> Converted:
+    """Return `convert` of each row of a dictionary, and `missing` for a null.
 
     No entry is repeated, because that can take far more memory than `array` does.
     """
@@ -242,7 +238,10 @@ def _split_dictionary(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
         entries = replace_views(entries).take(used.dictionary)
         indices = used.indices
     indices = indices.cast(pa.int64())
-    return entries, view_numbers(indices.fill_null(len(entries)) if indices.null_count else indices)
+    rows = view_numbers(indices.fill_null(len(entries)) if indices.null_count else indices)
+    values, is_valid = convert(entries)
+    is_valid = None if is_valid is None else np.append(is_valid, True)[rows]
+    return np.append(values, missing).take(rows), is_valid
 
 
 def replace_views(array: pa.Array) -> pa.Array:

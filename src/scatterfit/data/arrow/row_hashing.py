@@ -17,6 +17,7 @@ from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
     HashedValues,
+    Validity,
     convert_numbers,
     get_plain_values,
     get_value_bytes,
@@ -39,7 +40,6 @@ from scatterfit.data.features.lists import (
     wrap_in_lists,
 )
 from scatterfit.data.features.notations import get_value_mask
-from scatterfit.data.features.weights import convert_weights
 from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
@@ -50,12 +50,13 @@ Arrays = Mapping[str, pa.Array]
 Result = TypeVar("Result")
 
 
-class RowCheck(NamedTuple):
-    """A condition that the rows of a batch must meet."""
+class RowFailure(NamedTuple):
+    """The rows of a batch that do not meet one condition."""
 
-    is_valid: NDArray[np.bool_]
-    describe_row: Callable[[int], str]
-    """Returns the cause of the error about an invalid row."""
+    rows: NDArray[np.intp]
+    """Ascending. A row is repeated for each of its invalid list values."""
+    describe: Callable[[int], str]
+    """Returns the cause of an error, given an index into `rows`."""
 
 
 class HashingContext(NamedTuple):
@@ -115,7 +116,7 @@ class RowHasher:
         self._parse_numbers = partial(convert_numbers, version=context.features.version)
         self._bin_hashes: dict[str, ColumnHashes] = {}
         self._shared_hashes: dict[str, NDArray[np.uint32]] = {}
-        self.checks: list[RowCheck] = []
+        self.failures: list[RowFailure] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
 
     def hash_rows(self, known_hashes: NDArray[np.uint32] | None = None) -> RowBatch:
@@ -159,30 +160,29 @@ class RowHasher:
             return np.full(self._row_count, np.nan, np.float32)
         columns = self._context.columns
         name = self._context.config.label
-        array = self._arrays[name]
-        numbers = self._convert_column(name, self._parse_numbers, array)[0]
-        labels = column_kernels.convert_labels(numbers, columns.options.has_real_labels)
-        self.checks.append(
-            RowCheck(
-                ~np.isnan(labels),
-                lambda row: describe_invalid_label(_get_value(array, row), columns),
-            )
+
+        def convert(array: pa.Array) -> tuple[NDArray[np.float32], Validity]:
+            numbers = self._parse_numbers(array)[0]
+            labels = column_kernels.convert_labels(numbers, columns.options.has_real_labels)
+            return labels, ~np.isnan(labels)
+
+        return self._convert_column(
+            name, convert, lambda value, _: describe_invalid_label(value, columns)
         )
-        return labels
 
     def _convert_weights(self) -> NDArray[np.float32] | None:
+        """A missing weight is 1."""
         name = self._context.config.weight
         if name is None or not self._context.has_label:
             return None
-        weights, is_valid = convert_weights(self._convert_numbers(name))
-        self._check_values(name, is_valid, _describe_invalid_weight)
-        return weights
+        numbers = self._convert_numbers(name)
+        with np.errstate(over="ignore"):
+            weights = np.where(np.isnan(numbers), 1, numbers).astype(np.float32)
+        is_valid = (weights >= 0) & np.isfinite(weights)
+        return self._convert_column(name, lambda _: (weights, is_valid), _describe_invalid_weight)
 
     def _convert_numbers(self, name: str) -> NDArray[np.float64]:
-        numbers, is_valid = self._convert_column(name, self._parse_numbers, self._arrays[name])
-        if is_valid is not None:
-            self._check_values(name, is_valid, describe_invalid_number)
-        return numbers
+        return self._convert_column(name, self._parse_numbers, describe_invalid_number)
 
     def _hash_numbers(self, field: Field) -> ColumnHashes:
         unit = self._context.features.get_value_rules(field.name).time_unit
@@ -195,10 +195,7 @@ class RowHasher:
             return hash_numeric_field(field, numbers), is_valid
 
         convert = partial(self._context.entry_cache.hash_array, field.name, hash_array)
-        hashes, is_valid = self._convert_column(field.name, convert, self._arrays[field.name])
-        if is_valid is not None:
-            self._check_values(field.name, is_valid, describe_invalid_number)
-        return hashes
+        return self._convert_column(field.name, convert, describe_invalid_number)
 
     def _hash_segments(self) -> NDArray[np.uint32] | None:
         config = self._context.config
@@ -224,16 +221,15 @@ class RowHasher:
             lists = cross_lists(field.hash_key, members, max_length)
             lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
         else:
-            self._convert_column(field.name, _check_not_serialized, self._arrays[field.name])
+            self._convert_column(field.name, _check_not_serialized)
             lists = self._hash_lists(field.name, field.hash_key)
             lengths = lists.lengths
-        self.checks.append(
-            RowCheck(
-                (lengths <= MAX_LIST_LENGTH) | (not has_label),
-                lambda row: (
-                    f"the {'cross' if field.members else 'list'} {field.name!r} has "
-                    f"{lengths[row]:.0f} values, more than the limit of {MAX_LIST_LENGTH} per row"
-                ),
+        rows = np.flatnonzero((lengths > MAX_LIST_LENGTH) & has_label)
+        subject = f"the {'cross' if field.members else 'list'} {field.name!r}"
+        limit = f"more than the limit of {MAX_LIST_LENGTH} per row"
+        self.failures.append(
+            RowFailure(
+                rows, lambda index: f"{subject} has {lengths[rows[index]]:.0f} values, {limit}"
             )
         )
         return lists
@@ -273,50 +269,41 @@ class RowHasher:
         mask = get_value_mask(features, name, refuses_lists)
         if features.get_value_rules(name).kind == "zoned_instant":
             array = replace_named_zones(array)
-        hash_array = partial(hash_categories, hash_key, version=features.version, mask=mask)
+        hash_array = partial(hash_categories, hash_key, mask=mask)
         convert = partial(self._context.entry_cache.hash_array, (name, hash_key, mask), hash_array)
-        hashes, is_valid = self._convert_column(name, convert, array)
-        if is_valid is not None:
-            self._check_text(name, array, np.flatnonzero(~is_valid), offsets)
-        return hashes
-
-    def _check_text(
-        self,
-        name: str,
-        array: pa.Array,
-        invalid_indices: NDArray[np.intp],
-        offsets: NDArray[np.int64] | None,
-    ) -> None:
-        rows = invalid_indices
-        if offsets is not None:
-            rows = np.searchsorted(offsets, invalid_indices, side="right") - 1
-        is_valid = np.ones(self._row_count, np.bool_)
-        is_valid[rows] = False
-
-        def describe_row(row: int) -> str:
-            value = get_value_bytes(array, int(invalid_indices[np.searchsorted(rows, row)]))
-            return describe_invalid_text(value, self._context.describe_column(name))
-
-        self.checks.append(RowCheck(is_valid, describe_row))
-
-    def _check_values(
-        self, name: str, is_valid: NDArray[np.bool_], describe_value: Callable[[object, str], str]
-    ) -> None:
-        """`describe_value` receives an invalid value and the description of its column."""
-        array = self._arrays[name]
-        column = self._context.describe_column(name)
-        self.checks.append(
-            RowCheck(is_valid, lambda row: describe_value(_get_value(array, row), column))
-        )
+        return self._convert_column(name, convert, None, array, offsets)
 
     def _convert_column(
-        self, name: str, convert: Callable[[pa.Array], Result], array: pa.Array
+        self,
+        name: str,
+        convert: Callable[[pa.Array], tuple[Result, Validity]],
+        describe_number: Callable[[object, str], str] | None = None,
+        array: pa.Array | None = None,
+        offsets: NDArray[np.int64] | None = None,
     ) -> Result:
+        """Return the result of `convert`, and record the invalid rows. See `_hash_values`.
+
+        `describe_number` receives an invalid value and the description of its column.
+        """
+        array = self._arrays[name] if array is None else array
         try:
-            return convert(array)
+            result, is_valid = convert(array)
         except (ColumnTypeError, pa.ArrowNotImplementedError) as error:
             column = self._context.describe_column(name)
             raise InvalidInputError(f"{self._context.file_name}: {column} {error}") from None
+        if is_valid is None or is_valid.all():
+            return result
+        indices = np.flatnonzero(~is_valid)
+        rows = indices if offsets is None else np.searchsorted(offsets, indices, side="right") - 1
+
+        def describe(index: int) -> str:
+            column = self._context.describe_column(name)
+            if describe_number:
+                return describe_number(_get_value(array, indices[index]), column)
+            return describe_invalid_text(get_value_bytes(array, indices[index]), column)
+
+        self.failures.append(RowFailure(rows, describe))
+        return result
 
 
 def _get_value(array: pa.Array, row: int) -> object:
@@ -331,14 +318,14 @@ def _describe_invalid_weight(value: object, column: str) -> str:
     return f"invalid weight {value!r:.40} in {column}, expected a finite number of at least 0"
 
 
-def _check_not_serialized(array: pa.Array) -> None:
+def _check_not_serialized(array: pa.Array) -> tuple[None, None]:
     """Text such as `["a", "b"]` would be hashed as one value that training has never seen."""
     array = get_plain_values(array)
-    if array.type not in STRING_TYPES:
-        return
-    is_serialized = pc.match_substring_regex(array.cast(pa.large_binary()), r"^\s*[\[{]")
-    if pc.any(is_serialized).as_py():
-        value = array[pc.index(is_serialized, True).as_py()].as_py()
-        raise ColumnTypeError(
-            f"has the text {value!r:.40}, expected a list: use Parquet, JSON lines or a data frame"
-        )
+    if array.type in STRING_TYPES:
+        is_serialized = pc.match_substring_regex(array.cast(pa.large_binary()), r"^\s*[\[{]")
+        if is_serialized.true_count:
+            raise ColumnTypeError(
+                f"has the text {array.filter(is_serialized)[0].as_py()!r:.40}, expected a list: "
+                "use Parquet, JSON lines or a data frame"
+            )
+    return None, None

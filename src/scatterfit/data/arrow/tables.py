@@ -140,15 +140,16 @@ class TableConverter:
         if self._context.features.is_provisional:
             samples = sample_values(arrays, self.selector.sources, self._context, self._format)
             batch = replace(batch, value_samples=tuple(samples))
-        is_valid = np.logical_and.reduce([check.is_valid for check in hasher.checks])
-        if is_valid.all():
-            return select_rows(batch, slice(None))
+        is_valid = np.ones(row_count, np.bool_)
+        for failure in hasher.failures:
+            is_valid[failure.rows] = False
         malformed_rows = np.flatnonzero(~is_valid)
         if len(malformed_rows) <= max_skipped_count:
-            return select_rows(batch, is_valid, len(malformed_rows))
+            kept_rows = is_valid if len(malformed_rows) else slice(None)
+            return select_rows(batch, kept_rows, len(malformed_rows))
         row = int(malformed_rows[max_skipped_count])
-        failed = next(check for check in hasher.checks if not check.is_valid[row])
-        raise MalformedRowError(row, failed.describe_row(row))
+        rows, describe = next(failure for failure in hasher.failures if row in failure.rows)
+        raise MalformedRowError(row, describe(int(rows.searchsorted(row))))
 
 
 def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:

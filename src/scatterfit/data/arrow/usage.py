@@ -9,7 +9,7 @@ from scatterfit.data.schema import list_job_steps
 def needs_arrow(format_name: str, config: DataConfig, columns: Columns) -> bool:
     """Return whether any column of a file is decoded to Arrow before it is hashed."""
     is_plain = config.has_only_plain_columns and not _list_zoned_names(columns)
-    return format_name in ("jsonl", "parquet") or not is_plain or columns.list_count > 0
+    return format_name not in ("criteo", "csv", "tsv") or not is_plain or columns.list_count > 0
 
 
 def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> list[str]:

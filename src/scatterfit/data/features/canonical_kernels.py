@@ -1,4 +1,4 @@
-"""Kernels that hash the canonical text of a value, in every format and from feature version 2.
+"""Kernels that hash the canonical text of a value, in every format.
 
 docs/reference/feature-hashing.md has the rules. Tokens are as in `value_kernels.py`, and flags and
 masks as in `notations.py`.
@@ -18,6 +18,7 @@ from scatterfit.data.features.time_kernels import (
     write_time,
 )
 from scatterfit.data.features.value_kernels import (
+    hash_category,
     hash_first_word,
     hash_token,
     parse_boolean,
@@ -205,6 +206,8 @@ def write_canonical_text(start: int, end: int, output: int, mask: int) -> tuple[
 
 @kernel
 def _hash_canonical_text(hash_key: int, mask: int, start: int, end: int) -> uint64:
+    if mask & notations.VERSION_1:
+        return hash_category(hash_key, start, end)
     start, end = trim_spaces(start, end)
     if not _is_utf8(start, end):
         return INVALID_TEXT

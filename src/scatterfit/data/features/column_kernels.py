@@ -19,14 +19,13 @@ from scatterfit.data.features.notations import CLASS_MASK
 from scatterfit.data.features.value_kernels import (
     convert_label,
     has_time_unit,
-    hash_category,
     hash_first_word,
     hash_number,
     hash_token,
     trim_spaces,
     truncate_word,
 )
-from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.kernels.intrinsics import (
     allocate_stack,
     count_trailing_zeros,
@@ -39,7 +38,9 @@ _MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
 _GATHERED_ROW_COUNT = 128
 _LETTER_BITS = uint64(0x4040404040404040)
-CACHE_SIZE = 1024
+_CACHE_SIZE = 1024
+MAX_CLASSIFIED_COUNT = 64
+"""Of a column in which no value can have two spellings."""
 
 
 @kernel
@@ -71,18 +72,6 @@ def hash_numbers(field_index: int, values: NDArray[np.float64], hashes: NDArray[
 
 @kernel
 def hash_strings(
-    field_index: int, offsets: NDArray[np.int64], data: NDArray[np.uint8]
-) -> NDArray[np.uint32]:
-    """Return the hashes of a categorical field under the rules of feature version 1."""
-    base = int(np.int64(data.ctypes.data))
-    hashes = np.empty(len(offsets) - 1, np.uint32)
-    for row in range(len(hashes)):
-        hashes[row] = hash_category(field_index, base + offsets[row], base + offsets[row + 1])
-    return hashes
-
-
-@kernel
-def hash_canonical_strings(
     hash_key: int, mask: int, offsets: NDArray[np.int64], data: NDArray[np.uint8], is_binary: bool
 ) -> NDArray[uint64]:
     """Return `hash_value` of each string, or with `is_binary`, `hash_binary_value`."""
@@ -114,30 +103,25 @@ def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
     return flags, canonical, hash_token(0, start, end) << uint64(32) | hash_token(1, start, end)
 
 
-@inline_kernel_without_refcounts
-def record_token(
-    start: int, end: int, cache: NDArray[uint64], records: NDArray[uint64], count: int
-) -> int:
-    """Append a row of `ValueSample.records` and return the new count, unless the token is in
-    `cache`. That holds the hashes of recent tokens, and its size is a power of two."""
-    key = hash_token(0, start, end)
-    slot = key & uint64(len(cache) - 1)
-    if cache[slot] == key + uint64(1):
-        return count
-    cache[slot] = key + uint64(1)
-    records[count, 0], records[count, 1], records[count, 2] = _describe_token(start, end)
-    return count + 1
-
-
 @kernel
-def classify_strings(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> NDArray[uint64]:
-    """Return `ValueSample.records`."""
+def classify_strings(
+    offsets: NDArray[np.int64], data: NDArray[np.uint8], max_count: int
+) -> NDArray[uint64]:
+    """Return the first `max_count` of `ValueSample.records`."""
     base = int(np.int64(data.ctypes.data))
-    cache = np.zeros(CACHE_SIZE, uint64)
-    records = np.empty((len(offsets) - 1, 3), uint64)
+    recent_keys = np.zeros(_CACHE_SIZE, uint64)
+    records = np.empty((min(max_count, len(offsets) - 1), 3), uint64)
     count = 0
-    for row in range(len(records)):
-        count = record_token(base + offsets[row], base + offsets[row + 1], cache, records, count)
+    for row in range(len(offsets) - 1):
+        start = base + offsets[row]
+        end = base + offsets[row + 1]
+        key = hash_token(0, start, end)
+        if recent_keys[key % uint64(_CACHE_SIZE)] != key + uint64(1):
+            recent_keys[key % uint64(_CACHE_SIZE)] = key + uint64(1)
+            records[count, 0], records[count, 1], records[count, 2] = _describe_token(start, end)
+            count += 1
+            if count == max_count:
+                break
     return records[:count].copy()
 
 

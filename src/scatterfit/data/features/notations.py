@@ -32,6 +32,9 @@ NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
     ESCAPED_HIVE_NULL, HIVE_NULL, *_,
 ) = NOTATIONS.values()  # fmt: skip
 
+VERSION_1 = 1 << 62
+"""In a mask, selects the rules of feature version 1, which have no canonical text."""
+
 REFUSED_CLASSES: dict[ValueKind, int] = {
     "text": 0,
     "word": 0,
@@ -48,7 +51,7 @@ def get_value_mask(features: FeatureSpec, name: str, refuses_lists: bool) -> int
     resembles a list is a rare value like any other.
     """
     if features.version < 3:
-        return ESCAPED_HIVE_NULL
+        return ESCAPED_HIVE_NULL if features.version == 2 else VERSION_1 | PADDED_INTEGER
     rules = features.get_value_rules(name)
     mask = sum(map(NOTATIONS.__getitem__, rules.kept_notations)) | REFUSED_CLASSES[rules.kind]
     return mask | LIST if refuses_lists and rules.kind != "text" else mask

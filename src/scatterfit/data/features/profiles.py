@@ -23,9 +23,9 @@ def create_string_column(text: bytes) -> tuple[NDArray[np.int64], NDArray[np.uin
     return np.array([0, len(text)]), np.frombuffer(text + bytes(8), np.uint8).copy()
 
 
-def hash_text(hash_key: int, text: bytes) -> int:
+def hash_text(hash_key: int, text: bytes, mask: int = 0) -> int:
     """Return the hash of a categorical value. Empty text is the missing value."""
-    return int(hash_strings(hash_key, *create_string_column(text))[0])
+    return int(hash_strings(hash_key, mask, *create_string_column(text), False)[0])
 
 
 def hash_flag(field: Field, flag: int | None) -> int:

@@ -16,7 +16,6 @@ _TRUE, _FALSE, _NAN, _INF, _INFINITY, _NULL, _NONE, _NA, _N_A, _HIVE_NULL = (
     uint64(int.from_bytes(token, "little"))
     for token in b"true false nan inf infinity null none na n/a \\N".split()
 )
-_ALL_BYTES = uint64(0x0101010101010101)
 _SIZE_MULTIPLIER = uint64(0xD1B54A32D192ED03)
 _POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(309)])
 _MAX_MANTISSA = 10**17
@@ -229,23 +228,7 @@ def hash_category(field_index: int, start: int, end: int) -> uint64:
 
 @inline_kernel
 def hash_short_number(field_index: int, word: uint64, size: int) -> tuple[uint64, bool]:
-    """Like `hash_short_category` for a numeric field, where an integer's hash is correct."""
+    """Like `hash_short_value` for a numeric field, where an integer's hash is correct."""
     value, is_integer = _parse_short_integer(word, size)
     code = _get_bucket_code(value)
     return hash_first_word(field_index, 8 if size else 0, code) >> uint64(32), is_integer
-
-
-@inline_kernel
-def hash_short_category(field_index: int, word: uint64, size: int) -> tuple[uint64, bool]:
-    """Return (hash, is correct) without branches, from the first 8 bytes of a token.
-
-    The hash is correct if the token is no longer than that and needs no normalization.
-    """
-    word = truncate_word(word, size)
-    # This is 0 for a space and a point, and for the few other symbols that share their bits.
-    difference = (word ^ _ALL_BYTES * uint64(_SPACE)) & ~(_ALL_BYTES * uint64(_SPACE ^ _POINT))
-    has_symbol = (difference - _ALL_BYTES) & ~difference & (_ALL_BYTES << uint64(7)) != 0
-    lowercase = word | uint64(0x20202020)
-    is_boolean = (lowercase == _TRUE) | (lowercase | uint64(0x20 << 32) == _FALSE)
-    state = hash_first_word(field_index, size & 15, word)
-    return state >> uint64(32), not (has_symbol | is_boolean | (size > 8))

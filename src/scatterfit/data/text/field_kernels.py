@@ -21,17 +21,11 @@ from scatterfit.data.features.value_kernels import (
     hash_bin,
     hash_category,
     hash_number,
-    hash_short_category,
     hash_short_number,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.data.text.text_kernels import (
     BLOCK_ROW_COUNT,
-    INVALID_LABEL,
-    INVALID_NUMBER,
-    INVALID_UTF8,
-    PADDING_SIZE,
-    REPEATED_HEADER,
     STOPPED,
     VALID,
     WRONG_COLUMN_COUNT,
@@ -40,7 +34,7 @@ from scatterfit.data.text.text_kernels import (
     get_address,
     split_row,
 )
-from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts
 from scatterfit.kernels.intrinsics import (
     count_trailing_zeros,
     load_byte,
@@ -60,11 +54,12 @@ class Workspace(NamedTuple):
     """The tokens of a row follow those that are constant."""
     label_token_index: int
     """-1 without a label."""
+    has_real_labels: bool
     token_indices: NDArray[np.int64]
     """The token of each field."""
     numeric_count: int
     is_canonical: bool
-    """Whether values follow the rules of feature version 2 or later."""
+    """Whether numbers follow the rules of feature version 2 or later."""
     hash_keys: NDArray[np.int64]
     value_rules: NDArray[np.int64]
     """The `time_unit` of each numeric field, and then the value mask of each categorical one."""
@@ -103,7 +98,8 @@ def get_token(separators: NDArray[np.int64], token_index: int, row: int) -> tupl
 
 @inline_kernel_without_refcounts
 def split_block(
-    text: NDArray[np.uint8],
+    base: int,
+    limit: int,
     offset: int,
     stop: int,
     capacity: int,
@@ -111,13 +107,11 @@ def split_block(
     dialect: Dialect,
     workspace: Workspace,
 ) -> tuple[int, int, int]:
-    """Split rows from `offset`. Return (status, count of valid rows, last column count).
+    """Split rows from `base + offset`. Return (status, count of valid rows, last column count).
 
-    The status is `VALID` if another block follows.
+    The status is `VALID` if another block follows. `split_row` describes `limit`.
     """
-    base = get_address(text)
     unquoted = get_address(workspace.unquoted) - offset
-    limit = base + len(text) - PADDING_SIZE
     block_stop = min(stop, offset + MAX_ROW_SIZE)
     (address, last_index) = get_separators(workspace, 0)
     row_offsets = workspace.row_offsets
@@ -160,7 +154,7 @@ def find_repeated_header(workspace: Workspace, column_count: int, row_count: int
 
 
 @inline_kernel_without_refcounts
-def _parse_labels(workspace: Workspace, is_real: bool, labels: NDArray[np.float32]) -> int:
+def parse_labels(workspace: Workspace, labels: NDArray[np.float32]) -> int:
     """Fill `labels` up to the first invalid one, and return the count of valid ones."""
     separators = workspace.separators
     token_index = workspace.label_token_index
@@ -173,7 +167,8 @@ def _parse_labels(workspace: Workspace, is_real: bool, labels: NDArray[np.float3
         if (end - start == 1) & (digit >> 1 == 0):
             labels[row] = digit
             continue
-        labels[row] = convert_label(parse_value(start, end, workspace.is_canonical)[0], is_real)
+        value = parse_value(start, end, workspace.is_canonical)[0]
+        labels[row] = convert_label(value, workspace.has_real_labels)
         if np.isnan(labels[row]):
             return row
     return len(labels)
@@ -190,11 +185,11 @@ def _load_words(workspace: Workspace, row_count: int) -> None:
 
 @inline_kernel_without_refcounts
 def _hash_short_tokens(
-    workspace: Workspace, field_index: int, is_numeric: bool, is_canonical: bool, row_count: int
+    workspace: Workspace, field_index: int, is_numeric: bool, row_count: int
 ) -> uint64:
     """Replace one field's words by hashes. Return a bit for each row whose hash may be incorrect.
 
-    The flags must be constants: a vector loop computes both sides of a branch.
+    `is_numeric` must be a constant: a vector loop computes both sides of a branch.
     """
     words = workspace.words[field_index]
     token_index = workspace.token_indices[field_index]
@@ -204,10 +199,8 @@ def _hash_short_tokens(
         start, end = get_token(workspace.separators, token_index, row)
         if is_numeric:
             words[row], is_correct = hash_short_number(hash_key, words[row], end - start)
-        elif is_canonical:
-            words[row], is_correct = hash_short_value(hash_key, words[row], end - start)
         else:
-            words[row], is_correct = hash_short_category(hash_key, words[row], end - start)
+            words[row], is_correct = hash_short_value(hash_key, words[row], end - start)
         pending_rows |= uint64(not is_correct) << uint64(row)
     return pending_rows
 
@@ -218,10 +211,12 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     words = workspace.words[field_index]
     hash_key = workspace.hash_keys[field_index]
     rules = workspace.value_rules[field_index]
-    if is_numeric or not workspace.is_canonical:
-        pending_rows = _hash_short_tokens(workspace, field_index, is_numeric, False, row_count)
+    offsets = workspace.boundary_offsets
+    boundaries = workspace.boundaries[offsets[field_index] : offsets[field_index + 1]]
+    if is_numeric and len(boundaries) and row_count:  # The vector loop has only logarithmic bins.
+        pending_rows = ~uint64(0) >> uint64(BLOCK_ROW_COUNT - row_count)
     else:
-        pending_rows = _hash_short_tokens(workspace, field_index, False, True, row_count)
+        pending_rows = _hash_short_tokens(workspace, field_index, is_numeric, row_count)
     while pending_rows:
         row: int = count_trailing_zeros(pending_rows)
         pending_rows &= pending_rows - uint64(1)
@@ -230,30 +225,14 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
             value, is_valid = parse_value(start, end, workspace.is_canonical)
             if not (is_valid and has_time_unit(value, rules)):
                 return row
-            words[row] = hash_number(hash_key, value)
-        elif workspace.is_canonical:
+            if len(boundaries):
+                words[row] = hash_bin(hash_key, boundaries, value)
+            else:
+                words[row] = hash_number(hash_key, value)
+        else:
             words[row] = hash_value(hash_key, rules, start, end)
             if words[row] >= INVALID_TEXT:
                 return row
-        else:
-            words[row] = hash_category(hash_key, start, end)
-    return row_count
-
-
-@inline_kernel_without_refcounts
-def _hash_numeric_field(workspace: Workspace, field_index: int, row_count: int) -> int:
-    """Like `_hash_field`, whose vector loop computes only logarithmic bins."""
-    offsets = workspace.boundary_offsets
-    boundaries = workspace.boundaries[offsets[field_index] : offsets[field_index + 1]]
-    if len(boundaries) == 0:
-        return _hash_field(workspace, field_index, True, row_count)
-    words = workspace.words[field_index]
-    for row in range(row_count):
-        start, end = get_token(workspace.separators, workspace.token_indices[field_index], row)
-        value, is_valid = parse_value(start, end, workspace.is_canonical)
-        if not (is_valid and has_time_unit(value, workspace.value_rules[field_index])):
-            return row
-        words[row] = hash_bin(workspace.hash_keys[field_index], boundaries, value)
     return row_count
 
 
@@ -277,7 +256,7 @@ def hash_block(workspace: Workspace, hashes: NDArray[np.uint32]) -> tuple[int, i
     _load_words(workspace, row_count)
     for index in range(hashes.shape[1]):
         if index < workspace.numeric_count:
-            valid_count = _hash_numeric_field(workspace, index, row_count)
+            valid_count = _hash_field(workspace, index, True, row_count)
         else:
             valid_count = _hash_field(workspace, index, False, row_count)
         if valid_count < row_count:
@@ -285,53 +264,3 @@ def hash_block(workspace: Workspace, hashes: NDArray[np.uint32]) -> tuple[int, i
             invalid_index = index
     _store_hashes(workspace, hashes[:row_count])
     return row_count, invalid_index
-
-
-@kernel
-def parse_rows(
-    text: NDArray[np.uint8],
-    stop: int,
-    is_final: bool,
-    dialect: Dialect,
-    workspace: Workspace,
-    has_real_labels: bool,
-    labels: NDArray[np.float32],
-    hashes: NDArray[np.uint32],
-    values: NDArray[np.float32],
-) -> tuple[int, int, int, int, int]:
-    """Parse the rows that start before offset `stop`, until one is invalid or `labels` is full.
-
-    Return (status, row count, offset of the first row that was not parsed, offset of the row after
-    it, detail), where detail is that row's column count or its invalid token's index in the
-    flattened `separators`.
-    """
-    status = VALID
-    first = 0
-    offset = 0
-    next_offset = 0
-    detail = 0
-    while status == VALID:
-        status, row_count, detail = split_block(
-            text, offset, stop, len(labels) - first, is_final, dialect, workspace
-        )
-        valid_count = find_repeated_header(workspace, dialect.column_count, row_count)
-        if valid_count < row_count:
-            status = REPEATED_HEADER
-            row_count = valid_count
-        valid_count = _parse_labels(workspace, has_real_labels, labels[first : first + row_count])
-        if valid_count < row_count:
-            status = INVALID_LABEL
-            row_count = valid_count
-            detail = workspace.label_token_index * BLOCK_ROW_COUNT + row_count
-        valid_count, index = hash_block(workspace, hashes[first : first + row_count])
-        if valid_count < row_count:
-            status = INVALID_NUMBER if index < workspace.numeric_count else INVALID_UTF8
-            row_count = valid_count
-            detail = workspace.token_indices[index] * BLOCK_ROW_COUNT + row_count
-        for index in range(values.shape[1]):
-            for row in range(row_count):
-                start, end = get_token(workspace.separators, workspace.token_indices[index], row)
-                values[first + row, index] = parse_value(start, end, workspace.is_canonical)[0]
-        offset, next_offset = workspace.row_offsets[row_count]
-        first += row_count
-    return status, first, offset, next_offset, detail

@@ -181,18 +181,22 @@ def _skip_malformed_record(address: int) -> int:
 
 @kernel
 def scan_records(
-    text: Bytes, stop: int, is_final: bool, table: Integers, spans: Integers, row_offsets: Integers
-) -> tuple[int, int, list[tuple[int, int]]]:
+    text: Bytes,
+    stop: int,
+    is_final: bool,
+    max_skipped_count: int,
+    table: Integers,
+    spans: Integers,
+    row_offsets: Integers,
+) -> tuple[int, int, int, int]:
     """Locate the members of the records that start before `stop`, until `row_offsets` is full.
 
-    Return (row count, offset of the next record, malformed records), where a malformed record is
-    (its offset, the offset of the error).
+    Return (row count, skipped count, offset of the next record, offset of its error or -1).
     """
     base = get_address(text)
     limit = base + len(text) - len(PADDING)
     scratch = np.empty(len(text), np.uint8)
-    errors = []
-    row = 0
+    row = skipped_count = 0
     address = _skip_separators(base)
     while address < min(base + stop, limit) and row < len(row_offsets):
         end = _scan_object(base, address, table, spans, row, get_address(scratch))
@@ -204,9 +208,11 @@ def scan_records(
             end = _skip_malformed_record(address)
             if not is_final and max(end, error + _MAX_TOKEN_SIZE) >= limit:
                 break
-            errors.append((address - base, error - base))
+            if skipped_count >= max_skipped_count:
+                return row, skipped_count, address - base, error - base
+            skipped_count += 1
         address = _skip_separators(end)
-    return row, min(address, limit) - base, errors
+    return row, skipped_count, min(address, limit) - base, -1
 
 
 @kernel

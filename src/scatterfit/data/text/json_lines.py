@@ -13,12 +13,11 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
+from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
 from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
 from scatterfit.data.text import json_kernels
-from scatterfit.data.text.decoding import DecodedRows, create_table
 from scatterfit.data.text.json_kernels import PADDING, Bytes, Integers
-from scatterfit.data.text.parser import TextParser, view_bytes
+from scatterfit.data.text.parser import DecodedRows, TextParser, view_bytes
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_COUNT = 1 << 20
@@ -47,7 +46,7 @@ class _KeyTree:
 
 
 class JsonDecoder:
-    """The `Decoder` of JSON records. A name is a key, or a path of keys such as `device.os`.
+    """Decodes JSON records. A name is a key, or a path of keys such as `device.os`.
 
     A column has lists if its batch has an array. `input_types` has the type of each column that an
     expression reads, or "" until it is inferred. Such a column has lists whenever its type does,
@@ -75,33 +74,37 @@ class JsonDecoder:
         self._unquoted_names: set[str] = set()
         """The columns of the current batch that have a value other than a JSON string."""
 
-    def decode_text(self, text: Buffer, stop: int, is_final: bool) -> DecodedRows:
-        """See `Decoder`."""
-        for size in (stop + MAX_ROW_SIZE, MAX_JSON_ROW_SIZE):
-            rows = self._decode_window(text[:size], stop, is_final and len(text) <= size)
-            if rows.size or len(text) <= size:
-                return rows
-        return rows._replace(errors=[OverlongRowError(0, MAX_JSON_ROW_SIZE)])
-
-    def _decode_window(self, window: Buffer, stop: int, is_final: bool) -> DecodedRows:
-        text = view_bytes(b"".join((window, PADDING)))
-        tree = self._tree
-        capacity = min(MAX_SPAN_COUNT // (len(tree.keys) + 1), len(text) // 2)
-        spans = np.empty((len(tree.keys), capacity), np.int64)
-        row_offsets = np.empty(capacity, np.int64)
-        row_count, size, failures = json_kernels.scan_records(
-            text, stop, is_final, tree.table, spans, row_offsets
-        )
-        columns = self._decode_columns(
-            text, dict(zip(tree.keys, spans[:, :row_count], strict=True))
-        )
-        errors = [_create_syntax_error(window, *failure) for failure in failures]
-        rows = DecodedRows(create_table(columns, row_count), row_offsets[:row_count], errors, size)
-        if self._parser:
-            hashes = np.empty((row_count, self._parser.columns.field_count), np.uint32)
-            if json_kernels.hash_members(text, spans, self._parser.workspace, hashes):
-                return rows._replace(hashes=hashes)
-        return rows
+    def decode_text(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
+    ) -> tuple[DecodedRows, dict[str, pa.Array]]:
+        """See `table_parser.Decoder`."""
+        keys = self._tree.keys
+        for window_size in (stop + MAX_ROW_SIZE, MAX_JSON_ROW_SIZE):
+            window = view_bytes(b"".join((text[:window_size], PADDING)))
+            is_whole = len(text) <= window_size
+            capacity = min(MAX_SPAN_COUNT // (len(keys) + 1), len(window) // 2)
+            spans = np.empty((len(keys), capacity), np.int64)
+            offsets = np.empty(capacity, np.int64)
+            count, skipped_count, size, error_offset = json_kernels.scan_records(
+                window,
+                stop,
+                is_final and is_whole,
+                max_skipped_count,
+                self._tree.table,
+                spans,
+                offsets,
+            )
+            error = None if error_offset < 0 else _create_syntax_error(text, size, error_offset)
+            if size or error or is_whole:
+                break
+        else:
+            raise OverlongRowError(0, MAX_JSON_ROW_SIZE)
+        parser = self._parser
+        hashes = np.empty((count, parser.columns.field_count if parser else 0), np.uint32)
+        if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes):
+            raise InvalidValueError(0, "a member is not a valid scalar")
+        columns = self._decode_columns(window, dict(zip(keys, spans[:, :count], strict=True)))
+        return DecodedRows(offsets[:count], hashes, skipped_count, size, error), columns
 
     def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)

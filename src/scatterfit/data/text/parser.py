@@ -1,9 +1,11 @@
 """The parser of all delimited text: Criteo, CSV and TSV."""
 
 import ctypes
-import dataclasses
+import sys
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
-from typing import Any, Protocol
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,17 +13,19 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch, ValueSample
-from scatterfit.data.batches import build_batch, select_rows
-from scatterfit.data.features.column_kernels import hash_strings
+from scatterfit.data.batches import collect_batches
+from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
-from scatterfit.data.features.notations import get_value_mask
+from scatterfit.data.features.notations import PADDED_INTEGER, VERSION_1, get_value_mask
+from scatterfit.data.features.profiles import hash_text
 from scatterfit.data.malformed_rows import (
+    InvalidValueError,
     MalformedRowError,
     OverlongRowError,
     describe_invalid_label,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
-from scatterfit.data.text import field_kernels, text_kernels
+from scatterfit.data.text import row_kernels, text_kernels
 from scatterfit.data.text.field_kernels import Workspace
 from scatterfit.data.text.text_kernels import (
     BLOCK_ROW_COUNT,
@@ -33,13 +37,32 @@ from scatterfit.data.text.text_kernels import (
 TERMINATOR = b"\n" + bytes(PADDING_SIZE - 1)
 MAX_QUOTED_SIZE = 40
 
+_NO_COLUMNS = Columns(0, 0)
 _SAMPLE_SIZE = 1 << 17
 _CAPACITY_FACTOR = 1.05
 _DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
 
 
-class Parser(Protocol):
-    """Parses the rows of one text file."""
+Strings = tuple[NDArray[np.int64], NDArray[np.uint8]]
+"""The offsets and the padded bytes of a column."""
+
+
+class DecodedRows(NamedTuple):
+    """The valid rows at the start of a text."""
+
+    row_offsets: NDArray[np.int64]
+    hashes: NDArray[np.uint32]
+    skipped_count: int
+    size: int
+    """The offset of the next row."""
+    error: MalformedRowError | None
+    """Why the next row is malformed, if it could not be skipped."""
+
+
+class Parser(ABC):
+    """Parses the rows of one text file. Used by one thread at a time."""
+
+    columns: Columns
 
     def parse_text(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
@@ -50,11 +73,33 @@ class Parser(Protocol):
         stops at a row that may be incomplete. Without a label column, the labels are NaN. Raises
         `MalformedRowError` for an overlong row, or after skipping `max_skipped_count` rows.
         """
-        ...
+        view = memoryview(text)
+        batches = []
+        offset = 0
+        while offset < min(stop, len(view)):
+            try:
+                batch, size = self._parse_batch(
+                    view[offset:], stop - offset, is_final, max_skipped_count
+                )
+            except MalformedRowError as error:
+                error.offset += offset
+                raise
+            if not size:
+                break
+            batches.append(batch)
+            max_skipped_count -= batch.skipped_row_count
+            offset += size
+        return collect_batches(batches, self.columns), offset
+
+    @abstractmethod
+    def _parse_batch(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
+    ) -> tuple[RowBatch, int]:
+        """Like `parse_text` for the first rows. The size is 0 only if the first is incomplete."""
 
 
-class TextParser:
-    """A `Parser` that hashes plain columns in one pass. Used by one thread at a time."""
+class TextParser(Parser):
+    """Hashes plain columns in one pass."""
 
     def __init__(self, schema: Schema, columns: Columns, file_name: str = "") -> None:
         self._file_name = file_name
@@ -68,11 +113,8 @@ class TextParser:
         separators = _allocate_block(separator_count)
         address = self._constant_text.ctypes.data
         separators.T[:, : len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
-
-        def get_token_index(source: Source) -> int:
-            is_constant = isinstance(source, str)
-            return constants.index(str(source)) if is_constant else len(tokens) + 1 + int(source)
-
+        self._constants = constants
+        self._tokens = tokens
         header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
@@ -85,8 +127,9 @@ class TextParser:
         self.workspace = Workspace(
             separators,
             first_token_index=len(tokens) + 1,
-            label_token_index=-1 if schema.label is None else get_token_index(schema.label),
-            token_indices=np.array([get_token_index(source) for source in schema.fields], np.int64),
+            label_token_index=-1 if schema.label is None else self._get_token_index(schema.label),
+            has_real_labels=columns.options.has_real_labels,
+            token_indices=np.array(list(map(self._get_token_index, schema.fields)), np.int64),
             numeric_count=columns.numeric_count,
             is_canonical=features.version > 1,
             hash_keys=np.array([field.hash_key for field in fields], np.int64),
@@ -100,77 +143,95 @@ class TextParser:
             is_header_initial=is_header_initial,
         )
 
-    def parse_text(
-        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
+    def _parse_batch(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
     ) -> tuple[RowBatch, int]:
-        """See `Parser`."""
-        view = view_bytes(text)
-        columns = self.columns
-        capacity = estimate_row_count(view, self._schema.column_count)
-        labels = np.empty(capacity, np.float32)
-        hashes = np.empty((capacity, columns.field_count), np.uint32)
-        values = np.empty((capacity, columns.value_count), np.float32)
-        source = view
-        is_padded = False
-        offset = row_count = skipped_count = 0
-        while True:
-            status, parsed_count, row_offset, next_offset, detail = field_kernels.parse_rows(
-                source,
-                stop - offset,
-                is_padded,
-                self.dialect,
-                self.workspace,
-                columns.options.has_real_labels,
-                labels[row_count:],
-                hashes[row_count:],
-                values[row_count:],
-            )
-            row_count += parsed_count
-            if status == text_kernels.ROW_TOO_LONG:
-                raise OverlongRowError(offset + row_offset)
-            if status != text_kernels.STOPPED:
-                skipped_count += 1
-                if skipped_count > max_skipped_count:
-                    cause = self.describe_error(status, detail)
-                    raise MalformedRowError(offset + row_offset, cause)
-                source = source[next_offset:]
-                offset = offset + next_offset
-                continue
-            source = source[row_offset:]
-            offset = offset + row_offset
-            if offset < stop and row_count == len(labels):
-                labels, hashes, values = map(_double_capacity, (labels, hashes, values))
-            elif offset < stop and is_final and not is_padded:
-                # The kernel stops before the last rows, so only those are copied to be padded.
-                source = view_bytes(source.tobytes() + TERMINATOR)
-                is_padded = True
-            else:
-                break
-        batch = build_batch(columns, labels, hashes, values)
-        if columns.features.is_provisional:
-            batch = dataclasses.replace(batch, value_samples=self._sample_values(view[:offset]))
-        return select_rows(batch, slice(row_count), skipped_count), offset
-
-    def _sample_values(self, text: NDArray[np.uint8]) -> tuple[ValueSample, ...]:
-        """`text` has complete rows."""
-        from scatterfit.data.text.sample_kernels import classify_rows
-
-        fields = self.columns.features.fields
-        records = np.empty((len(fields), count_line_feeds(text.data) + 1, 3), np.uint64)
-        padded = view_bytes(b"".join((text.data, TERMINATOR)))
-        counts = classify_rows(padded, len(text), self.dialect, self.workspace, records)
-        return tuple(
-            ValueSample(
-                field.name,
-                field.kind == "numeric",
-                "" if isinstance(source, str) else self._file_name,
-                records[index, : counts[index]].copy(),
-            )
-            for index, (field, source) in enumerate(zip(fields, self._schema.fields, strict=True))
+        is_sampled = self.columns.features.is_provisional
+        sources = list(dict.fromkeys(self._schema.fields)) if is_sampled else []
+        rows, output, strings = self.decode_text(text, stop, is_final, max_skipped_count, sources)
+        if rows.error:
+            raise rows.error
+        count = len(rows.hashes)
+        batch = RowBatch(
+            output.labels[:count],
+            rows.hashes,
+            output.values[:count] if self.columns.options.has_numeric_values else None,
+            rows.skipped_count,
+            value_samples=tuple(self._sample_values(strings)) if sources else (),
         )
+        return batch, rows.size
 
-    def describe_error(self, status: int, detail: int) -> str:
-        """Return the cause of an error, from what a kernel has returned about the row."""
+    def decode_text(
+        self,
+        text: Buffer,
+        stop: int,
+        is_final: bool,
+        max_skipped_count: int,
+        sources: Sequence[Source],
+        skips_invalid_values: bool = True,
+    ) -> tuple[DecodedRows, row_kernels.Output, dict[Source, Strings]]:
+        """Like `_parse_batch`, and also return the tokens of the distinct `sources`."""
+        view = view_bytes(text)
+        tail = view_bytes(
+            view[-row_kernels.TAIL_SIZE :].tobytes() + TERMINATOR if is_final else b""
+        )
+        capacity = estimate_row_count(view[: stop + MAX_ROW_SIZE], self._schema.column_count)
+        token_size = stop + row_kernels.TAIL_SIZE + capacity * sum(map(len, self._tokens))
+        output = row_kernels.Output(
+            labels=np.empty(capacity, np.float32),
+            hashes=np.empty((capacity, self.columns.field_count), np.uint32),
+            values=np.empty((capacity, self.columns.value_count), np.float32),
+            row_offsets=np.empty(capacity, np.int64),
+            token_indices=np.array(list(map(self._get_token_index, sources)), np.int64),
+            token_offsets=np.empty((len(sources), capacity + 1), np.int64),
+            blocks=np.empty(token_size if sources else 0, np.uint8),
+        )
+        output.token_offsets[:, 0] = 0
+        status, detail, size, skipped_count, block_starts = row_kernels.parse_rows(
+            view,
+            tail,
+            stop,
+            max_skipped_count,
+            skips_invalid_values,
+            self.dialect,
+            self.workspace,
+            output,
+        )
+        count = block_starts[-1]
+        error = self._create_error(status, detail, size)
+        rows = DecodedRows(
+            output.row_offsets[:count], output.hashes[:count], skipped_count, size, error
+        )
+        if not sources:
+            return rows, output, {}
+        offsets = output.token_offsets[:, : count + 1]
+        data = np.split(
+            row_kernels.join_blocks(output, block_starts), np.cumsum(offsets[:-1, -1] + 8)
+        )
+        return rows, output, dict(zip(sources, zip(offsets, data, strict=True), strict=True))
+
+    def _get_token_index(self, source: Source) -> int:
+        constants = self._constants
+        return constants.index(source) if isinstance(source, str) else len(constants) + 1 + source
+
+    def _sample_values(self, strings: dict[Source, Strings]) -> Iterator[ValueSample]:
+        for field, source in zip(self.columns.features.fields, self._schema.fields, strict=True):
+            is_numeric = field.kind == "numeric"
+            records = classify_strings(
+                *strings[source], MAX_CLASSIFIED_COUNT if is_numeric else sys.maxsize
+            )
+            file_name = "" if isinstance(source, str) else self._file_name
+            yield ValueSample(field.name, is_numeric, file_name, records)
+
+    def _create_error(self, status: int, detail: int, offset: int) -> MalformedRowError | None:
+        if status == text_kernels.STOPPED:
+            return None
+        if status == text_kernels.ROW_TOO_LONG:
+            return OverlongRowError(offset)
+        kind = InvalidValueError if status >= text_kernels.INVALID_LABEL else MalformedRowError
+        return kind(offset, self._describe_error(status, detail))
+
+    def _describe_error(self, status: int, detail: int) -> str:
         if status == text_kernels.UNCLOSED_QUOTE:
             return (
                 f"the quote in column {detail + 1} is not closed within the file and the row "
@@ -197,9 +258,11 @@ class TextParser:
         return describe_invalid_number(token, location)
 
 
-def create_tokenizer(schema: Schema) -> TextParser:
-    """Return a parser without a label or fields, which only splits rows."""
-    tokenizer = TextParser(replace(schema, label=None, fields=()), Columns(0, 0))
+def create_tokenizer(
+    schema: Schema, columns: Columns = _NO_COLUMNS, fields: tuple[Source, ...] = ()
+) -> TextParser:
+    """Return a parser that splits rows as `schema` does, ignores the label and hashes `fields`."""
+    tokenizer = TextParser(replace(schema, label=None, fields=fields), columns)
     tokenizer.dialect = _create_dialect(schema)
     return tokenizer
 
@@ -222,9 +285,7 @@ def _compute_header_signature(schema: Schema) -> tuple[int, NDArray[np.bool_]]:
     if all(token.isdigit() for token in tokens if token):
         return -1, is_initial
     is_initial[[ord(" "), *(token[0] for token in tokens if token)]] = True
-    offsets = np.cumsum([0, *map(len, tokens)], dtype=np.int64)
-    padded_text = np.frombuffer(bytearray(b"".join(tokens) + bytes(8)), np.uint8)
-    return int(hash_strings(0, offsets, padded_text).sum(dtype=np.int64)), is_initial
+    return sum(hash_text(0, token, VERSION_1 | PADDED_INTEGER) for token in tokens), is_initial
 
 
 def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
@@ -232,10 +293,6 @@ def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:
     sample = text[:_SAMPLE_SIZE]
     row_count = _CAPACITY_FACTOR * count_line_feeds(sample.data) * len(text) / max(len(sample), 1)
     return min(int(row_count), len(text) // column_count) + 1
-
-
-def _double_capacity(rows: NDArray[Any]) -> NDArray[Any]:
-    return np.concatenate((rows, np.empty_like(rows)))
 
 
 def _allocate_block(size: int) -> NDArray[np.int64]:

@@ -1,10 +1,11 @@
 """Parses text through Arrow, for JSON lines and for jobs that need more than plain columns."""
 
 import dataclasses
-from bisect import bisect_left
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import cache, partial
 
+import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
@@ -13,9 +14,9 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.arrow.usage import list_plain_names
-from scatterfit.data.batches import collect_batches
+from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError
+from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError
 from scatterfit.data.schema import (
     Schema,
     Source,
@@ -24,17 +25,20 @@ from scatterfit.data.schema import (
     list_source_names,
     resolve_columns,
 )
-from scatterfit.data.text.decoding import DecodedRows, Decoder
-from scatterfit.data.text.delimited import DelimitedDecoder
 from scatterfit.data.text.json_lines import JsonDecoder, find_lines_end
-from scatterfit.data.text.parser import TextParser, create_tokenizer
+from scatterfit.data.text.parser import DecodedRows, Parser, TextParser, create_tokenizer
 
 BATCH_TEXT_SIZE = 2 << 20
 """About the bytes that are decoded to Arrow at a time, which bounds the memory of the columns."""
 
+DecodedColumns = tuple[DecodedRows, dict[str, pa.Array]]
+"""Every value is a string, or null if it is empty or absent."""
+Decoder = Callable[[Buffer, int, bool, int], DecodedColumns]
+"""Has the arguments of `Parser.parse_text`. Raises `InvalidValueError` for a plain column."""
 
-class TableParser:
-    """A `Parser` that hashes with `TableConverter`. Used by one thread at a time.
+
+class TableParser(Parser):
+    """Hashes with `TableConverter`.
 
     Plain columns bypass Arrow, except in a batch where one has an invalid
     value: only the converter knows whether the filter keeps that row.
@@ -46,9 +50,8 @@ class TableParser:
         if is_json:
             defaults = find_partition_values(name, plain_names)
             plain_names = [key for key in plain_names if "." not in key and key not in defaults]
-        self._columns = columns
+        self.columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
-        self._has_plain_names = bool(plain_names)
         create_stages = partial(_create_stages, name, schema, config, columns)
         self._stages = create_stages(plain_names)
         self._get_arrow_stages = cache(partial(create_stages, []))
@@ -59,50 +62,34 @@ class TableParser:
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int = 0
     ) -> tuple[RowBatch, int]:
         """See `Parser`."""
-        view = memoryview(text)
         if self._has_json_lines and stop > 0:
             # A range is entered at a line feed, so all records of a line are in one range.
-            stop = find_lines_end(view, stop, is_final)
-            view = view[:stop]
-            is_final = True
-        batches: list[RowBatch] = []
-        offset = 0
-        while offset < min(stop, len(view)):
-            size = min(self._batch_size, stop - offset)
-            decoder, converter = self._stages
-            rows = decoder.decode_text(view[offset:], size, is_final)
-            if self._has_plain_names and rows.hashes is None:
-                decoder, converter = self._get_arrow_stages()
-                rows = decoder.decode_text(view[offset:], min(size, BATCH_TEXT_SIZE), is_final)
-            if not rows.size and not rows.errors:
-                break
-            try:
-                batches.append(_convert_rows(converter, rows, max_skipped_count))
-            except MalformedRowError as error:
-                raise MalformedRowError(offset + error.offset, str(error)) from None
-            max_skipped_count -= batches[-1].skipped_row_count
-            offset += rows.size
-        return collect_batches(batches, self._columns), offset
+            stop = find_lines_end(text, stop, is_final)
+            return super().parse_text(memoryview(text)[:stop], stop, True, max_skipped_count)
+        return super().parse_text(text, stop, is_final, max_skipped_count)
 
-
-def _convert_rows(converter: TableConverter, rows: DecodedRows, max_skipped_count: int) -> RowBatch:
-    """Hash `rows`. The offset of a `MalformedRowError` is in their text."""
-    errors = rows.errors
-    skipped_count = min(len(errors), max_skipped_count)
-    if skipped_count and isinstance(errors[skipped_count - 1], OverlongRowError):
-        skipped_count -= 1
-    table = rows.table
-    if skipped_count < len(errors):
-        # An earlier row may have an invalid value, and the error names the first.
-        table = table.slice(0, bisect_left(rows.row_offsets, errors[skipped_count].offset))
-    hashes = None if rows.hashes is None else rows.hashes[: len(table)]
-    try:
-        batch = converter.convert_batch(table, max_skipped_count - skipped_count, hashes)
-    except MalformedRowError as error:
-        raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
-    if skipped_count < len(errors):
-        raise errors[skipped_count]
-    return dataclasses.replace(batch, skipped_row_count=batch.skipped_row_count + skipped_count)
+    def _parse_batch(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
+    ) -> tuple[RowBatch, int]:
+        try:
+            decode, converter = self._stages
+            rows, arrays = decode(text, min(stop, self._batch_size), is_final, max_skipped_count)
+        except InvalidValueError:
+            decode, converter = self._get_arrow_stages()
+            rows, arrays = decode(text, min(stop, BATCH_TEXT_SIZE), is_final, max_skipped_count)
+        if not rows.size and not rows.error:
+            return create_empty_batch(self.columns), 0
+        # A job that reads only partition directories still needs the row count.
+        table = pa.record_batch(arrays or {"": pa.nulls(len(rows.row_offsets))})
+        hashes = rows.hashes if rows.hashes.shape[1] else None
+        try:
+            batch = converter.convert_batch(table, max_skipped_count - rows.skipped_count, hashes)
+        except MalformedRowError as error:
+            raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
+        if rows.error:  # Only now, because the error names the first malformed row.
+            raise rows.error
+        skipped_count = batch.skipped_row_count + rows.skipped_count
+        return dataclasses.replace(batch, skipped_row_count=skipped_count), rows.size
 
 
 def _create_stages(
@@ -115,7 +102,8 @@ def _create_stages(
     if not is_json:
         sources = resolve_columns(names, plain_names, config, name)
         parser = _create_plain_parser(schema, columns, sources) or create_tokenizer(schema)
-        return DelimitedDecoder(schema, converter.column_names, parser), converter
+        indices = {key: names.index(key) for key in converter.column_names}
+        return partial(_decode_delimited, parser, indices), converter
     types = (columns.declared_features or get_features(config)).column_types
     input_names = list_input_names(list_job_steps(config, has_label))
     keys = list(dict.fromkeys(plain_names))
@@ -131,7 +119,7 @@ def _create_stages(
             {key: 2 * index for index, key in enumerate(keys)},
         ),
     )
-    return decoder, converter
+    return decoder.decode_text, converter
 
 
 def _create_plain_parser(
@@ -139,4 +127,26 @@ def _create_plain_parser(
 ) -> TextParser | None:
     """The fields without a source are hashed as missing, and later overwritten."""
     fields = tuple(sources.get(field.name, "") for field in columns.features.scalar_fields)
-    return TextParser(replace(schema, fields=fields), columns) if sources else None
+    return create_tokenizer(schema, columns, fields) if sources else None
+
+
+def _decode_delimited(
+    parser: TextParser,
+    indices: Mapping[str, int],
+    text: Buffer,
+    stop: int,
+    is_final: bool,
+    max_skipped_count: int,
+) -> DecodedColumns:
+    """Wrap the columns `indices` without copying them or validating their UTF-8."""
+    rows, _, strings = parser.decode_text(
+        text, stop, is_final, max_skipped_count, list(indices.values()), skips_invalid_values=False
+    )
+    if isinstance(rows.error, InvalidValueError):
+        raise rows.error
+    arrays = {}
+    for name, (offsets, data) in zip(indices, strings.values(), strict=True):
+        bitmap = np.packbits(offsets[1:] != offsets[:-1], bitorder="little")
+        buffers = list(map(pa.py_buffer, (bitmap, offsets, data)))
+        arrays[name] = pa.Array.from_buffers(pa.large_string(), len(offsets) - 1, buffers)
+    return rows, arrays

@@ -43,9 +43,9 @@ A vector has up to 64 delimiters, which are stored in whole groups.
     UNCLOSED_QUOTE,
     TEXT_AFTER_QUOTE,
     WRONG_COLUMN_COUNT,
+    REPEATED_HEADER,
     INVALID_LABEL,
     INVALID_NUMBER,
-    REPEATED_HEADER,
     INVALID_UTF8,
 ) = range(10)
 _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED, _LITERAL = range(7)
