@@ -148,13 +148,22 @@ def _unquote_row(
 ) -> tuple[int, int, int]:
     """Copy a row's tokens to the address `output`, and store all their boundaries in `separators`.
 
-    Return (status, address of the row's line feed, column count). Reads no byte after `last`.
+    Return (status, address of the row's line feed, column count). Uses no byte after `last`.
     """
     _store_separator(separators, 0, output - 1)
     state = _FIELD_START
     size = 0
     column_count = 0
-    for address in range(start, last + 1):
+    address = start - 1
+    while address < last:
+        address += 1
+        if state in (_UNQUOTED, _QUOTED):  # Copies up to the next byte that can change the state.
+            ends = match_bytes(address, dialect.delimiter) | match_bytes(address, _LINE_FEED)
+            ends |= match_bytes(address, _QUOTE) | match_bytes(address, _BACKSLASH)
+            copied_size = min(count_trailing_zeros(ends), last - address)
+            copy_words(address, copied_size, output + size)
+            address += copied_size
+            size += copied_size
         byte = load_byte(address)
         if state == _QUOTED:
             if byte == _QUOTE or (byte == _BACKSLASH and dialect.has_escapes):
