@@ -54,6 +54,7 @@ class Workspace(NamedTuple):
     """The tokens of a row follow those that are constant."""
     label_token_index: int
     """-1 without a label."""
+    skips_invalid_values: bool
     has_real_labels: bool
     token_indices: NDArray[np.int64]
     """The token of each field."""

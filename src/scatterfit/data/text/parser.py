@@ -25,8 +25,9 @@ from scatterfit.data.malformed_rows import (
     describe_invalid_label,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
-from scatterfit.data.text import row_kernels, text_kernels
+from scatterfit.data.text import text_kernels
 from scatterfit.data.text.field_kernels import Workspace
+from scatterfit.data.text.row_kernels import TAIL_SIZE, Output, join_blocks, parse_rows
 from scatterfit.data.text.text_kernels import (
     BLOCK_ROW_COUNT,
     PADDING_SIZE,
@@ -37,11 +38,9 @@ from scatterfit.data.text.text_kernels import (
 TERMINATOR = b"\n" + bytes(PADDING_SIZE - 1)
 MAX_QUOTED_SIZE = 40
 
-_NO_COLUMNS = Columns(0, 0)
 _SAMPLE_SIZE = 1 << 17
 _CAPACITY_FACTOR = 1.05
 _DELIMITER_NAMES = {"\t": "tab", ",": "comma", ";": "semicolon", "|": "pipe"}
-
 
 Strings = tuple[NDArray[np.int64], NDArray[np.uint8]]
 """The offsets and the padded bytes of a column."""
@@ -101,12 +100,22 @@ class Parser(ABC):
 class TextParser(Parser):
     """Hashes plain columns in one pass."""
 
-    def __init__(self, schema: Schema, columns: Columns, file_name: str = "") -> None:
+    def __init__(
+        self, schema: Schema, columns: Columns, file_name: str = "", is_partial: bool = False
+    ) -> None:
+        """With `is_partial`, the caller converts the label, and an invalid value ends decoding."""
         self._file_name = file_name
         self._schema = schema
         self.columns = columns
-        self.dialect = _create_dialect(schema)
-        constants = [source for source in (schema.label, *schema.fields) if isinstance(source, str)]
+        self.dialect = Dialect(
+            ord(schema.delimiter),
+            has_quotes=schema.quoting != "none",
+            has_escapes=schema.quoting == "backslash",
+            column_count=schema.column_count,
+            skips_empty_rows=isinstance(schema.label, int),
+        )
+        label = None if is_partial else schema.label
+        constants = [source for source in (label, *schema.fields) if isinstance(source, str)]
         tokens = [constant.encode(errors="surrogateescape") + b"\n" for constant in constants]
         self._constant_text = view_bytes(b"".join(tokens) + TERMINATOR)
         separator_count = len(tokens) + schema.column_count + 2 + SPARE_SEPARATOR_COUNT
@@ -114,7 +123,6 @@ class TextParser(Parser):
         address = self._constant_text.ctypes.data
         separators.T[:, : len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
         self._constants = constants
-        self._tokens = tokens
         header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
@@ -127,7 +135,8 @@ class TextParser(Parser):
         self.workspace = Workspace(
             separators,
             first_token_index=len(tokens) + 1,
-            label_token_index=-1 if schema.label is None else self._get_token_index(schema.label),
+            label_token_index=-1 if label is None else self._get_token_index(label),
+            skips_invalid_values=not is_partial,
             has_real_labels=columns.options.has_real_labels,
             token_indices=np.array(list(map(self._get_token_index, schema.fields)), np.int64),
             numeric_count=columns.numeric_count,
@@ -168,16 +177,13 @@ class TextParser(Parser):
         is_final: bool,
         max_skipped_count: int,
         sources: Sequence[Source],
-        skips_invalid_values: bool = True,
-    ) -> tuple[DecodedRows, row_kernels.Output, dict[Source, Strings]]:
+    ) -> tuple[DecodedRows, Output, dict[Source, Strings]]:
         """Like `_parse_batch`, and also return the tokens of the distinct `sources`."""
         view = view_bytes(text)
-        tail = view_bytes(
-            view[-row_kernels.TAIL_SIZE :].tobytes() + TERMINATOR if is_final else b""
-        )
+        tail = view_bytes(view[-TAIL_SIZE:].tobytes() + TERMINATOR if is_final else b"")
         capacity = estimate_row_count(view[: stop + MAX_ROW_SIZE], self._schema.column_count)
-        token_size = stop + row_kernels.TAIL_SIZE + capacity * sum(map(len, self._tokens))
-        output = row_kernels.Output(
+        token_size = stop + TAIL_SIZE + capacity * (len(self._constant_text) - len(TERMINATOR))
+        output = Output(
             labels=np.empty(capacity, np.float32),
             hashes=np.empty((capacity, self.columns.field_count), np.uint32),
             values=np.empty((capacity, self.columns.value_count), np.float32),
@@ -187,27 +193,17 @@ class TextParser(Parser):
             blocks=np.empty(token_size if sources else 0, np.uint8),
         )
         output.token_offsets[:, 0] = 0
-        status, detail, size, skipped_count, block_starts = row_kernels.parse_rows(
-            view,
-            tail,
-            stop,
-            max_skipped_count,
-            skips_invalid_values,
-            self.dialect,
-            self.workspace,
-            output,
+        status, detail, size, skipped_count, block_starts = parse_rows(
+            view, tail, stop, max_skipped_count, self.dialect, self.workspace, output
         )
         count = block_starts[-1]
+        hashes = output.hashes[:count]
         error = self._create_error(status, detail, size)
-        rows = DecodedRows(
-            output.row_offsets[:count], output.hashes[:count], skipped_count, size, error
-        )
+        rows = DecodedRows(output.row_offsets[:count], hashes, skipped_count, size, error)
         if not sources:
             return rows, output, {}
         offsets = output.token_offsets[:, : count + 1]
-        data = np.split(
-            row_kernels.join_blocks(output, block_starts), np.cumsum(offsets[:-1, -1] + 8)
-        )
+        data = np.split(join_blocks(output, block_starts), np.cumsum(offsets[:-1, -1] + 8))
         return rows, output, dict(zip(sources, zip(offsets, data, strict=True), strict=True))
 
     def _get_token_index(self, source: Source) -> int:
@@ -217,9 +213,8 @@ class TextParser(Parser):
     def _sample_values(self, strings: dict[Source, Strings]) -> Iterator[ValueSample]:
         for field, source in zip(self.columns.features.fields, self._schema.fields, strict=True):
             is_numeric = field.kind == "numeric"
-            records = classify_strings(
-                *strings[source], MAX_CLASSIFIED_COUNT if is_numeric else sys.maxsize
-            )
+            max_count = MAX_CLASSIFIED_COUNT if is_numeric else sys.maxsize
+            records = classify_strings(*strings[source], max_count)
             file_name = "" if isinstance(source, str) else self._file_name
             yield ValueSample(field.name, is_numeric, file_name, records)
 
@@ -258,23 +253,9 @@ class TextParser(Parser):
         return describe_invalid_number(token, location)
 
 
-def create_tokenizer(
-    schema: Schema, columns: Columns = _NO_COLUMNS, fields: tuple[Source, ...] = ()
-) -> TextParser:
-    """Return a parser that splits rows as `schema` does, ignores the label and hashes `fields`."""
-    tokenizer = TextParser(replace(schema, label=None, fields=fields), columns)
-    tokenizer.dialect = _create_dialect(schema)
-    return tokenizer
-
-
-def _create_dialect(schema: Schema) -> Dialect:
-    return Dialect(
-        ord(schema.delimiter),
-        has_quotes=schema.quoting != "none",
-        has_escapes=schema.quoting == "backslash",
-        column_count=schema.column_count,
-        skips_empty_rows=isinstance(schema.label, int),
-    )
+def create_tokenizer(schema: Schema) -> TextParser:
+    """Return a parser without a label or fields, which only splits rows."""
+    return TextParser(replace(schema, fields=()), Columns(0, 0), is_partial=True)
 
 
 def _compute_header_signature(schema: Schema) -> tuple[int, NDArray[np.bool_]]:

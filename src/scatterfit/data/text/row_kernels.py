@@ -107,7 +107,6 @@ def parse_rows(
     tail: NDArray[np.uint8],
     stop: int,
     max_skipped_count: int,
-    skips_invalid_values: bool,
     dialect: Dialect,
     workspace: Workspace,
     output: Output,
@@ -141,7 +140,7 @@ def parse_rows(
         offset, next_offset = workspace.row_offsets[row_count]
         if status == VALID or (status == STOPPED and offset >= tail_start and not is_final):
             continue
-        is_skippable = skips_invalid_values or value_status == VALID
+        is_skippable = workspace.skips_invalid_values or value_status == VALID
         is_end = status in (STOPPED, text_kernels.ROW_TOO_LONG)
         if is_end or not is_skippable or skipped_count >= max_skipped_count:
             return status, detail, offset, skipped_count, np.array(block_starts)

@@ -127,7 +127,7 @@ def _create_plain_parser(
 ) -> TextParser | None:
     """The fields without a source are hashed as missing, and later overwritten."""
     fields = tuple(sources.get(field.name, "") for field in columns.features.scalar_fields)
-    return create_tokenizer(schema, columns, fields) if sources else None
+    return TextParser(replace(schema, fields=fields), columns, is_partial=True) if sources else None
 
 
 def _decode_delimited(
@@ -139,9 +139,8 @@ def _decode_delimited(
     max_skipped_count: int,
 ) -> DecodedColumns:
     """Wrap the columns `indices` without copying them or validating their UTF-8."""
-    rows, _, strings = parser.decode_text(
-        text, stop, is_final, max_skipped_count, list(indices.values()), skips_invalid_values=False
-    )
+    sources = list(indices.values())
+    rows, _, strings = parser.decode_text(text, stop, is_final, max_skipped_count, sources)
     if isinstance(rows.error, InvalidValueError):
         raise rows.error
     arrays = {}
