@@ -23,7 +23,7 @@ from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
 from scatterfit.data.arrow.parquet_kernels import ABSENT, FIELD_COUNT
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
-from scatterfit.data.features.column_kernels import hash_canonical_strings
+from scatterfit.data.features.column_kernels import hash_strings
 from scatterfit.data.files.reading import FileReader
 from scatterfit.kernels.arrays import Bytes, Indices
 
@@ -198,7 +198,7 @@ class PageDecoder:
         if field.kind == "categorical" and version > 1 and not self._value_size:
             strings = parquet_kernels.split_strings(entries.values, entries.count)
             is_binary = self._type in BINARY_TYPES
-            results = hash_canonical_strings(field.hash_key, mask, *strings, is_binary)
+            results = hash_strings(field.hash_key, mask, *strings, is_binary)
             if results.max() < INVALID_TEXT:
                 return results.astype(np.uint32)
             raise InvalidEntryError
@@ -208,7 +208,7 @@ class PageDecoder:
                 numbers, is_valid = columns.convert_numbers(array, version)
                 hashes = hash_numeric_field(field, numbers)
             else:
-                hashes, is_valid = columns.hash_categories(field.hash_key, array, version, mask)
+                hashes, is_valid = columns.hash_categories(field.hash_key, array, mask)
             if is_valid is None or is_valid.all():
                 return hashes
         raise InvalidEntryError
