@@ -299,7 +299,7 @@ def test_dictionary_is_hashed_once_and_unused_entries_are_not_refused():
     cache = entry_hashes.EntryCache()
     for dictionary in (entries[:2], entries[:2], entries):
         array = pa.DictionaryArray.from_arrays([1, 0, 1, 1], dictionary)
-        hashes = cache.hash_array("x", hash_array, array)[0].expand_hashes()
+        hashes = cache.hash_array("x", hash_array, array)[0]
         assert hashes.tolist() == hash_categories(0, pa.array([2, 1, 2, 2]))[0].tolist()
     assert sizes == [2, 3, 4]
 

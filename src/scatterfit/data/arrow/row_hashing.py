@@ -24,7 +24,7 @@ from scatterfit.data.arrow.columns import (
     hash_categories,
     replace_named_zones,
 )
-from scatterfit.data.arrow.entry_hashes import ColumnHashes, EntryCache, write_columns
+from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
@@ -46,6 +46,7 @@ from scatterfit.errors import InvalidInputError
 
 MAX_BATCH_LIST_VALUE_COUNT = 1 << 20
 
+Hashes = NDArray[np.uint32]
 Arrays = Mapping[str, pa.Array]
 Result = TypeVar("Result")
 
@@ -114,35 +115,33 @@ class RowHasher:
         self._row_count = row_count
         self._context = context
         self._parse_numbers = partial(convert_numbers, version=context.features.version)
-        self._bin_hashes: dict[str, ColumnHashes] = {}
-        self._shared_hashes: dict[str, NDArray[np.uint32]] = {}
+        self._bin_hashes: dict[str, Hashes] = {}
+        self._shared_hashes: dict[str, Hashes] = {}
         self.failures: list[RowFailure] = []
         """Filled by `hash_rows`, whose result includes the malformed rows."""
 
-    def hash_rows(self, known_hashes: NDArray[np.uint32] | None = None) -> RowBatch:
+    def hash_rows(self, known_hashes: Hashes | None = None) -> RowBatch:
         """Return all rows. `known_hashes` has the fields without an array, and gets the others."""
         context = self._context
         labels = self._convert_labels()
         weights = self._convert_weights()
         fields = context.features.scalar_fields
-        hashes: dict[int, ColumnHashes] = {}
+        shape = (self._row_count, len(fields))
+        rows = np.empty(shape, np.uint32) if known_hashes is None else known_hashes
         values = np.empty((self._row_count, context.columns.value_count), np.float32)
         for index, field in enumerate(fields):
             if field.kind != "cross" and field.name not in self._arrays:
                 continue
             if field.kind == "categorical":
-                hashes[index] = self._hash_values(field.name, field.hash_key)
+                rows[:, index] = self._hash_values(field.name, field.hash_key)
             elif field.kind == "cross":
                 members = list(map(self._hash_member, sort_members(field)))
-                hashes[index] = ColumnHashes(cross_hashes(field.hash_key, members))
+                rows[:, index] = cross_hashes(field.hash_key, members)
             else:
-                hashes[index] = self._bin_hashes[field.name] = self._hash_numbers(field)
+                rows[:, index] = self._bin_hashes[field.name] = self._hash_numbers(field)
                 if context.columns.value_count:
                     with np.errstate(over="ignore"):
                         values[:, index] = self._convert_numbers(field.name)
-        shape = (self._row_count, len(fields))
-        rows = np.empty(shape, np.uint32) if known_hashes is None else known_hashes
-        write_columns(hashes, rows)
         lists = list(map(self._hash_list_field, context.features.list_fields))
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
         return RowBatch(
@@ -184,7 +183,7 @@ class RowHasher:
     def _convert_numbers(self, name: str) -> NDArray[np.float64]:
         return self._convert_column(name, self._parse_numbers, describe_invalid_number)
 
-    def _hash_numbers(self, field: Field) -> ColumnHashes:
+    def _hash_numbers(self, field: Field) -> Hashes:
         unit = self._context.features.get_value_rules(field.name).time_unit
 
         def hash_array(array: pa.Array) -> HashedValues:
@@ -197,20 +196,19 @@ class RowHasher:
         convert = partial(self._context.entry_cache.hash_array, field.name, hash_array)
         return self._convert_column(field.name, convert, describe_invalid_number)
 
-    def _hash_segments(self) -> NDArray[np.uint32] | None:
+    def _hash_segments(self) -> Hashes | None:
         config = self._context.config
         if not config.segments or not self._context.has_label:
             return None
         return np.stack([self._hash_shared(name) for name in config.segments], axis=1)
 
-    def _hash_shared(self, name: str) -> NDArray[np.uint32]:
+    def _hash_shared(self, name: str) -> Hashes:
         if name not in self._shared_hashes:
-            self._shared_hashes[name] = self._hash_values(name, SHARED_HASH_KEY).expand_hashes()
+            self._shared_hashes[name] = self._hash_values(name, SHARED_HASH_KEY)
         return self._shared_hashes[name]
 
-    def _hash_member(self, name: str) -> NDArray[np.uint32]:
-        bins = self._bin_hashes.get(name)
-        return self._hash_shared(name) if bins is None else bins.expand_hashes()
+    def _hash_member(self, name: str) -> Hashes:
+        return self._bin_hashes[name] if name in self._bin_hashes else self._hash_shared(name)
 
     def _hash_list_field(self, field: Field) -> HashLists:
         """`MAX_LIST_LENGTH` bounds a worker's memory. A row to predict is never too long."""
@@ -246,11 +244,11 @@ class RowHasher:
         if is_list_type(array.type):
             offsets, elements = flatten_lists(array)
             hashes = self._hash_values(name, hash_key, elements, offsets)
-            lists = HashLists(offsets, hashes.expand_hashes())
+            lists = HashLists(offsets, hashes)
         else:
-            lists = wrap_in_lists(self._hash_values(name, hash_key).expand_hashes())
+            lists = wrap_in_lists(self._hash_values(name, hash_key))
         missing = self._hash_values(name, hash_key, pa.nulls(1, pa.string()))
-        return lists.remove_hash(missing.table[0])
+        return lists.remove_hash(missing[0])
 
     def _hash_values(
         self,
@@ -258,7 +256,7 @@ class RowHasher:
         hash_key: int,
         array: pa.Array | None = None,
         offsets: NDArray[np.int64] | None = None,
-    ) -> ColumnHashes:
+    ) -> Hashes:
         """Return the categorical hashes of `array`, which defaults to the column `name`.
 
         With `offsets`, `array` has the elements of the column's lists.

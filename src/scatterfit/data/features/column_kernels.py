@@ -26,17 +26,11 @@ from scatterfit.data.features.value_kernels import (
     truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import (
-    allocate_stack,
-    count_trailing_zeros,
-    load_uint32,
-    load_word,
-)
+from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_word
 
 _MINUS, _ZERO = b"-0"
 _MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
-_GATHERED_ROW_COUNT = 128
 _LETTER_BITS = uint64(0x4040404040404040)
 _CACHE_SIZE = 1024
 MAX_CLASSIFIED_COUNT = 64
@@ -189,21 +183,6 @@ def parse_strings(
         start = base + offsets[row]
         values[row], is_valid[row] = parse_value(start, base + offsets[row + 1], is_canonical)
     return values, is_valid
-
-
-@kernel
-def gather_hashes(columns: NDArray[np.int64], rows: NDArray[np.uint32]) -> None:
-    """Write columns of `rows`, in blocks that fit in the L1 cache.
-
-    A row of `columns` has a column index, the address and the last index of a table of hashes, and
-    the address of an index into it for each row, or 0 for the row's own. All arrays are uint32.
-    """
-    for start in range(0, len(rows), _GATHERED_ROW_COUNT):
-        for number in range(len(columns)):
-            column, table, last_index, indices = columns[number]
-            for row in range(start, min(start + _GATHERED_ROW_COUNT, len(rows))):
-                index = min(load_uint32(indices + 4 * row) if indices else row, last_index)
-                rows[uint64(row), uint64(column)] = load_uint32(table + 4 * index)
 
 
 @kernel
