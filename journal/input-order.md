@@ -130,3 +130,7 @@ half a point, and loses ten times as much under full drift.
 | The last third in 3 or 2 strided segments | 97.5, 97.5% (32) | 104.0, 101.6% (32) |
 | Blocks shuffled within each day | 97.5, 97.3% | |
 | Strided up to 85% instead of 67% | 97.6, 97.8% | 99.6, 98.9% |
+
+Two more seeds retain 98.1 and 98.1%, and 96.8 and 96.7%, which misses 97%. On the latter, 8 shards retain 99.8% with
+`shuffle = true` and 97.4% with the `equal` schedule. So time order costs those points, and only a test for drift could
+choose the shuffle safely.
