@@ -1,3 +1,4 @@
+import random
 from functools import partial
 
 import numpy as np
@@ -10,7 +11,7 @@ from scatterfit.core.rows import Columns
 from scatterfit.data.malformed_rows import MalformedRowError
 from scatterfit.data.schema import MAX_ROW_SIZE, create_criteo_schema
 from scatterfit.data.text import criteo, row_kernels, text_kernels
-from scatterfit.data.text.parser import TextParser
+from scatterfit.data.text.parser import TextParser, estimate_row_count, view_bytes
 from scatterfit.data.warmup import compile_kernels
 from tests.data.helpers import (
     COLUMNS,
@@ -178,3 +179,15 @@ def test_excess_delimiters_write_nothing_past_the_separators(field_count):
         with pytest.raises(MalformedRowError, match=f"found {delimiter_count + 1}"):
             parser.parse_text(text, len(text), True)
     assert not memory[size:].any()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_quoted_rows_equal_plain_ones_when_the_row_estimate_is_too_low(seed):
+    rng = random.Random(seed)
+    sizes = [rng.randrange(60, 200) for _ in range(1500)] + [rng.randrange(9) for _ in range(9000)]
+    values = [b"x%bx" % bytes(rng.choices(b'aaaaaaaaaaaaaaaaaaaa,"\\', k=size)) for size in sizes]
+    text = b"\n".join(b'1,"%b"' % value.replace(b'"', b'""') for value in values)
+    assert estimate_row_count(view_bytes(text), 2) < len(values)
+    schema = replace(create_criteo_schema(1), delimiter=",", quoting="standard")
+    batch, _ = TextParser(schema, Columns(1, 0)).parse_text(text, len(text), True)
+    assert list_rows([batch]) == compute_expected_rows([b"1\t" + value for value in values], 0)
