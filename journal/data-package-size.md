@@ -29,3 +29,41 @@ Predicting each row alone, for every column type and kind of frame, showed that 
 the other rows. Dicts became a struct, which has one key order for all rows and cannot tell a null value from an
 absent key, and a batch of only `{}` became nulls. Nothing in a dict says whether it is a map, so the types that training
 stored for the expressions decide. This added more lines than any one removal saved.
+
+## A second attempt: the same logic in several loops
+
+The package had reached 13,640 lines. This time we looked for mechanisms that exist twice under different names, which
+neither a search for dead code nor one for copied lines finds. The goal of fewer than 11,630 lines was missed.
+
+| Step | Lines |
+| --- | --- |
+| Moved, because they do not read a job's input: the generators, the gate's rows, and the input of `predict` | 1,321 |
+| Deleted, net | 252 |
+| Added meanwhile by faster Parquet decoding, the alignment of labels and others | 279 |
+| The result, against 11,630 at f01f175 | 12,346 |
+| Like for like: f01f175 without the files that moved | 10,338 |
+
+Of the remaining difference, 515 lines decode Parquet pages, 505 scan JSON, and 305 set rows aside and check the holdout.
+The rest is mostly the types of expressions, value rules and table schemas.
+
+| Change | Effect, measured | Result |
+| --- | --- | --- |
+| One kernel and one loop for hashing text, copying its tokens for Arrow, and sampling its values. Each had its own padding, growth and handling of malformed rows | A plain row takes 117 instead of 114 ns, and 127 instead of 122 in the 4 MB blocks of gzip. With a filter or a cross 1 to 3% more, sampling 4% less | Done |
+| Feature version 1 as a bit of the value mask. The vector loop of later versions is also correct for it, because it accepts only tokens that no version rewrites | Version 1 text takes 134 instead of 123 ns | Done |
+| One loop for logarithmic and quantile bins | With quantile bins, 361 instead of 379 ns | Done |
+| One method of `RowHasher` converts a column and records its invalid rows | Not measurable | Done |
+| Write each Arrow column into the rows, without the kernel that looked up and transposed all columns | Within the noise, now that plain Parquet columns bypass Arrow | Done |
+| Also drop the cache of dictionary hashes, 40 lines | Parquet with three crosses takes 450 instead of 320 ns | Reverted |
+| Move the listing and the table snapshots (1,030 lines) or the holdout modules (400) to packages of their own | It would reach the figure without removing anything | Not done |
+
+The times of text are medians of 60 alternating pairs on one core. In 4,000 generated texts with malformed rows, and 576
+combinations of Arrow type, role and rules, the old and the new code gave the same hashes, counts, messages and offsets
+under all three feature versions.
+
+The merged kernel first parsed quoted CSV 20% more slowly. We suspected register pressure, but the byte loop had the same
+instructions in both builds, which leaves its alignment as the likely cause. Separate kernels for the other steps changed
+nothing, and a branch for ordinary bytes was slower. The loop now copies up to the next special byte with one vector, and
+takes 489 ns per row where the old code takes 634.
+
+Values are now sampled only from valid rows, and a numeric column from its first 64 distinct tokens instead of from whole
+blocks of 64 rows.

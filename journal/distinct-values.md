@@ -30,7 +30,7 @@ A collision that is not in the sample of a large input stays merged. A chain kee
 ## Cost
 
 The first guess was that inspection could afford to decode its sample through Arrow, where the values are at hand. It
-doubled the CPU time of small jobs, and changed the messages about malformed text. The text parser now tokenizes the sample a
+doubled the CPU time of small jobs, and changed the messages about malformed text. The text parser then tokenized the sample a
 second time in one kernel, which skips repeated tokens with a cache of 1,024 hashes per field.
 
 CPU seconds of a whole reference job on Criteo-like rows, measured on three cores of a loaded machine, as the range of three
