@@ -12,6 +12,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval, get_shard_interval, get_shard_span
+from scatterfit.data.alignment import align_task
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
 from scatterfit.data.files.reading import ReadAhead, map_ahead
@@ -153,7 +154,8 @@ class RowReader:
 
         def locate_task(index: int) -> tuple[Interval, Interval]:
             arguments = (training, index, shard_index)
-            return get_shard_interval(*arguments), get_shard_span(*arguments)
+            task = get_shard_interval(*arguments), get_shard_span(*arguments)
+            return align_task(self.dataset, training, *task)
 
         interval, span = locate_task(round_index)
         if interval[0] == interval[1]:

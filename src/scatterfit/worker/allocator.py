@@ -10,7 +10,7 @@ M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
-MIN_MAPPED_SIZE = 32 * 2**20
+MIN_MAPPED_SIZE = 6 * 2**20
 """Larger buffers, such as the slices of a job with few shards, would fragment the heap."""
 THREAD_NAME_PREFIX = "invocation"
 THREAD_TIMEOUT_SECONDS = 5.0
