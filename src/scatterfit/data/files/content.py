@@ -1,17 +1,19 @@
 """The uncompressed bytes of a file or a pipe, which every format decodes."""
 
 import math
+import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
-from itertools import chain
-from typing import NamedTuple
+from itertools import chain, pairwise, starmap
+from typing import ClassVar, NamedTuple
+from weakref import WeakKeyDictionary
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.files.compression import decompress_blocks, detect_compression
-from scatterfit.data.files.reading import FileReader, ReadAhead
+from scatterfit.data.files.reading import CONCURRENCY, FileReader
 from scatterfit.errors import InvalidInputError
 
 FIRST_READ_SIZE = 128 << 10
@@ -22,8 +24,8 @@ WHOLE_FILE_SIZE = 2 << 20
 """Up to this size, the first request is the only one."""
 READ_SIZE = 16 << 20
 """The most bytes of one request in a sequential read."""
-READ_AHEAD_SIZE = READ_SIZE + 1
-"""Two requests at a time fill a worker's link."""
+READ_AHEAD_SIZE = 2 * READ_SIZE + 1
+"""Three requests: the first of the next file, and two that fill a worker's link."""
 OVERLAP_SIZE = 4096
 """Consecutive blocks share this many bytes, so that a row seldom has to be joined from two."""
 DECOMPRESSED_BLOCK_SIZE = 4 << 20
@@ -41,26 +43,39 @@ class Block(NamedTuple):
 
 
 class StoredBlocks:
-    """The bytes of a file from an offset, downloaded ahead as far as `prefetch_until` allows."""
+    """The bytes of a file from an offset, downloaded ahead as far as `prefetch_until` allows.
+
+    All instances share the process's link, and so share `READ_AHEAD_SIZE`. Each one downloads its
+    next block, and the oldest ones get the rest. So the downloads continue across a file's end.
+    """
+
+    _instances: ClassVar["WeakKeyDictionary[StoredBlocks, None]"] = WeakKeyDictionary()
+    _lock = threading.Lock()
 
     def __init__(self, reader: FileReader, start: int) -> None:
         self._reader = reader
         self._scheduled_end = start
-        self._downloads = ReadAhead[Block](READ_AHEAD_SIZE)
+        self._executor = ThreadPoolExecutor(CONCURRENCY)
+        self._waiting: deque[range] = deque()
+        self._started: deque[tuple[int, Future[Block]]] = deque()
+        with self._lock:
+            self._instances[self] = None
 
     def prefetch_until(self, end: int) -> None:
         """Schedule the bytes up to `end`, in the fewest equal requests."""
         start = self._scheduled_end
         size = min(end, self._reader.file.size) - start
-        count = math.ceil(size / READ_SIZE)
-        for index in range(count):
-            first, last = (start + size * (index + shift) // count for shift in (0, 1))
-            self._downloads.add_call(last - first, partial(self._read_block, first, last))
-            self._scheduled_end = last
+        if size > 0:
+            count = math.ceil(size / READ_SIZE)
+            bounds = (start + size * index // count for index in range(count + 1))
+            self._scheduled_end += size
+            with self._lock:
+                self._waiting += starmap(range, pairwise(bounds))
+                self._start_downloads()
 
     def peek_data(self) -> Buffer:
         """Return the bytes of the next block, which must be scheduled, without consuming it."""
-        return self._downloads.list_started()[0].result().data
+        return self._started[0][1].result().data
 
     def iterate_data(self, offset: int) -> Iterator[Buffer]:
         """Yield the bytes of the blocks, the first of which starts at `offset`, without overlap."""
@@ -71,15 +86,39 @@ class StoredBlocks:
     def iterate_blocks(self) -> Iterator[Block]:
         """Yield the blocks. Beyond the scheduled ones, each is twice as large as the previous."""
         size = FIRST_READ_SIZE
-        while self._downloads or self._scheduled_end < self._reader.file.size:
-            if not self._downloads:
+        while self._started or self._scheduled_end < self._reader.file.size:
+            if not self._started:
                 self.prefetch_until(self._scheduled_end + size)
                 size = min(2 * size, READ_SIZE)
-            yield self._downloads.take_result()
+            yield self._take_download().result()
 
-    def _read_block(self, start: int, end: int) -> Block:
-        end += OVERLAP_SIZE
-        return Block(start, self._reader.read_range(start, end), end >= self._reader.file.size)
+    def _take_download(self) -> Future[Block]:
+        with self._lock:
+            _, download = self._started.popleft()
+            self._start_downloads()
+        return download
+
+    def _start_downloads(self) -> None:
+        """The caller holds `_lock`."""
+        if self._waiting and not self._started:
+            self._start_download()
+        instances = list(self._instances)
+        started_size = sum(size for blocks in instances for size, _ in blocks._started)
+        for blocks in instances:
+            while blocks._waiting and started_size < READ_AHEAD_SIZE:
+                started_size += blocks._start_download()
+
+    def _start_download(self) -> int:
+        """Return the bytes of the block."""
+        offsets = self._waiting.popleft()
+        download = self._executor.submit(_read_block, self._reader, offsets)
+        self._started.append((len(offsets), download))
+        return len(offsets)
+
+
+def _read_block(reader: FileReader, offsets: range) -> Block:
+    end = offsets.stop + OVERLAP_SIZE
+    return Block(offsets.start, reader.read_range(offsets.start, end), end >= reader.file.size)
 
 
 class PlainContent:
