@@ -34,6 +34,7 @@ def describe_logs(row_count, file_count=100, is_compressed=False):
             row_size=ROW_SIZE / expansion,
             unit_size=size if is_compressed else 0,
             expansion=expansion,
+            is_streamed=True,
         ),
     )
 

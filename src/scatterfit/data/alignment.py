@@ -1,6 +1,7 @@
 """Whole files for each shard, if a file can be decoded only from its start. Imports no kernel."""
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
 from fractions import Fraction
 from itertools import accumulate
 
@@ -21,18 +22,21 @@ def has_large_files(dataset: Dataset, shard_count: int) -> bool:
     return shard_count > 1 and layout.is_streamed and layout.unit_size >= min_size
 
 
-def list_block_bounds(dataset: Dataset, training: ResolvedTraining) -> list[Fraction]:
+def list_file_offsets(dataset: Dataset) -> list[int]:
+    """Return 0 and the end of each file that is not empty, or [] if shards need no whole files."""
+    is_sequential = dataset.layout.is_streamed and dataset.layout.unit_size
+    if not is_sequential or dataset.is_resident or dataset.order.is_mixed:
+        return []
+    return [0, *accumulate(file.size for file in dataset.files if file.size)]
+
+
+def list_block_bounds(offsets: Sequence[int], training: ResolvedTraining) -> list[Fraction]:
     """Return 0 and the position at which each shard's last file ends, or [] without alignment.
 
-    Each bound is the end of a file that is nearest to an equal division and leaves every shard a
-    file. So a block exceeds its share by less than the shard would otherwise decode and discard.
+    Each bound is the offset that is nearest to an equal division and leaves every shard a file.
     """
     shard_count = training.shard_count
-    is_sequential = dataset.layout.is_streamed and dataset.layout.unit_size
-    if training.schedule != "contiguous" or not is_sequential or dataset.order.is_mixed:
-        return []
-    offsets = [0, *accumulate(file.size for file in dataset.files if file.size)]
-    if dataset.is_resident or len(offsets) <= shard_count:
+    if training.schedule != "contiguous" or len(offsets) <= shard_count:
         return []
     indices = [0]
     for count in range(1, shard_count + 1):
@@ -47,7 +51,7 @@ def align_task(
     dataset: Dataset, training: ResolvedTraining, interval: Interval, span: Interval
 ) -> tuple[Interval, Interval]:
     """Map the schedule's positions monotonically, so that every shard's block has whole files."""
-    if not (bounds := list_block_bounds(dataset, training)):
+    if not (bounds := list_block_bounds(list_file_offsets(dataset), training)):
         return interval, span
     shards = range(training.shard_count)
     ends = [Fraction(0), *(get_shard_span(training, training.round_count, i)[1] for i in shards)]

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ModelConfig
 from scatterfit.models.family import load_family
-from scatterfit.planner.choice import MEMORY_MARGIN, MEMORY_SIZES_MB
+from scatterfit.planner.choice import predict_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import Prediction, predict_run
+from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
 
 CERTAINTY_FACTOR = 0.8
 """A job is refused only if this fraction of the prediction exceeds its limit."""
@@ -73,16 +73,20 @@ def list_limit_violations(
 
 
 def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
-    for memory_mb in sorted({*environment.memory_sizes_mb, *MEMORY_SIZES_MB}):
-        larger_job = replace(job, workers=replace(job.workers, memory_mb=memory_mb))
-        if MEMORY_MARGIN * predict_run(larger_job, inputs, environment).peak_memory_mb <= memory_mb:
-            return f"set workers.memory_mb = {memory_mb}"
+    deployed_sizes = environment.memory_sizes_mb
+    open_job = replace(job, workers=replace(job.workers, memory_mb=None))
+    environment = dataclasses.replace(environment, memory_sizes_mb=())
+    larger_job, prediction = predict_memory_sizes(open_job, job.workers.count, inputs, environment)[0]
+    memory_mb = larger_job.workers.memory_mb
+    if prediction.required_memory_mb <= memory_mb:
+        sizes = [size for size in deployed_sizes if size >= memory_mb]
+        return f"set workers.memory_mb = {min(sizes, default=memory_mb)}"
     parameter_count = job.model.parameter_count or 0
     workers = replace(job.workers, memory_mb=memory_mb)
     while (parameter_count := parameter_count * 3 // 4) > MIN_ADVISED_PARAMETER_COUNT:
         model = replace(job.model, parameter_count=parameter_count)
         prediction = predict_run(replace(job, model=model, workers=workers), inputs, environment)
-        if MEMORY_MARGIN * prediction.peak_memory_mb <= memory_mb:
+        if prediction.required_memory_mb <= memory_mb:
             break
     return (
         f"no function has more than {memory_mb} MB; with that size, "

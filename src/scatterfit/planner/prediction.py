@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, pairwise
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
@@ -15,7 +15,9 @@ from scatterfit.core.schedule import (
     get_pilot_fraction,
     get_round_fraction,
     get_shard_span,
+    is_pilot_round,
 )
+from scatterfit.data.alignment import list_block_bounds
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
@@ -28,6 +30,9 @@ from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
 
+MEMORY_MARGIN = 1.25
+"""For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
+UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
@@ -44,6 +49,8 @@ class Prediction:
     usage: Usage
     prices: Prices
     peak_memory_mb: float
+    required_memory_mb: float
+    """The peak with a margin for errors and for the tasks of a failed worker."""
     fleet_memory_mb: float
     """That of all workers on one machine, which share the pages of their libraries."""
     task_seconds: float
@@ -83,8 +90,9 @@ def _group_rounds(training: ResolvedTraining) -> list[tuple[int, float]]:
 @lru_cache(maxsize=64)
 def _count_jumps(training: ResolvedTraining) -> float:
     """Return the mean number of spans that a shard starts in a round."""
-    spans = (get_shard_span(training, index + 1, 0) for index in range(training.round_count))
-    return len(list(groupby(spans))) / training.round_count
+    rounds = range(1 + is_pilot_round(training, 1), training.round_count + 1)
+    spans = (get_shard_span(training, index, 0) for index in rounds)
+    return max(len(list(groupby(spans))), training.epoch_count) / training.round_count
 
 
 class _RunModel:
@@ -102,7 +110,12 @@ class _RunModel:
             job.model, job.training, inputs.summary, environment.has_cuda_libraries
         )
         self._rounds = _group_rounds(job.training)
-        self._max_fraction = max(fraction for _, fraction in self._rounds)
+        bounds = list_block_bounds(inputs.train.file_offsets, job.training)
+        self._is_aligned = bool(bounds)
+        blocks = (float(end - start) for start, end in pairwise(bounds))
+        self._imbalance = shard_count * max(blocks, default=1 / shard_count)
+        """The rows of the largest shard over those of the mean one."""
+        self._max_fraction = self._imbalance * max(fraction for _, fraction in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
         self._pipeline = RowPipeline(
             self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
@@ -141,11 +154,16 @@ class _RunModel:
             self._model, train, self._max_payloads, fleet, self._budget, fractions
         )
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
+        table_bytes = self._model.hash_bucket_count * self._model.resident_size
+        required_mb = (table_bytes + MEMORY_MARGIN * (peak_bytes - table_bytes)) / MB
+        if not load_family(self._job.model).has_known_size:
+            required_mb = max(required_mb, UNKNOWN_MODEL_MEMORY_MB)
         return Prediction(
             wall_seconds=self._sum_seconds(),
             usage=self._sum_usage(handover_count, overlap_seconds),
             prices=self._fleet.environment.prices,
             peak_memory_mb=peak_bytes / MB,
+            required_memory_mb=required_mb,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
             task_seconds=self._estimate_task_seconds(),
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
@@ -170,7 +188,7 @@ class _RunModel:
     def _add_rounds(self) -> None:
         model = self._model
         inputs = self._inputs
-        jump_count = _count_jumps(self._job.training)
+        jump_count = 0 if self._is_aligned else _count_jumps(self._job.training)
         if self._pilot_seconds:
             self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
         for count, fraction in self._rounds:
@@ -178,7 +196,11 @@ class _RunModel:
             exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
-                    "train", inputs.train, fraction, model.train_seconds_per_row, jump_count
+                    "train",
+                    inputs.train,
+                    self._imbalance * fraction,
+                    model.train_seconds_per_row,
+                    jump_count,
                 )
                 self._add_steps([rows, *self._pipeline.prefetch_during(exchange)], repeat_count)
 

@@ -16,8 +16,8 @@ from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
-BLOCK_COUNT = 10
-"""Five downloads, two batches outside the prefetch buffer, and the holes they leave in the heap."""
+BLOCK_COUNT = 7
+"""Four downloads, a hedge, two batches outside the prefetch buffer, and holes in the heap."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
 FILE_BYTES = 1000

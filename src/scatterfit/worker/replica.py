@@ -1,6 +1,7 @@
 """The worker's copy of the model, which only ever holds a whole committed version."""
 
 import asyncio
+import math
 from contextlib import suppress
 
 from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
@@ -16,6 +17,8 @@ from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Timeline
 
 SLICE_REQUEST_COUNT = 32
+MAX_LOADED_FRACTION = 0.25
+"""Of a version's slices, so that loading takes no more memory than a round."""
 DELTA_LATENCY_BYTES = 8 << 20
 """What the link could carry during the request latency of one version's deltas."""
 
@@ -102,13 +105,14 @@ class ReplicaLoader:
 
     async def _load_version(self, creation: asyncio.Task[Replica], version: Version) -> None:
         """Download the slices, also while `creation` is pending."""
-        requests = asyncio.Semaphore(SLICE_REQUEST_COUNT)
+        count = math.ceil(MAX_LOADED_FRACTION * self._run.spec.shard_count)
+        requests = asyncio.Semaphore(min(count, SLICE_REQUEST_COUNT))
 
         async def load_slice(index: int) -> None:
             async with requests:
                 parameters = await version.read_section(index, PARAMETER_SECTION)
-            replica = await asyncio.shield(creation)
-            await self._runtime.run_serially(lambda: replica.load_slice(index, parameters))
+                replica = await asyncio.shield(creation)
+                await self._runtime.run_serially(lambda: replica.load_slice(index, parameters))
 
         with self._timeline.record_span(version.manifest.round_index + 1, "load version"):
             await gather(map(load_slice, self._run.topology.shards))
