@@ -1,30 +1,39 @@
 """Compare `plan` with runs on the emulator, on newly generated logs.
 
-python -m benchmarks.plan_accuracy                 # The validation jobs.
+python -m benchmarks.plan_accuracy                 # The ten validation jobs: 5 cores, 7 minutes.
 python -m benchmarks.plan_accuracy --steps c1 c2   # Named jobs, with the time of each step.
+
+The exit status is 1 if a predicted time or bill is off by more than 20%.
 """
 
 import argparse
 import statistics
+import sys
 import tempfile
 from collections import defaultdict
 from pathlib import Path
 
 import scatterfit
 from benchmarks.main_job import place_logs
-from benchmarks.plan_jobs import CALIBRATION_JOBS, VALIDATION_JOBS, generate_job_logs
+from benchmarks.plan_jobs import CALIBRATION_JOBS, VALIDATION_JOBS
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.client import get_run_usage
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.protocol.reports import read_reports
 from scatterfit.service.operations import operate_on_run
 
+MAX_ERROR = 0.2
 
-def run_job(job, logs):
+
+def run_job(tables, logs):
     """Return the plan, the result, the metered usage and the workers' reports."""
-    config = EmulatorConfig(**job.emulator or {})
-    with tempfile.TemporaryDirectory() as name, open_local_emulator(Path(name), config) as platform:
-        tables = job.create_tables(place_logs(logs, Path(name), platform.store.buckets))
+    config = EmulatorConfig(**tables.get("emulator", {}))
+    with (
+        tempfile.TemporaryDirectory(dir=logs) as name,
+        open_local_emulator(Path(name), config) as platform,
+    ):
+        urls = place_logs(logs, Path(name), platform.store.buckets)
+        tables = tables | {"data": tables["data"] | urls}
         plan = scatterfit.plan(tables, platform=platform)
         result = scatterfit.train(tables, platform=platform)
         if result.state != "succeeded":
@@ -78,17 +87,26 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(VALIDATION_JOBS), help=" ".join(jobs))
     parser.add_argument("--steps", action="store_true", help="also print the time of each step")
-    parser.add_argument("--run-count", type=int, default=3, help="for each job, on the same logs")
+    parser.add_argument("--run-count", type=int, default=1, help="for each job, on the same logs")
     arguments = parser.parse_args()
     print("predicted/measured; dollars are computed at list prices")
+    errors = []
     for name in arguments.names:
         with tempfile.TemporaryDirectory() as directory:
-            generate_job_logs(jobs[name], Path(directory))
+            jobs[name].generate_logs(Path(directory))
             for _ in range(arguments.run_count):
-                plan, result, usage, reports = run_job(jobs[name], Path(directory))
+                plan, result, usage, reports = run_job(jobs[name].create_tables(), Path(directory))
+                ratios = (
+                    plan.wall_seconds / result.wall_seconds,
+                    plan.cost_usd.total / result.cost_usd.total,
+                )
+                errors.append(max(abs(ratio - 1) for ratio in ratios))
                 print(name, format_comparison(plan, result, usage), flush=True)
                 if arguments.steps:
                     print(format_steps(plan, usage, reports), flush=True)
+    passed_count = sum(error <= MAX_ERROR for error in errors)
+    print(f"{passed_count} of {len(errors)} within {MAX_ERROR:.0%}, at worst {max(errors):.0%}")
+    sys.exit(passed_count < len(errors))
 
 
 if __name__ == "__main__":
