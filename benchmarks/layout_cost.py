@@ -61,7 +61,9 @@ def plan_full_size(tables, has_larger_files):
 
 
 def compute_improvement(tables, **training):
-    return 1 - scatterfit.train_reference(tables | {"training": training}).metrics.normalized_entropy
+    return (
+        1 - scatterfit.train_reference(tables | {"training": training}).metrics.normalized_entropy
+    )
 
 
 def create_tables(directory, layout):
@@ -98,7 +100,9 @@ def project_layout(directory, layout, measures_quality):
     return {
         "layout": layout,
         "projected": {
-            "wall_seconds": round(prediction.wall_seconds * result.wall_seconds / plan.wall_seconds),
+            "wall_seconds": round(
+                prediction.wall_seconds * result.wall_seconds / plan.wall_seconds
+            ),
             "cost_usd": round(
                 prediction.cost.total * result.cost_usd.total / plan.cost_usd.total, 4
             ),

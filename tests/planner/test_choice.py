@@ -124,3 +124,21 @@ def test_default_shard_count_meets_the_deadline_at_nearly_the_lowest_cost(
     costs = [plan.cost_usd.total for plan in plans if plan.wall_seconds <= deadline_seconds]
     assert default.wall_seconds <= deadline_seconds
     assert default.cost_usd.total <= 1.1 * min(costs)
+
+
+def test_large_compressed_files_cost_as_little_as_small_ones():
+    large, small = (
+        plan_logs(describe_logs(CALDER_ROW_COUNT, count, is_compressed=True), model=CALDER_MODEL)
+        for count in (24, 4200)
+    )
+    assert large.wall_seconds <= 300
+    assert large.cost_usd.total <= 1.1 * small.cost_usd.total
+
+
+def test_text_gets_the_smallest_memory_that_keeps_the_margin():
+    plan = plan_logs(describe_logs(CALDER_ROW_COUNT, 4200), model=CALDER_MODEL)
+    assert plan.peak_memory_mb + 80 < plan.memory_mb < plan.peak_memory_mb + 120
+
+
+def test_job_of_negligible_cost_gets_a_whole_vcpu():
+    assert plan_logs(describe_logs(400_000)).memory_mb >= 1769

@@ -76,7 +76,9 @@ def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environme
     deployed_sizes = environment.memory_sizes_mb
     open_job = replace(job, workers=replace(job.workers, memory_mb=None))
     environment = dataclasses.replace(environment, memory_sizes_mb=())
-    larger_job, prediction = predict_memory_sizes(open_job, job.workers.count, inputs, environment)[0]
+    larger_job, prediction = predict_memory_sizes(open_job, job.workers.count, inputs, environment)[
+        0
+    ]
     memory_mb = larger_job.workers.memory_mb
     if prediction.required_memory_mb <= memory_mb:
         sizes = [size for size in deployed_sizes if size >= memory_mb]

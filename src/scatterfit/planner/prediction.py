@@ -17,6 +17,7 @@ from scatterfit.core.schedule import (
     get_shard_span,
     is_pilot_round,
 )
+from scatterfit.core.set_aside import SAMPLE_ROW_COUNT, plan_set_aside
 from scatterfit.data.alignment import list_block_bounds
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
@@ -37,6 +38,12 @@ MAX_MODELED_ROUND_COUNT = 12
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
 EVALUATION_BYTES = 50_000
+FINAL_FIT_SECONDS = 0.3
+"""To fit the intercept and to compare the holdout with a full sample of the training rows."""
+SET_ASIDE_COPY_COUNT = 3
+CLIENT_GETS_PER_SECOND = 7.5
+WORKER_GETS_PER_SECOND = 2.0
+"""The reads of claims, control records and manifests that do not depend on the rounds."""
 JOIN_SECONDS = 1.2
 """The sequential requests of a successor: spec, control log, claim, manifests, rows and output."""
 
@@ -117,6 +124,11 @@ class _RunModel:
         """The rows of the largest shard over those of the mean one."""
         self._max_fraction = self._imbalance * max(fraction for _, fraction in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
+        train = inputs.train
+        self._set_aside = plan_set_aside(
+            job.data, job.training, inputs.summary, train.record_size, inputs.holdout.row_count > 0
+        )
+        self._sample_bytes = train.row_count * train.record_size / self._set_aside.sample_stride
         self._pipeline = RowPipeline(
             self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
         )
@@ -153,6 +165,8 @@ class _RunModel:
         peak_bytes = estimate_peak_bytes(
             self._model, train, self._max_payloads, fleet, self._budget, fractions
         )
+        set_aside_bytes = max(self._set_aside.task_size, self._sample_bytes / fleet.shard_count)
+        peak_bytes += SET_ASIDE_COPY_COUNT * set_aside_bytes
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
         table_bytes = self._model.hash_bucket_count * self._model.resident_size
         required_mb = (table_bytes + MEMORY_MARGIN * (peak_bytes - table_bytes)) / MB
@@ -213,11 +227,16 @@ class _RunModel:
         digest_seconds = model.hash_bucket_count * model.value_count * DIGEST_SECONDS_PER_VALUE
         # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
         task_count = count * count_rounds(self._job.training, 1)
+        train = self._inputs.train
+        size = self._set_aside.evaluated_fraction * train.row_count * train.record_size
+        size = (size + self._sample_bytes) * (1 - 1 / self._job.training.round_count)
+        seconds = 2 * fleet.estimate_transfer_time(size * fleet.worker_shard_count / count)
+        fit_seconds = FINAL_FIT_SECONDS * min(1, train.row_count / SAMPLE_ROW_COUNT)
         self._add_steps(
             [
                 self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds, 1),
-                Step("evaluate", 0.0, get_count=task_count, put_count=task_count),
-                fleet.estimate_computation("evaluate", digest_seconds),
+                Step("evaluate", seconds, 0, 0, task_count, task_count, stored_bytes=size),
+                fleet.estimate_computation("evaluate", digest_seconds + fit_seconds),
                 fleet.estimate_write("evaluate", count, EVALUATION_BYTES),
                 fleet.estimate_read("commit", 1, count, count * EVALUATION_BYTES),
                 fleet.estimate_write("commit", 1, 0),
@@ -272,9 +291,11 @@ class _RunModel:
         bucket_count = self._fleet.environment.config.bucket_count
         worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
         round_count = sum(count for count, _ in self._rounds)
+        get_count = CLIENT_GETS_PER_SECOND + WORKER_GETS_PER_SECOND * limits.worker_count
+        get_count *= worker_seconds
         requests = RequestCounts(
             put=round(sum(count * step.put_count for count, step in self._steps)),
-            get=round(sum(count * step.get_count for count, step in self._steps)),
+            get=round(get_count + sum(count * step.get_count for count, step in self._steps)),
             list=3 * bucket_count + 2,  # The final sweep.
             delete=round_count * min(bucket_count, self._grid.shard_count),
         )

@@ -10,10 +10,12 @@ from scatterfit.planner.steps import (
     Step,
     sum_seconds,
 )
+from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 from scatterfit.worker.rounds.waiting import POLL_INTERVAL_FACTOR
 
 MAX_THREAD_COUNT = 4
+HEARTBEAT_SECONDS = 7.5
 PREFETCH_CONNECTION_COUNT = 3
 POLLED_INPUT_FRACTION = 0.15
 """The share of a task's inputs that it polls at a time, on average over a long wait."""
@@ -103,7 +105,8 @@ class RowPipeline:
             available_bytes += seconds * fleet.environment.bytes_per_second
         self._buffered_bytes = max(0.0, available_bytes - size)
         cpu_seconds = serial_seconds + read_seconds + poll_seconds
-        return Step(name, seconds, cpu_seconds, size, get_count + poll_count)
+        put_count = fleet.shard_count * _count_heartbeats(seconds / count)
+        return Step(name, seconds, cpu_seconds, size, get_count + poll_count, put_count)
 
     def estimate_single_shard_seconds(
         self, dataset: DatasetProfile, fraction: float, row_seconds: float
@@ -132,6 +135,12 @@ class RowPipeline:
         if idle_seconds > 0:
             self._buffered_bytes += idle_seconds * fleet.environment.bytes_per_second
         return step._replace(seconds=seconds)
+
+
+def _count_heartbeats(task_seconds: float) -> float:
+    """The interval doubles up to its maximum."""
+    doubling_count = math.log2(1 + min(task_seconds, HEARTBEAT_SECONDS) / FIRST_HEARTBEAT_SECONDS)
+    return doubling_count + max(0.0, task_seconds / HEARTBEAT_SECONDS - 1)
 
 
 def _count_polls(fleet: FleetModel, seconds: float, fan_in: int = 1) -> float:

@@ -11,13 +11,13 @@ M_ARENA_MAX = -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
 MIN_MAPPED_SIZE = 6 * 2**20
-"""Larger buffers, such as the slices of a job with few shards, would fragment the heap."""
+"""Larger buffers, such as downloaded blocks and slices, would fragment the heap."""
 THREAD_NAME_PREFIX = "invocation"
 THREAD_TIMEOUT_SECONDS = 5.0
 
 
 def retain_freed_memory() -> None:
-    """Make `malloc` reuse one heap, instead of faulting in new pages for every large buffer.
+    """Make `malloc` reuse one heap, instead of faulting in new pages for every batch.
 
     Call this before starting threads. It has no effect without glibc.
     """
