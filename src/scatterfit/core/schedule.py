@@ -22,7 +22,7 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
     their share of every shard's block. So sorted input still gives them similar rows. `tapered`
     differs from it only in the sizes, and in `contiguous` the blocks cover the whole input. A pilot
-    round comes before any of these schedules, and gives every shard but the first an empty interval.
+    round comes before any schedule, and gives every shard but the first an empty interval.
     """
     _, part = _locate_round(training, round_index)
     return _select_part(_get_shard_block(training, round_index, shard_index), part)
