@@ -24,7 +24,7 @@ class RecordingSource:
 
 
 @patch.object(content.StoredBlocks, "_instances", WeakKeyDictionary())
-@patch.multiple(content, READ_SIZE=10, READ_AHEAD_SIZE=21, OVERLAP_SIZE=0)
+@patch.multiple(content, READ_SIZE=10, READ_AHEAD_SIZE=21, OVERLAP_SIZE=0, WHOLE_FILE_SIZE=0)
 def test_the_read_ahead_moves_on_to_the_next_file_block_by_block():
     source = RecordingSource()
     files = [content.StoredBlocks(FileReader(InputFile(name, 40), source), 0) for name in "ab"]

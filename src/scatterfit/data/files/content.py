@@ -111,7 +111,11 @@ class StoredBlocks:
     def _start_download(self) -> int:
         """Return the bytes of the block."""
         offsets = self._waiting.popleft()
-        download = self._executor.submit(_read_block, self._reader, offsets)
+        if self._reader.file.size > WHOLE_FILE_SIZE:
+            download = self._executor.submit(_read_block, self._reader, offsets)
+        else:  # The file is in memory, and needs no thread.
+            download = Future[Block]()
+            download.set_result(_read_block(self._reader, offsets))
         self._started.append((len(offsets), download))
         return len(offsets)
 
