@@ -4,7 +4,6 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from fractions import Fraction
 from functools import cache
-from itertools import accumulate
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Statistics, sum_statistics
@@ -20,9 +19,9 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
 
     Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
-    their share of every shard's block. So sorted input still gives them similar rows. `tapered`
-    differs from it only in the sizes, and in `contiguous` the blocks cover the whole input. A pilot
-    round comes before any schedule, and gives every shard but the first an empty interval.
+    their share of every shard's block. So sorted input still gives them similar rows. In `contiguous`
+    the blocks cover the whole input. A pilot round comes before any schedule, and gives every shard
+    but the first an empty interval.
     """
     _, part = _locate_round(training, round_index)
     return _select_part(_get_shard_block(training, round_index, shard_index), part)
@@ -95,7 +94,7 @@ def _locate_in_epoch(
     whole = _get_part(1, 0)
     if training.schedule in (None, "equal"):
         return _get_part(round_count, index), whole
-    bounds = _list_round_bounds(round_count, training.schedule == "tapered")
+    bounds = _list_round_bounds(round_count)
     max_fraction = 1 if training.schedule == "contiguous" else MAX_STRIDED_FRACTION
     strided_end = bounds[bisect_right(bounds, max_fraction) - 1]
     if bounds[index] >= strided_end:
@@ -109,12 +108,10 @@ def count_rounds(training: ResolvedTraining, epoch_count: int) -> int:
 
 
 @cache
-def _list_round_bounds(round_count: int, is_tapered: bool) -> list[Fraction]:
-    if is_tapered:  # Small last rounds let a few merges follow drift.
-        sums = [0, *accumulate((index + 2) * (round_count - index) for index in range(round_count))]
-    else:  # Sizes grow linearly by a factor of about 7. The last round is halved, to a small step.
-        sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
-        sums[-1] = (sums[-2] + sums[-1] + 1) // 2
+def _list_round_bounds(round_count: int) -> list[Fraction]:
+    """Sizes grow linearly by a factor of about 7. The last round is halved, to a small step."""
+    sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
+    sums[-1] = (sums[-2] + sums[-1] + 1) // 2
     return [Fraction(value, sums[-1]) for value in sums]
 
 
