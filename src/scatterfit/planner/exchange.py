@@ -68,7 +68,7 @@ def _list_slice_steps(
     shard_count = grid.shard_count
     count = fleet.worker_shard_count
     fan_in = shard_count
-    size = payloads.contribution_bytes
+    size = payloads.contribution_bytes * (shard_count > 1)  # A single shard keeps it in memory.
     entry_count = payloads.reported_count
     if grid.is_two_level:
         fan_in = len(grid.shard_groups)

@@ -35,6 +35,8 @@ MEMORY_MARGIN = 1.25
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
+PILOT_TIME_FACTOR = 3
+"""A row of the pilot round also pays for page faults, packing and an unsampled contribution."""
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
 EVALUATION_BYTES = 50_000
@@ -141,7 +143,9 @@ class _RunModel:
             "load version", worker_count, shard_count, version_size
         )
         self._pilot_seconds = self._pipeline.estimate_single_shard_seconds(
-            inputs.train, float(get_pilot_fraction(job.training)), model.train_seconds_per_row
+            train,
+            float(get_pilot_fraction(job.training)),
+            PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
@@ -205,7 +209,7 @@ class _RunModel:
         jump_count = 0 if self._is_aligned else _count_jumps(self._job.training)
         if self._pilot_seconds:
             self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
-        for count, fraction in self._rounds:
+        for index, (count, fraction) in enumerate(self._rounds):
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
             exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
@@ -216,7 +220,9 @@ class _RunModel:
                     model.train_seconds_per_row,
                     jump_count,
                 )
-                self._add_steps([rows, *self._pipeline.prefetch_during(exchange)], repeat_count)
+                is_last = count == 1 and index == len(self._rounds) - 1
+                steps = exchange if is_last else self._pipeline.prefetch_during(exchange)
+                self._add_steps([rows, *steps], repeat_count)
 
     def _add_evaluation(self) -> None:
         """The run ends with the write of its result, which no worker has to read."""
