@@ -25,7 +25,7 @@ MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096
 """The sizes that are tried above the smallest one that suffices."""
 MIN_MEMORY_GAIN = 0.01
 """A larger size must save this fraction of the time. Above one vCPU, the search ends otherwise."""
-DEADLINE_MARGIN = 1.2
+DEADLINE_MARGIN = 1.15
 """A plan should meet the deadline even if it takes this many times the predicted time."""
 LIMIT_TOLERANCE = 1.1
 """If every plan exceeds a limit, those within this factor of the closest one remain."""

@@ -125,8 +125,8 @@ def _count_gets(dataset: Dataset, file_size: int) -> int:
         return min(file_size, 1)
     if layout.format != "parquet":
         return math.ceil(file_size / READ_SIZE)
-    span_size = max(layout.unit_size, READ_SIZE / layout.read_fraction)
-    return 2 + max(1, round(file_size / span_size))
+    span_size = max(layout.unit_size, READ_SIZE * (layout.range_count <= 1), 1)
+    return 2 + layout.range_count * max(1, round(file_size / span_size))
 
 
 def _estimate_row_seconds(dataset: Dataset) -> float:

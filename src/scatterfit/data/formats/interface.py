@@ -33,6 +33,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     group. 0 if reading can start anywhere."""
     read_fraction: float = 1
     """The share of the stored bytes that has the job's columns."""
+    range_count: int = 1
+    """The separate byte ranges of a unit that have the job's columns."""
     expansion: float = 1
     """The uncompressed bytes per stored byte of a file that is compressed as a whole."""
     is_streamed: bool = False

@@ -132,7 +132,8 @@ class ParquetCursor:
     def describe_layout(self) -> Layout:
         """See `Cursor`."""
         group_count = len(self._offsets) - 1
-        read_size = sum(map(len, _coalesce_ranges(self._list_byte_ranges(range(group_count)[:1]))))
+        ranges = _coalesce_ranges(self._list_byte_ranges(range(group_count)[:1]))
+        read_size = sum(map(len, ranges))
         row_size = self._size / max(1, self._offsets[-1])
         first_size = row_size * self._offsets[min(1, group_count)]
         return Layout(
@@ -140,6 +141,7 @@ class ParquetCursor:
             row_size=row_size,
             unit_size=self._size // (1 if self._is_in_memory else max(1, group_count)),
             read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
+            range_count=len(ranges),
         )
 
     def _locate_row(self, offset: int) -> int:
