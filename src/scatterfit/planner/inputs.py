@@ -18,12 +18,15 @@ from scatterfit.protocol.inputs import Inputs
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
 CSV_SECONDS_PER_BYTE = 1.0e-9
 """Without quotes. Rows in which every field is quoted take three times as long."""
-JSON_SECONDS_PER_BYTE = 3e-9
+JSON_SECONDS_PER_BYTE = 2.2e-9
 ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 """In addition, for each value of delimited text that does not bypass Arrow."""
-PARQUET_SECONDS_PER_FIELD = 13e-9
-DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
-"""Per byte of text."""
+PARQUET_SECONDS_PER_FIELD = 9e-9
+DECOMPRESSION_SECONDS_PER_BYTE = 7e-9
+"""Per stored byte."""
+MIXING_SECONDS_PER_ROW = 150e-9
+MAX_DOWNLOAD_SIZE = 80 << 20
+"""A row group with more bytes in the job's columns is streamed in buffers of less than this."""
 EXPRESSION_SECONDS_PER_ROW = 100e-9
 """For the filter and for each derived column."""
 EXPRESSION_IMPORT_SECONDS = 0.25
@@ -50,6 +53,8 @@ class DatasetProfile:
     """The share of a compressed file or a row group, which a shard decodes from its start."""
     stream_count: int = 1
     """The units that a shard reads side by side."""
+    download_size: float = 0.0
+    """The bytes that a stream downloads and releases together."""
     uses_arrow: bool = False
     has_expressions: bool = False
     is_resident: bool = False
@@ -95,6 +100,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     size = dataset.size
     expression_count = bool(dataset.config.filter) + len(dataset.config.derived)
     row_seconds = _estimate_row_seconds(dataset) + expression_count * EXPRESSION_SECONDS_PER_ROW
+    row_seconds += order.is_mixed * MIXING_SECONDS_PER_ROW
+    group_size = (not layout.is_streamed) * layout.unit_size * layout.read_fraction
     stream_count = 1
     get_count = sum(_count_gets(dataset, file.size) for file in dataset.files)
     if order.is_mixed and not dataset.is_resident:
@@ -111,6 +118,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         parse_seconds=size / layout.row_size * row_seconds,
         unit_fraction=min(1, layout.unit_size / size),
         stream_count=stream_count,
+        download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,
@@ -135,7 +143,7 @@ def _estimate_row_seconds(dataset: Dataset) -> float:
     if layout.format == "parquet":
         return PARQUET_SECONDS_PER_FIELD * value_count
     text_size = layout.row_size * layout.expansion
-    seconds = (layout.expansion != 1) * DECOMPRESSION_SECONDS_PER_BYTE * text_size
+    seconds = (layout.expansion != 1) * DECOMPRESSION_SECONDS_PER_BYTE * layout.row_size
     if layout.format == "jsonl":
         return seconds + JSON_SECONDS_PER_BYTE * text_size
     if needs_arrow(layout.format, dataset.config, dataset.columns):

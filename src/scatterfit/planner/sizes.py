@@ -7,7 +7,7 @@ from functools import lru_cache
 from scatterfit.core.grid import Grid
 from scatterfit.data.files.content import READ_SIZE
 from scatterfit.data.plan import WINDOW_SIZE
-from scatterfit.data.reader import CURSOR_CACHE_SIZE, MAX_CURSOR_SIZE
+from scatterfit.data.reader import CURSOR_CACHE_SIZE
 from scatterfit.models.sizes import ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
@@ -16,8 +16,10 @@ from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
-BLOCK_COUNT = 7
-"""Four downloads, a hedge, two batches outside the prefetch buffer, and holes in the heap."""
+STREAM_DOWNLOAD_COUNT = 3
+"""The one that is being decoded, the next one, and the first of the next range."""
+BLOCK_COUNT = 4
+"""A further download, a hedge, and two batches outside the prefetch buffer."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
 FILE_BYTES = 1000
@@ -105,11 +107,10 @@ def estimate_peak_bytes(
     if train.is_resident:
         row_bytes += 2 * parsed_bytes  # Loading holds the batches and their concatenation.
     else:
-        cursor_bytes = train.stream_count * min(
-            train.unit_fraction * train.read_bytes, MAX_CURSOR_SIZE
-        )
-        row_bytes += min(planned_share * train.read_bytes, BLOCK_COUNT * READ_SIZE) + cursor_bytes
-        row_bytes += min(count * cursor_bytes, max(cursor_bytes, CURSOR_CACHE_SIZE))
+        stream_bytes = train.stream_count * STREAM_DOWNLOAD_COUNT * train.download_size
+        row_bytes += min(stream_bytes + BLOCK_COUNT * READ_SIZE, 2 * train.read_bytes)
+        if train.unit_fraction:
+            row_bytes += min((count - 1) * stream_bytes, CURSOR_CACHE_SIZE, train.read_bytes)
         row_bytes += (train.stream_count > 1) * 3 * WINDOW_SIZE
     replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
     # A merge overwrites its slice. It copies one that also has dense parameters.
