@@ -7,13 +7,14 @@ DIRECTORY keeps the generated logs, up to 12 GB for a layout. For each one:
 1. The inspected input is scaled up, and the planner chooses and predicts the full-size job.
 2. A few workers of that size train on the small input, in tasks of nearly the full size. The
    projection is the full-size prediction times this run's measured over its predicted figure.
-3. The reference trains on the small input with the full-size job's shards, rounds and schedule,
+3. The reference trains on the small input with the full-size job's shards and rounds,
    and with one shard on the same rows in time order.
 """
 
 import argparse
 import json
 import tempfile
+from itertools import cycle, islice
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -34,26 +35,27 @@ ROW_COUNT = 33_600_000
 SCALE = 50
 WORKLOAD = scatterfit.Workload(seed=20_260_108)
 MODEL = {"parameter_count": 50_000_000}
-MEASURED_SHARD_COUNT = 3
+MEASURED_SHARD_COUNT = 4
 MEASURED_ROUND_COUNT = 4
 LAYOUTS = {
-    "tsv.gz": (ROW_COUNT // 24, True),
-    "wide.parquet": (400_000, False),
-    "sorted.parquet": (ROW_COUNT // 8, True),
-    "jsonl.gz": (7000, False),
+    "tsv.gz": (ROW_COUNT // 6, 24),
+    "wide.parquet": (400_000, 4200),
+    "sorted.parquet": (ROW_COUNT // 8, 8),
+    "jsonl.gz": (7000, 240_000),
 }
-"""The rows of a file, and whether the full-size input has larger files instead of more."""
+"""The rows of a measured file, and the number of files at the full size."""
 
 
-def plan_full_size(tables, has_larger_files):
+def plan_full_size(tables, file_count):
     job = load_job(tables)
     files = list_local_files(tables["data"]["train"])
     dataset, _ = inspect_files(files, job.data, LocalStorage(), order_seed=0)
-    files = dataset.files * SCALE
+    factor = SCALE * len(files) / file_count
+    files = [replace(file, size=round(factor * file.size)) for file in dataset.files]
+    files = tuple(islice(cycle(files), file_count))
     layout = dataset.layout
-    if has_larger_files:
-        files = tuple(replace(file, size=SCALE * file.size) for file in dataset.files)
-        layout = replace(layout, unit_size=layout.unit_size * (SCALE if layout.is_streamed else 1))
+    if layout.is_streamed:
+        layout = replace(layout, unit_size=round(factor * layout.unit_size))
     summary = replace(dataset.summary, row_count=SCALE * ROW_COUNT)
     dataset = replace(dataset, files=files, layout=layout, summary=summary)
     job, inputs = resolve_job(job, Inputs(dataset, None), None, Environment())
@@ -76,7 +78,6 @@ def measure_retained_improvement(tables, layout, training):
         tables,
         shard_count=training.shard_count,
         round_count=training.round_count,
-        schedule=training.schedule,
     )
     with tempfile.TemporaryDirectory() as name:
         if layout == "sorted.parquet":
@@ -86,13 +87,12 @@ def measure_retained_improvement(tables, layout, training):
 
 
 def project_layout(directory, layout, measures_quality):
-    file_row_count, has_larger_files = LAYOUTS[layout]
+    file_row_count, file_count = LAYOUTS[layout]
     if not directory.exists():
         write_logs(directory, layout, WORKLOAD, ROW_COUNT, file_row_count)
     tables = create_tables(directory, layout)
-    job, dataset, prediction = plan_full_size(tables, has_larger_files)
+    job, dataset, prediction = plan_full_size(tables, file_count)
     training = {"shard_count": MEASURED_SHARD_COUNT, "round_count": MEASURED_ROUND_COUNT}
-    training["schedule"] = job.training.schedule
     workers = {"count": MEASURED_SHARD_COUNT, "memory_mb": max(job.workers.memory_mb, 1769)}
     plan, result, usage, _ = run_job(tables | {"training": training, "workers": workers}, directory)
     retained = measures_quality and measure_retained_improvement(tables, layout, job.training)
@@ -112,7 +112,7 @@ def project_layout(directory, layout, measures_quality):
             "file_count": len(dataset.files),
             "input_bytes": dataset.size,
             "row_order": dataset.order.describe(),
-            "schedule": job.training.schedule,
+            "round_count": job.training.round_count,
             "shard_count": job.training.shard_count,
             "worker_count": job.workers.count,
             "memory_mb": job.workers.memory_mb,

@@ -27,7 +27,7 @@ def list_round_intervals(training, round_index):
     st.integers(1, 9),
     st.integers(0, 20),
     st.integers(1, 4),
-    st.sampled_from(["equal", "strided", "contiguous"]),
+    st.sampled_from(["equal", "strided"]),
     st.sampled_from([None, 0.0, 1e-9, 0.1, 0.5]),
 )
 def test_each_epoch_covers_the_input_once(

@@ -5,19 +5,43 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.data.alignment import list_block_bounds
+from scatterfit.data.alignment import locate_task
 
 
-@settings(derandomize=True)
-@given(st.lists(st.integers(1, 10**10), min_size=1, max_size=40), st.integers(1, 40))
-def test_every_shard_gets_whole_files_and_at_most_one_file_more_than_its_share(sizes, shard_count):
-    offsets = [0, *accumulate(sizes)]
-    training = ResolvedTraining(shard_count=shard_count, round_count=3, schedule="contiguous")
-    ends = [bound * sum(sizes) for bound in list_block_bounds(offsets, training)]
-    if shard_count > len(sizes):
-        assert not ends
-        return
-    assert (len(ends), ends[0], ends[-1]) == (shard_count + 1, 0, sum(sizes))
-    assert set(ends) <= set(offsets)
-    max_size = Fraction(sum(sizes), shard_count) + max(sizes)
-    assert all(0 < end - start <= max_size for start, end in pairwise(ends))
+@settings(deadline=None, derandomize=True, max_examples=60)
+@given(
+    st.lists(st.integers(1, 10**10), min_size=1, max_size=30),
+    st.integers(1, 12),
+    st.integers(1, 12),
+    st.sampled_from([0, 0.001]),
+)
+def test_aligned_tasks_partition_the_input_and_keep_the_segment_of_each_round(
+    sizes, shard_count, round_count, pilot_fraction
+):
+    file_ends = [Fraction(offset, sum(sizes)) for offset in accumulate(sizes)]
+    training = ResolvedTraining(
+        shard_count=shard_count,
+        round_count=round_count,
+        schedule="strided",
+        pilot_fraction=pilot_fraction,
+    )
+    intervals = []
+    for round_index in range(1, round_count + 1):
+        aligned, plain = (
+            [locate_task(ends, training, round_index, index) for index in range(shard_count)]
+            for ends in (file_ends, ())
+        )
+        assert (aligned[0][1][0], aligned[-1][1][1]) == (plain[0][1][0], plain[-1][1][1])
+        intervals += [interval for interval, _ in aligned]
+    intervals.sort()
+    assert (intervals[0][0], intervals[-1][1]) == (0, 1)
+    assert all(first[1] == second[0] for first, second in pairwise(intervals))
+
+
+def test_no_block_crosses_the_end_of_a_file_if_there_are_enough_shards():
+    file_ends = [Fraction(index + 1, 24) for index in range(24)]
+    training = ResolvedTraining(shard_count=16, round_count=12, schedule="strided")
+    for round_index in range(1, 13):
+        for shard_index in range(16):
+            _, (start, end) = locate_task(file_ends, training, round_index, shard_index)
+            assert not any(start < position < end for position in file_ends)

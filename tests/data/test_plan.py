@@ -3,7 +3,7 @@
 import gzip
 from collections import Counter
 from fractions import Fraction
-from itertools import chain, pairwise
+from itertools import pairwise
 from unittest.mock import patch
 
 import msgspec
@@ -34,7 +34,7 @@ trainings = st.builds(
     ResolvedTraining,
     shard_count=st.integers(1, 5),
     round_count=st.integers(1, 6),
-    schedule=st.sampled_from(["equal", "strided", "contiguous"]),
+    schedule=st.sampled_from(["equal", "strided"]),
 )
 
 
@@ -129,19 +129,16 @@ def test_a_shard_that_continues_downloads_each_byte_once(encoding):
     assert sizes[1] <= 1.05 * sizes[0]
 
 
-@pytest.mark.parametrize("pilot_fraction", [0, 0.01])
-@pytest.mark.parametrize("shard_count", [2, 3, 4])
-def test_contiguous_shards_download_each_compressed_file_once(shard_count, pilot_fraction):
+@patch("scatterfit.data.alignment.MIN_LARGE_FILE_SIZE", 1)
+@pytest.mark.parametrize("shard_count", [2, 3, 7])
+def test_tasks_that_are_aligned_with_files_have_each_row_once(shard_count):
     dataset, storage = create_dataset(["gzip", "zstd", "gzip", "gzip"])
     training = ResolvedTraining(
-        shard_count=shard_count, round_count=6, schedule="contiguous", pilot_fraction=pilot_fraction
+        shard_count=shard_count, round_count=6, schedule="strided", pilot_fraction=0.01
     )
-    storage.read_sizes.clear()
     tasks = read_tasks(dataset, training, storage, is_cached=True, reads_ahead=True)
-    shards = [chain(*tasks[index::shard_count]) for index in range(shard_count)]
-    assert list(chain(*shards)) == EXPECTED_ROWS
-    overlap_size = 20 * len(storage.read_sizes)
-    assert sum(storage.read_sizes) - overlap_size <= dataset.size
+    assert tasks == read_tasks(dataset, training, storage, is_cached=False)
+    assert count_rows(tasks) == count_rows([EXPECTED_ROWS])
 
 
 def test_an_abandoned_task_leaves_no_cursor_behind():

@@ -126,13 +126,11 @@ def test_default_shard_count_meets_the_deadline_at_nearly_the_lowest_cost(
     assert default.cost_usd.total <= 1.1 * min(costs)
 
 
-def test_large_compressed_files_cost_as_little_as_small_ones():
-    large, small = (
-        plan_logs(describe_logs(CALDER_ROW_COUNT, count, is_compressed=True), model=CALDER_MODEL)
-        for count in (24, 4200)
-    )
-    assert large.wall_seconds <= 300
-    assert large.cost_usd.total <= 1.1 * small.cost_usd.total
+def test_large_compressed_files_add_the_time_of_four_files():
+    plan = plan_logs(describe_logs(CALDER_ROW_COUNT, 24, is_compressed=True), model=CALDER_MODEL)
+    file_seconds = CALDER_ROW_COUNT * 81 / 24 / 78e6
+    assert 3 * file_seconds < plan.wall_seconds < 6 * file_seconds
+    assert plan.cost_usd.total <= 0.25
 
 
 def test_text_gets_the_smallest_memory_that_keeps_the_margin():

@@ -49,9 +49,8 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """For types `fm` and `linear`: each row's loss gains this times half its squared parameters."""
     negative_sampling_rate: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 1.0
     """For types `fm` and `linear`: the fraction of rows without a click that are trained on."""
-    schedule: Literal["equal", "strided", "contiguous"] | None = None
-    """How rounds divide the input: equal segments in order, growing samples of it, or for large
-    compressed files one block for each shard."""
+    schedule: Literal["equal", "strided"] | None = None
+    """How rounds divide the input: equal segments in order, or growing samples of it."""
     pilot_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] | None = None
     """For types `fm` and `linear`: the first part of the input, which shard 0 trains on alone in
     round 1. 0 disables this pilot round, and a job of one shard, one round or several epochs has

@@ -19,9 +19,8 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
 
     Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
-    their share of every shard's block. So sorted input still gives them similar rows. In `contiguous`
-    the blocks cover the whole input. A pilot round comes before any schedule, and gives every shard
-    but the first an empty interval.
+    their share of every shard's block. So sorted input still gives them similar rows. A pilot round
+    comes before either schedule, and gives every shard but the first an empty interval.
     """
     _, part = _locate_round(training, round_index)
     return _select_part(_get_shard_block(training, round_index, shard_index), part)
@@ -92,11 +91,10 @@ def _locate_in_epoch(
 ) -> tuple[Interval, Interval]:
     """Like `_locate_round`, for the `index` from 0 among `round_count` rounds."""
     whole = _get_part(1, 0)
-    if training.schedule in (None, "equal"):
+    if training.schedule != "strided":
         return _get_part(round_count, index), whole
     bounds = _list_round_bounds(round_count)
-    max_fraction = 1 if training.schedule == "contiguous" else MAX_STRIDED_FRACTION
-    strided_end = bounds[bisect_right(bounds, max_fraction) - 1]
+    strided_end = bounds[bisect_right(bounds, MAX_STRIDED_FRACTION) - 1]
     if bounds[index] >= strided_end:
         return (bounds[index], bounds[index + 1]), whole
     return (bounds[0], strided_end), (bounds[index] / strided_end, bounds[index + 1] / strided_end)

@@ -1,65 +1,82 @@
-"""Whole files for each shard, if a file can be decoded only from its start. Imports no kernel."""
+"""Divides a round's rows at the ends of large compressed files. Imports no kernel.
+
+A shard that enters such a file must decode it from its start. If no block crosses the end of a file
+needlessly, a span takes about as long as one file. Each round keeps the rows that the schedule
+gives it, and so the order in time. See journal/large-files.md.
+"""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from fractions import Fraction
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.schedule import Interval, get_shard_span
+from scatterfit.core.schedule import Interval, get_shard_interval, get_shard_span, is_pilot_round
 from scatterfit.data.dataset import Dataset
 
 MIN_LARGE_FILE_SIZE = 256 << 20
 """A worker skips the start of a smaller file while it waits at the barriers."""
-MAX_SHARD_FILE_COUNT = 16
-"""With more files for each shard, the jumps of the other schedules add little."""
 
 
-def has_large_files(dataset: Dataset, shard_count: int) -> bool:
-    """Return whether jumps into the files would be a large part of the job's time."""
+def list_file_ends(dataset: Dataset) -> tuple[Fraction, ...]:
+    """Return the position at which each file ends, or nothing if the files need no alignment."""
     layout = dataset.layout
-    min_size = max(MIN_LARGE_FILE_SIZE, dataset.size / shard_count / MAX_SHARD_FILE_COUNT)
-    return shard_count > 1 and layout.is_streamed and layout.unit_size >= min_size
+    is_large = layout.is_streamed and layout.unit_size >= MIN_LARGE_FILE_SIZE
+    if not is_large or dataset.order.is_mixed:
+        return ()
+    offsets = list(accumulate(file.size for file in dataset.files if file.size))
+    return tuple(Fraction(offset, offsets[-1]) for offset in offsets)
 
 
-def list_file_offsets(dataset: Dataset) -> list[int]:
-    """Return 0 and the end of each file that is not empty, or [] if shards need no whole files."""
-    is_sequential = dataset.layout.is_streamed and dataset.layout.unit_size
-    if not is_sequential or dataset.is_resident or dataset.order.is_mixed:
-        return []
-    return [0, *accumulate(file.size for file in dataset.files if file.size)]
-
-
-def list_block_bounds(offsets: Sequence[int], training: ResolvedTraining) -> list[Fraction]:
-    """Return 0 and the position at which each shard's last file ends, or [] without alignment.
-
-    Each bound is the offset that is nearest to an equal division and leaves every shard a file.
-    """
-    shard_count = training.shard_count
-    if training.schedule != "contiguous" or len(offsets) <= shard_count:
-        return []
-    indices = [0]
-    for count in range(1, shard_count + 1):
-        target = offsets[-1] * count // shard_count
-        index = bisect_left(offsets, target)
-        index -= target - offsets[index - 1] < offsets[index] - target
-        indices.append(min(max(index, indices[-1] + 1), len(offsets) - 1 - shard_count + count))
-    return [Fraction(offsets[index], offsets[-1]) for index in indices]
-
-
-def align_task(
-    dataset: Dataset, training: ResolvedTraining, interval: Interval, span: Interval
+def locate_task(
+    file_ends: Sequence[Fraction], training: ResolvedTraining, round_index: int, shard_index: int
 ) -> tuple[Interval, Interval]:
-    """Map the schedule's positions monotonically, so that every shard's block has whole files."""
-    if not (bounds := list_block_bounds(list_file_offsets(dataset), training)):
-        return interval, span
-    shards = range(training.shard_count)
-    ends = [Fraction(0), *(get_shard_span(training, training.round_count, i)[1] for i in shards)]
+    """Return a shard's interval in a round and its span, aligned with `file_ends` if possible."""
+    if tasks := list_aligned_tasks(file_ends, training, round_index):
+        return tasks[shard_index]
+    arguments = (training, round_index, shard_index)
+    return get_shard_interval(*arguments), get_shard_span(*arguments)
 
-    def map_position(position: Fraction) -> Fraction:
-        index = min(bisect_right(ends, position), len(shards)) - 1
-        part = (position - ends[index]) / (ends[index + 1] - ends[index])
-        return bounds[index] + part * (bounds[index + 1] - bounds[index])
 
-    first, last, start, end = map(map_position, (*interval, *span))
-    return (first, last), (start, end)
+def list_aligned_tasks(
+    file_ends: Sequence[Fraction], training: ResolvedTraining, round_index: int
+) -> list[tuple[Interval, Interval]]:
+    """Return each shard's interval and span, or [] if the round is not aligned.
+
+    The `equal` schedule is not. It is that of one shard, or of models whose training takes far
+    longer than decoding, and so needs equal blocks.
+    """
+    is_strided = training.schedule == "strided" and training.shard_count > 1
+    if not file_ends or not is_strided or is_pilot_round(training, round_index):
+        return []
+    start, end = get_shard_span(training, round_index, 0)
+    interval = get_shard_interval(training, round_index, 0)
+    low, high = ((position - start) / (end - start) for position in interval)
+    segment = start, start + training.shard_count * (end - start)
+    return [
+        ((first + (last - first) * low, first + (last - first) * high), (first, last))
+        for first, last in _divide_segment(file_ends, segment, training.shard_count)
+    ]
+
+
+def _divide_segment(
+    file_ends: Sequence[Fraction], segment: Interval, shard_count: int
+) -> list[Interval]:
+    """Give each shard whole files, or each file equally many shards. The others get no rows."""
+    start, end = segment
+    bounds = [start, *file_ends[bisect_right(file_ends, start) : bisect_left(file_ends, end)], end]
+    file_count = len(bounds) - 1
+    if part_count := shard_count // file_count:
+        starts = [
+            first + (last - first) * index / part_count
+            for first, last in pairwise(bounds)
+            for index in range(part_count)
+        ]
+        return list(pairwise(starts + [end] * (shard_count + 1 - len(starts))))
+    indices = [0]
+    for count in range(1, shard_count + 1):  # The nearest bound that leaves every shard a file.
+        target = start + (end - start) * count / shard_count
+        index = bisect_left(bounds, target)
+        index -= target - bounds[index - 1] < bounds[index] - target
+        indices.append(min(max(index, indices[-1] + 1), file_count - shard_count + count))
+    return list(pairwise(bounds[index] for index in indices))

@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import Interval, get_shard_interval, get_shard_span
-from scatterfit.data.alignment import align_task
+from scatterfit.core.schedule import Interval
+from scatterfit.data.alignment import list_file_ends, locate_task
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
 from scatterfit.data.files.reading import ReadAhead
@@ -132,6 +132,7 @@ class RowReader:
         """Other features may find other rows malformed."""
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
+        self._file_ends = list_file_ends(dataset)
         self._ranges = RangeReader(dataset.files, request, source, dataset.layout)
         self._lock = threading.Lock()
         self._resident_rows: ResidentRows | None = None
@@ -151,17 +152,12 @@ class RowReader:
 
         With `reads_ahead`, the downloads continue into the shard's next round.
         """
-
-        def locate_task(index: int) -> tuple[Interval, Interval]:
-            arguments = (training, index, shard_index)
-            task = get_shard_interval(*arguments), get_shard_span(*arguments)
-            return align_task(self.dataset, training, *task)
-
-        interval, span = locate_task(round_index)
+        interval, span = locate_task(self._file_ends, training, round_index, shard_index)
         if interval[0] == interval[1]:
             return iter(())
-        has_next = reads_ahead and round_index < training.round_count
-        next_task = locate_task(round_index + 1) if has_next else None
+        next_task = None
+        if reads_ahead and round_index < training.round_count:
+            next_task = locate_task(self._file_ends, training, round_index + 1, shard_index)
         return self.read_rows(interval, span, shard_index, next_task)
 
     def read_rows(

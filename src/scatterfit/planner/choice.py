@@ -17,6 +17,8 @@ from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
 SHARD_COUNTS = (1, 2, 3, 4, 6, *range(8, 33, 4), 40, 48, 64, 81, 100, 144, 196, 300, 484, 729)
 MIN_ROWS_PER_SHARD = 2_000_000
 """Shards with fewer rows learn worse."""
+MAX_SHARD_RATIO = 4
+"""If the best shard count exceeds a limit, the search continues up to this multiple of it."""
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
 NEGLIGIBLE_USD = 0.005
@@ -27,8 +29,8 @@ MIN_MEMORY_GAIN = 0.01
 """A larger size must save this fraction of the time. Above one vCPU, the search ends otherwise."""
 DEADLINE_MARGIN = 1.15
 """A plan should meet the deadline even if it takes this many times the predicted time."""
-LIMIT_TOLERANCE = 1.1
-"""If every plan exceeds a limit, those within this factor of the closest one remain."""
+LIMIT_TOLERANCES = (1.03, 1.03, 1.03, 1.0, 1.2)
+"""For each utilization: if every plan exceeds 1, those within this factor of the lowest remain."""
 
 
 class Candidate(NamedTuple):
@@ -67,7 +69,7 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
         candidates += predict_memory_sizes(job, count, inputs, LAMBDA_ENVIRONMENT)
         best = min(_filter_by_limits(candidates, LAMBDA_ENVIRONMENT), key=_get_price)
         is_within_limits = max(best.list_utilizations(LAMBDA_ENVIRONMENT)) <= 1
-        if is_within_limits and best.job.training.shard_count < count:
+        if count > best.job.training.shard_count * (1 if is_within_limits else MAX_SHARD_RATIO):
             break  # Further shards only add requests and waiting.
     return best.job.training.shard_count
 
@@ -116,9 +118,9 @@ def predict_memory_sizes(
 def _filter_by_limits(candidates: list[Candidate], environment: Environment) -> list[Candidate]:
     """Return the candidates that are within each limit in turn, or else closest to it."""
     rows = [(candidate.list_utilizations(environment), candidate) for candidate in candidates]
-    for index in range(len(rows[0][0])):
+    for index, tolerance in enumerate(LIMIT_TOLERANCES):
         lowest = min(utilizations[index] for utilizations, _ in rows)
-        limit = 1 if lowest <= 1 else LIMIT_TOLERANCE * lowest
+        limit = 1 if lowest <= 1 else tolerance * lowest
         rows = [row for row in rows if row[0][index] <= limit]
     return [candidate for _, candidate in rows]
 

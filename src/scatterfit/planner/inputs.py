@@ -1,12 +1,13 @@
 """The bytes and CPU time that it takes to read an input."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from fractions import Fraction
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
-from scatterfit.data.alignment import list_file_offsets
+from scatterfit.data.alignment import list_file_ends
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.content import READ_SIZE, WHOLE_FILE_SIZE
@@ -60,8 +61,8 @@ class DatasetProfile:
     is_resident: bool = False
     download_count: int = 1
     """How often each byte of a file is downloaded."""
-    file_offsets: Sequence[int] = field(default=(), compare=False)
-    """Those at which a shard's block can be aligned."""
+    file_ends: tuple[Fraction, ...] = field(default=(), compare=False)
+    """Those with which the shards' blocks are aligned."""
 
     @property
     def start_seconds(self) -> float:
@@ -122,7 +123,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,
-        file_offsets=list_file_offsets(dataset),
+        file_ends=list_file_ends(dataset),
     )
 
 

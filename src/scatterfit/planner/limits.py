@@ -76,9 +76,8 @@ def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environme
     deployed_sizes = environment.memory_sizes_mb
     open_job = replace(job, workers=replace(job.workers, memory_mb=None))
     environment = dataclasses.replace(environment, memory_sizes_mb=())
-    larger_job, prediction = predict_memory_sizes(open_job, job.workers.count, inputs, environment)[
-        0
-    ]
+    candidates = predict_memory_sizes(open_job, job.workers.count, inputs, environment)
+    larger_job, prediction = candidates[0]
     memory_mb = larger_job.workers.memory_mb
     if prediction.required_memory_mb <= memory_mb:
         sizes = [size for size in deployed_sizes if size >= memory_mb]
@@ -112,7 +111,7 @@ def _advise_lifetime(
     lifetime_seconds = math.ceil(prediction.compute_min_lifetime(TIME_MARGIN))
     if lifetime_seconds <= MAX_LIFETIME_SECONDS:
         return f"set workers.lifetime_seconds = {lifetime_seconds}"
-    train = dataclasses.replace(inputs.train, unit_fraction=0)
+    train = dataclasses.replace(inputs.train, unit_fraction=0, file_ends=())
     seekable = predict_run(job, dataclasses.replace(inputs, train=train), environment)
     if seekable.task_seconds < prediction.task_seconds / 2:
         return "split the input into smaller compressed files or Parquet row groups"

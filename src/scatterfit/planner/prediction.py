@@ -1,16 +1,21 @@
 """Adds the steps of a run up to its time, bill and memory."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
+from fractions import Fraction
 from functools import lru_cache
-from itertools import groupby, pairwise
+from itertools import groupby, starmap
+from statistics import fmean
+from typing import NamedTuple
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
 from scatterfit.core.schedule import (
+    Interval,
     count_rounds,
     get_pilot_fraction,
     get_round_fraction,
@@ -18,14 +23,19 @@ from scatterfit.core.schedule import (
     is_pilot_round,
 )
 from scatterfit.core.set_aside import SAMPLE_ROW_COUNT, plan_set_aside
-from scatterfit.data.alignment import list_block_bounds
+from scatterfit.data.alignment import list_aligned_tasks
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.rows import SKIPPED_UNIT_FRACTION, RowPipeline, estimate_resident_load
+from scatterfit.planner.rows import (
+    SKIPPED_UNIT_FRACTION,
+    RowPipeline,
+    estimate_resident_load,
+    estimate_skip,
+)
 from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.control import Fleet
@@ -88,12 +98,35 @@ def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment)
     return _RunModel(job, inputs, environment).create_prediction()
 
 
+class _RoundGroup(NamedTuple):
+    """Consecutive rounds. The other fields are means for the slowest shard."""
+
+    round_count: int
+    fraction: float
+    """The share of the input that the shard trains on, times the shard count."""
+    skipped_fraction: float
+    """The share of the input that it decodes before its first row in a large file."""
+
+
 @lru_cache(maxsize=64)
-def _group_rounds(training: ResolvedTraining) -> list[tuple[int, float]]:
-    """Return groups of consecutive rounds: their count and their mean fraction of the input."""
+def _group_rounds(training: ResolvedTraining, file_ends: tuple[Fraction, ...]) -> list[_RoundGroup]:
+    def measure_task(interval: Interval, span: Interval) -> tuple[float, float]:
+        start, end = interval
+        index = bisect_right(file_ends, start)
+        file_start = file_ends[index - 1] if index else 0
+        return float(end - start), (start == span[0] < end) * float(start - file_start)
+
+    def measure_round(index: int) -> tuple[float, float]:
+        if not (tasks := list_aligned_tasks(file_ends, training, index + 1)):
+            return float(get_round_fraction(training, index + 1)), 0.0
+        share, skipped_share = max(starmap(measure_task, tasks), key=sum)
+        return share * training.shard_count, skipped_share
+
     groups = split_evenly(training.round_count, min(training.round_count, MAX_MODELED_ROUND_COUNT))
-    sizes = [get_round_fraction(training, index + 1) for index in range(training.round_count)]
-    return [(len(g), float(sum(sizes[g.start : g.stop]) / len(g))) for g in groups]
+    return [
+        _RoundGroup(len(group), *map(fmean, zip(*map(measure_round, group), strict=True)))
+        for group in groups
+    ]
 
 
 @lru_cache(maxsize=64)
@@ -118,13 +151,8 @@ class _RunModel:
         self._model = model = load_family(job.model).profile_model(
             job.model, job.training, inputs.summary, environment.has_cuda_libraries
         )
-        self._rounds = _group_rounds(job.training)
-        bounds = list_block_bounds(inputs.train.file_offsets, job.training)
-        self._is_aligned = bool(bounds)
-        blocks = (float(end - start) for start, end in pairwise(bounds))
-        self._imbalance = shard_count * max(blocks, default=1 / shard_count)
-        """The rows of the largest shard over those of the mean one."""
-        self._max_fraction = self._imbalance * max(fraction for _, fraction in self._rounds)
+        self._rounds = _group_rounds(job.training, inputs.train.file_ends)
+        self._max_fraction = max(group.fraction for group in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
         train = inputs.train
         self._set_aside = plan_set_aside(
@@ -165,7 +193,7 @@ class _RunModel:
         cpu_seconds = train.parse_seconds + train.row_count * self._model.train_seconds_per_row
         cpu_seconds *= self._job.training.epoch_count
         cpu_seconds += holdout.row_count * self._model.evaluation_seconds_per_row
-        fractions = [fraction for count, fraction in self._rounds for _ in range(min(count, 4))]
+        fractions = [fraction for count, fraction, _ in self._rounds for _ in range(min(count, 4))]
         peak_bytes = estimate_peak_bytes(
             self._model, train, self._max_payloads, fleet, self._budget, fractions
         )
@@ -206,19 +234,18 @@ class _RunModel:
     def _add_rounds(self) -> None:
         model = self._model
         inputs = self._inputs
-        jump_count = 0 if self._is_aligned else _count_jumps(self._job.training)
+        jump_count = _count_jumps(self._job.training)
+        if any(group.skipped_fraction for group in self._rounds):
+            jump_count = 0  # `estimate_skip` has the jumps.
         if self._pilot_seconds:
             self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
-        for index, (count, fraction) in enumerate(self._rounds):
+        for index, (count, fraction, skipped_fraction) in enumerate(self._rounds):
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
             exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
+            self._add_steps([estimate_skip(self._fleet, inputs.train, skipped_fraction)], count)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
-                    "train",
-                    inputs.train,
-                    self._imbalance * fraction,
-                    model.train_seconds_per_row,
-                    jump_count,
+                    "train", inputs.train, fraction, model.train_seconds_per_row, jump_count
                 )
                 is_last = count == 1 and index == len(self._rounds) - 1
                 steps = exchange if is_last else self._pipeline.prefetch_during(exchange)
@@ -256,7 +283,7 @@ class _RunModel:
         """
         fleet = self._fleet
         lifetime_seconds = self._limits.lifetime_seconds
-        round_seconds = self._sum_seconds() / sum(count for count, _ in self._rounds)
+        round_seconds = self._sum_seconds() / self._job.training.round_count
         start_seconds = sum_seconds([self._launch, self._creation, self._load])
         join_seconds = min(round_seconds, MAX_JOIN_SECONDS) / 2
         overlap_seconds = min(start_seconds + join_seconds, lifetime_seconds / 2)
@@ -296,7 +323,7 @@ class _RunModel:
         limits = self._limits
         bucket_count = self._fleet.environment.config.bucket_count
         worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
-        round_count = sum(count for count, _ in self._rounds)
+        round_count = self._job.training.round_count
         get_count = CLIENT_GETS_PER_SECOND + WORKER_GETS_PER_SECOND * limits.worker_count
         get_count *= worker_seconds
         requests = RequestCounts(

@@ -2,7 +2,7 @@
 
 import math
 
-from scatterfit.planner.inputs import DatasetProfile
+from scatterfit.planner.inputs import DECOMPRESSION_SECONDS_PER_BYTE, DatasetProfile
 from scatterfit.planner.steps import (
     REQUEST_SECONDS,
     STRAGGLER_FRACTION,
@@ -32,6 +32,17 @@ def estimate_resident_load(fleet: FleetModel, dataset: DatasetProfile) -> Step:
     seconds += 2 * fleet.environment.estimate_read_seconds()
     get_count = dataset.get_count * dataset.download_count * fleet.fleet.worker_count
     return Step("train", seconds, cpu_seconds, size, get_count)
+
+
+def estimate_skip(fleet: FleetModel, dataset: DatasetProfile, fraction: float) -> Step:
+    """Return the step in which the slowest shard decodes and discards `fraction` of `dataset`."""
+    fraction *= fleet.worker_shard_count
+    size = fraction * dataset.read_bytes * dataset.download_count
+    cpu_seconds = size * (fleet.byte_seconds + DECOMPRESSION_SECONDS_PER_BYTE)
+    seconds = max(fleet.estimate_cpu_time(cpu_seconds), fleet.estimate_transfer_time(size))
+    count = fleet.fleet.worker_count / 2  # On average, the others skip half as much.
+    get_count = count * fraction * dataset.get_count
+    return Step("train", seconds, cpu_seconds, size, get_count, count * seconds / HEARTBEAT_SECONDS)
 
 
 class RowPipeline:

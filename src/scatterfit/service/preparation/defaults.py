@@ -8,7 +8,6 @@ from scatterfit.config.job import Job, PlannedJob, ResolvedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.config.section import extend_section
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.alignment import has_large_files
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.errors import InvalidJobError
@@ -29,10 +28,7 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
     """
 
     def resolve_tables(shard_count: int) -> ResolvedJob:
-        schedule = job.training.schedule
-        if schedule is None and has_large_files(train, shard_count):
-            schedule = "contiguous"
-        training = replace(job.training, shard_count=shard_count, schedule=schedule)
+        training = replace(job.training, shard_count=shard_count)
         model, training = resolve_model(job.model, training, train.summary)
         return extend_section(job, ResolvedJob, model=model, training=training)
 
