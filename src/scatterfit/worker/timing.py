@@ -81,6 +81,8 @@ class Progress:
         self.finished_task_count = 0
         self.has_started_task = False
         self.has_waited_for_others = False
+        self.was_last_output_first = False
+        """Whether the last output that this worker wrote preceded that of any other attempt."""
 
     def is_advancing(self, default: bool) -> bool:
         """Return whether a task has finished, or only other workers keep it from finishing.
@@ -102,8 +104,9 @@ class Progress:
         self.idle_seconds = 0.0
 
     def record_advance(self) -> None:
-        """Note that this worker's own work has advanced, which counts as progress of the run."""
-        self._advance_time = self._loop.time()  # Tasks call this from threads without a loop.
+        """Note that this worker's own work has advanced. Its startup is no progress of the run."""
+        if self.has_started_task:
+            self._advance_time = self._loop.time()  # Tasks call this from threads without a loop.
         self.reset_idle_time()
 
     @contextmanager
@@ -114,8 +117,7 @@ class Progress:
         self.busy_count += 1
         try:
             yield
-            if self.has_started_task:  # Loading the kernels is no progress of the run.
-                self.record_advance()
+            self.record_advance()
         finally:
             self.busy_count -= 1
             self.reset_idle_time()

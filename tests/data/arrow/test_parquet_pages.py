@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange
-from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_pages
+from scatterfit.data.arrow import entry_hashes, parquet_decoding, parquet_kernels, parquet_pages
 from scatterfit.data.arrow.columns import hash_categories
 from scatterfit.data.arrow.parquet_footer import locate_leaves, read_footer
 from scatterfit.data.arrow.parquet_projection import FIELD_ID_KEY
@@ -26,7 +26,6 @@ from scatterfit.data.files.snapshots import ICEBERG_KEY
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
-from scatterfit.kernels import parquet as parquet_kernels
 from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 
@@ -330,7 +329,7 @@ def test_dictionary_is_hashed_once_and_unused_entries_are_not_refused():
     cache = entry_hashes.EntryCache()
     for dictionary in (entries[:2], entries[:2], entries):
         array = pa.DictionaryArray.from_arrays([1, 0, 1, 1], dictionary)
-        hashes = cache.hash_array("x", hash_array, array)[0].expand_hashes()
+        hashes = cache.hash_array("x", hash_array, array)[0]
         assert hashes.tolist() == hash_categories(0, pa.array([2, 1, 2, 2]))[0].tolist()
     assert sizes == [2, 3, 4]
 

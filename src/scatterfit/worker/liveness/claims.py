@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -19,6 +20,8 @@ REINVOCATION_DELAYS_SECONDS = (15, 45, 180, 600)
 """An event can be dropped. It can also be queued behind a quota, so repetitions get rarer."""
 MAX_UNANSWERED_TAKEOVER_COUNT = 8
 """More replacements that do not start indicate a quota, whose queue repetitions would lengthen."""
+MAX_QUOTA_FAILURE_AGE_SECONDS = 60.0
+"""For this long after an invocation was queued, a takeover omits its first invocation."""
 
 
 class ClaimManager:
@@ -50,6 +53,7 @@ class ClaimManager:
         self._claim_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._is_handing_over = False
+        self._won_round_index = 0
         self._runtime = runtime
         self._run = run
         self._invocation = invocation
@@ -107,6 +111,27 @@ class ClaimManager:
             claim = self.held[self.own_index]
             await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
 
+    async def replace_starved_invocation(self) -> None:
+        """Start the successor of this invocation, which is about to exit."""
+        if self.own_index in self.list_current_indices():
+            invocation = replace(
+                self._create_invocation(),
+                predecessor_id=self._runtime.launcher_id,
+                is_predecessor_starved=True,
+            )
+            self._is_handing_over = True
+            with suppress(FunctionError):  # A takeover or a restart follows, as after a death.
+                await self._runtime.invoke(invocation)
+
+    def reject_eviction(self, round_index: int) -> None:
+        """Keep the own index, whose rows no other attempt has trained sooner in this round.
+
+        The cause of the delay is then the task or its bucket, which would slow a replacement too.
+        """
+        self._won_round_index = round_index
+        self._superseded_indices.discard(self.own_index)
+        self._scope.start(self.refresh_index(self.own_index))
+
     async def refresh(self) -> None:
         """Learn which held indices have a newer claim."""
         await gather(self.refresh_index(index) for index in self.list_current_indices())
@@ -147,12 +172,13 @@ class ClaimManager:
     async def refresh_index(self, worker_index: int) -> bool:
         """Return whether this invocation still has the last claim of `worker_index`.
 
-        It is alive, so it claims its own index again after a takeover that is no eviction.
+        It is alive, so it claims its own index again after a takeover or a rejected eviction.
         """
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
-            if not is_spurious_takeover or latest.is_eviction or self._is_handing_over:
+            is_evicted = latest.is_eviction and latest.round_index > self._won_round_index
+            if not is_spurious_takeover or is_evicted or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
             await self._create_claim(worker_index, latest, "reclaim")
@@ -216,9 +242,8 @@ class ClaimManager:
         waited_seconds = 0.0
         for delay in REINVOCATION_DELAYS_SECONDS:
             elapsed_seconds = invocation.elapsed_seconds + waited_seconds
-            is_quota_reached = len(self.held) > MAX_UNANSWERED_TAKEOVER_COUNT
             try:
-                if not (waited_seconds and claim.kind == "takeover" and is_quota_reached):
+                if claim.kind != "takeover" or not await self._is_quota_reached(waited_seconds):
                     await invoke(replace(invocation, elapsed_seconds=elapsed_seconds))
             except FunctionError:
                 delay = REINVOCATION_DELAYS_SECONDS[0]
@@ -226,3 +251,11 @@ class ClaimManager:
             waited_seconds += delay
             if self.held.get(index) != claim or index in self._superseded_indices:
                 return
+
+    async def _is_quota_reached(self, waited_seconds: float) -> bool:
+        """Return whether a replacement would only lengthen the queue of invocations."""
+        if waited_seconds:
+            return len(self.held) > MAX_UNANSWERED_TAKEOVER_COUNT
+        info = await self._run.client.head(self._run.keys.get_failure("quota"))
+        now = self._runtime.get_wall_time()
+        return info is not None and abs(now - info.modified_time) < MAX_QUOTA_FAILURE_AGE_SECONDS
