@@ -49,5 +49,16 @@ CALIBRATION_JOBS = {
     "c9": PlanJob("csv", 1, 250_000, "dcn", 4, 3, 3, 1769, 5),
     "c10": PlanJob("tsv.gz", 5, 5_000_000, "fm", 12),
 }
-VALIDATION_JOBS = {}
+VALIDATION_JOBS = {
+    "v1": PlanJob("tsv", 14, 700_000, "fm", 25, 6, 6, 896, 7, {"skew": 1.15}),
+    "v2": PlanJob("tsv.gz", 9, 250_000, "fm", 16),
+    "v3": PlanJob("parquet", 10, 1_000_000, "fm", 12, 2, 2, 2560, 6, {"click_rate": 0.06}),
+    "v4": PlanJob("small-groups.parquet", 7, 150_000, "linear", 10, 16, 4, 1536, 5),
+    "v5": PlanJob("csv", 5, 5000, "fm", 6, 5, 5, 1024, 8, {"skew": 0.95}),
+    "v6": PlanJob("csv.zst", 8, 2_000_000, "fm", 9, 36, 3, 2304, 4),
+    "v7": PlanJob("jsonl.gz", 2.5, 10_000, "linear", 5, 3, 3, 1769, 5),
+    "v8": PlanJob("wide.parquet", 2.4, 300_000, "fm", 5, 4, 2, 2048, 6),
+    "v9": PlanJob("sorted.parquet", 4, 1_000_000, "fm", 14, 4, 4, 1769, 4),
+    "v10": PlanJob("tsv.gz", 1.2, 1_200_000, "fm", 7),
+}
 """Defined after the model was fixed. A job that leads to a change becomes a calibration job."""

@@ -137,3 +137,19 @@ and the exit.
 A limit refuses a job only if 80% of the prediction exceeds it. The machine's memory first had the
 same margin. But 300 emulated workers of 484 MB pass that test on 125 GB and exhaust the machine, so
 this limit is now 90% of the memory, with no margin in the job's favor.
+
+## One rule, and the costs that grow with time
+
+On real machines, jobs of 168M rows cost 23% to 38% more than predicted. About half of that was requests that follow the
+time instead of the rounds: heartbeats, the workers' checks (2 GETs a second) and the client's (7.5). The model now
+has these, the rows that tasks set aside, and a pilot round whose rows take three times as long as others.
+
+The shard count and the workers were chosen by two rules with five tolerances. Now both minimize the bill plus the
+price of the wait within the same ordered limits. They remain two searches, because only the second may depend on
+the platform. Two things changed for users:
+
+- The workers were chosen for a CPU that is 1.5 times slower, on every platform. For plain text that bought about
+  1,050 MB (estimated) where 840 keep the link busy. Now the platform's own CPU counts, and the deadline has a margin of 15%.
+  The shard count still assumes the slower CPU.
+- A job of 400,000 rows got 640 MB, because the search ended at the first size that saved no time. It now always
+  continues to one vCPU, and bills below $0.005 count as equal.

@@ -132,3 +132,37 @@ Peak MB and seconds of 8 `fm` workers in 12 rounds. The largest input repeats 40
 The first step is the prefetch buffer: a worker's whole share of 1 GB is smaller than the buffer. A buffer that the small input fills too would make the peak flat within 2.5%, but costs 11% to 34% more time, and was rejected. The remaining 13 to 15 MB per step are larger contributions and free space in the heap.
 
 With one shard, two payloads of a round's touched hash buckets are alive at a time: the undo log and the contribution, or the contribution and the delta. For `fm` they saturate below the limit: 1,327 MB with rounds of 40M rows. For `linear` they do not: 1,449 MB with rounds of 20M rows. Releasing the pages of a section while it is merged would not help alone, because training has the same peak.
+
+## Lean workers
+
+Plain text is bound by the link, so its bill is proportional to the memory size. The planned worker had 1,280 MB.
+Sampling the resident size and `mallinfo2` showed 97 MB of mapped libraries, 60 MB of Python, the table's 381 MB,
+and a heap of 385 MB of which only 180 were in use: batches split the holes that 16 MB downloads leave.
+
+| Change, by itself (one run each) | Before | After |
+| --- | --- | --- |
+| `mmap` from 6 MB instead of 32 (8 workers of 960 MB, 120M rows) | 843 to 914 MB, 1.22 µs a row | 790 to 843 MB, 1.24 µs |
+| One read-ahead for all files (2 workers, 19M rows, 816 and 1,100 MB): a task's time | 10.19 and 10.01 s | 9.50 and 9.46 s |
+| The margin excludes the table, any size is a candidate, and the CPU is the platform's (projected, together) | 1,280 MB, $0.142 | 912 MB, $0.120 |
+
+Each file used to have its own two requests ahead. That held five blocks at the start of a file, and left the link
+idle at its end. Now the tasks take no longer than their download. A successor also holds only a quarter of a
+version's slices at a time, where it held all 125 MB.
+
+Two settings stay, because they are at their optimum (computed for the Calder job). Requests of 8 MB would add $0.010
+of GETs and save $0.004 of memory, and those of 32 MB would save $0.005 and add $0.008. Each further MB of parsed
+rows saves 0.10% of the time at the barriers, and adds 0.16% to the price of a second.
+
+### The margin
+
+A worker gets its table plus 1.25 times the rest of the predicted peak.
+
+| Job | Predicted | Measured | Required by the rule |
+| --- | --- | --- | --- |
+| Text, 24 workers, tasks of up to 6M rows, with too few cores and one takeover | 725 MB | 754 MB | 811 MB |
+| Text, 8 workers | 796 MB | 758 MB | 900 MB |
+| The same with a kill and a pause, so that peers take over both shards | 789 MB | 816 MB | 891 MB |
+| Shuffled Parquet with row groups of 76 MB | 3,210 MB | 2,710 MB | 3,917 MB |
+
+The last job showed a defect of the model, which counted two downloads of at most 32 MB for each stream. A stream
+holds three whole row groups.

@@ -126,7 +126,7 @@ def test_a_shard_that_continues_downloads_each_byte_once(encoding):
         training = ResolvedTraining(shard_count=1, round_count=round_count, schedule="equal")
         read_tasks(dataset, training, storage, is_cached=True)
         sizes.append(sum(storage.read_sizes))
-    assert sizes[1] <= 1.05 * sizes[0]
+    assert sizes[1] <= sizes[0] + 8 * 20  # Each further round adds one `OVERLAP_SIZE`.
 
 
 @patch("scatterfit.data.alignment.MIN_LARGE_FILE_SIZE", 1)
