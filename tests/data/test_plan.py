@@ -126,7 +126,19 @@ def test_a_shard_that_continues_downloads_each_byte_once(encoding):
         training = ResolvedTraining(shard_count=1, round_count=round_count, schedule="equal")
         read_tasks(dataset, training, storage, is_cached=True)
         sizes.append(sum(storage.read_sizes))
-    assert sizes[1] <= 1.05 * sizes[0]
+    assert sizes[1] <= sizes[0] + 8 * 20  # Each further round adds one `OVERLAP_SIZE`.
+
+
+@patch("scatterfit.data.alignment.MIN_LARGE_FILE_SIZE", 1)
+@pytest.mark.parametrize("shard_count", [2, 3, 7])
+def test_tasks_that_are_aligned_with_files_have_each_row_once(shard_count):
+    dataset, storage = create_dataset(["gzip", "zstd", "gzip", "gzip"])
+    training = ResolvedTraining(
+        shard_count=shard_count, round_count=6, schedule="strided", pilot_fraction=0.01
+    )
+    tasks = read_tasks(dataset, training, storage, is_cached=True, reads_ahead=True)
+    assert tasks == read_tasks(dataset, training, storage, is_cached=False)
+    assert count_rows(tasks) == count_rows([EXPECTED_ROWS])
 
 
 def test_an_abandoned_task_leaves_no_cursor_behind():

@@ -124,3 +124,19 @@ def test_default_shard_count_meets_the_deadline_at_nearly_the_lowest_cost(
     costs = [plan.cost_usd.total for plan in plans if plan.wall_seconds <= deadline_seconds]
     assert default.wall_seconds <= deadline_seconds
     assert default.cost_usd.total <= 1.1 * min(costs)
+
+
+def test_large_compressed_files_add_the_time_of_four_files():
+    plan = plan_logs(describe_logs(CALDER_ROW_COUNT, 24, is_compressed=True), model=CALDER_MODEL)
+    file_seconds = CALDER_ROW_COUNT * 81 / 24 / 78e6
+    assert 3 * file_seconds < plan.wall_seconds < 6 * file_seconds
+    assert plan.cost_usd.total <= 0.25
+
+
+def test_text_gets_the_smallest_memory_that_keeps_the_margin():
+    plan = plan_logs(describe_logs(CALDER_ROW_COUNT, 4200), model=CALDER_MODEL)
+    assert plan.peak_memory_mb + 80 < plan.memory_mb < plan.peak_memory_mb + 120
+
+
+def test_job_of_negligible_cost_gets_a_whole_vcpu():
+    assert plan_logs(describe_logs(400_000)).memory_mb >= 1769

@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from fractions import Fraction
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
+from scatterfit.data.alignment import list_file_ends
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.content import READ_SIZE, WHOLE_FILE_SIZE
@@ -17,14 +19,17 @@ from scatterfit.protocol.inputs import Inputs
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
 CSV_SECONDS_PER_BYTE = 1.0e-9
 """Without quotes. Rows in which every field is quoted take three times as long."""
-JSON_SECONDS_PER_BYTE = 3e-9
+JSON_SECONDS_PER_BYTE = 2.2e-9
 ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 """In addition, for each value of delimited text that does not bypass Arrow."""
 PARQUET_SECONDS_PER_FIELD = 7e-9
 ARROW_PARQUET_SECONDS_PER_FIELD = 15e-9
 """In addition, for each value that does not bypass Arrow."""
-DECOMPRESSION_SECONDS_PER_BYTE = 3.0e-9
-"""Per byte of text."""
+DECOMPRESSION_SECONDS_PER_BYTE = 7e-9
+"""Per stored byte."""
+MIXING_SECONDS_PER_ROW = 150e-9
+MAX_DOWNLOAD_SIZE = 80 << 20
+"""A row group with more bytes in the job's columns is streamed in buffers of less than this."""
 EXPRESSION_SECONDS_PER_ROW = 100e-9
 """For the filter and for each derived column."""
 EXPRESSION_IMPORT_SECONDS = 0.25
@@ -51,11 +56,15 @@ class DatasetProfile:
     """The share of a compressed file or a row group, which a shard decodes from its start."""
     stream_count: int = 1
     """The units that a shard reads side by side."""
+    download_size: float = 0.0
+    """The bytes that a stream downloads and releases together."""
     uses_arrow: bool = False
     has_expressions: bool = False
     is_resident: bool = False
     download_count: int = 1
     """How often each byte of a file is downloaded."""
+    file_ends: tuple[Fraction, ...] = field(default=(), compare=False)
+    """Those with which the shards' blocks are aligned."""
 
     @property
     def start_seconds(self) -> float:
@@ -94,6 +103,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     size = dataset.size
     expression_count = bool(dataset.config.filter) + len(dataset.config.derived)
     row_seconds = _estimate_row_seconds(dataset) + expression_count * EXPRESSION_SECONDS_PER_ROW
+    row_seconds += order.is_mixed * MIXING_SECONDS_PER_ROW
+    group_size = (not layout.is_streamed) * layout.unit_size * layout.read_fraction
     stream_count = 1
     get_count = sum(_count_gets(dataset, file.size) for file in dataset.files)
     if order.is_mixed and not dataset.is_resident:
@@ -110,9 +121,11 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         parse_seconds=size / layout.row_size * row_seconds,
         unit_fraction=min(1, layout.unit_size / size),
         stream_count=stream_count,
+        download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,
+        file_ends=list_file_ends(dataset),
     )
 
 
@@ -123,8 +136,8 @@ def _count_gets(dataset: Dataset, file_size: int) -> int:
         return min(file_size, 1)
     if layout.format != "parquet":
         return math.ceil(file_size / READ_SIZE)
-    span_size = max(layout.unit_size, READ_SIZE / layout.read_fraction)
-    return 2 + max(1, round(file_size / span_size))
+    span_size = max(layout.unit_size, READ_SIZE * (layout.range_count <= 1), 1)
+    return 2 + layout.range_count * max(1, round(file_size / span_size))
 
 
 def _estimate_row_seconds(dataset: Dataset) -> float:
@@ -135,7 +148,7 @@ def _estimate_row_seconds(dataset: Dataset) -> float:
         arrow_seconds = ARROW_PARQUET_SECONDS_PER_FIELD * (value_count - plain_count)
         return PARQUET_SECONDS_PER_FIELD * value_count + arrow_seconds
     text_size = layout.row_size * layout.expansion
-    seconds = (layout.expansion != 1) * DECOMPRESSION_SECONDS_PER_BYTE * text_size
+    seconds = (layout.expansion != 1) * DECOMPRESSION_SECONDS_PER_BYTE * layout.row_size
     if layout.format == "jsonl":
         return seconds + JSON_SECONDS_PER_BYTE * text_size
     if needs_arrow(layout.format, dataset.config, dataset.columns):

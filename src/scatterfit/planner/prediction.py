@@ -1,37 +1,61 @@
 """Adds the steps of a run up to its time, bill and memory."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
+from fractions import Fraction
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, starmap
+from statistics import fmean
+from typing import NamedTuple
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid, split_evenly
 from scatterfit.core.schedule import (
+    Interval,
     count_rounds,
     get_pilot_fraction,
     get_round_fraction,
     get_shard_span,
+    is_pilot_round,
 )
+from scatterfit.core.set_aside import SAMPLE_ROW_COUNT, plan_set_aside
+from scatterfit.data.alignment import list_aligned_tasks
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.family import load_family
 from scatterfit.models.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.rows import SKIPPED_UNIT_FRACTION, RowPipeline, estimate_resident_load
+from scatterfit.planner.rows import (
+    SKIPPED_UNIT_FRACTION,
+    RowPipeline,
+    estimate_resident_load,
+    estimate_skip,
+)
 from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
 
+MEMORY_MARGIN = 1.25
+"""For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
+UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
+PILOT_TIME_FACTOR = 3
+"""A row of the pilot round also pays for page faults, packing and an unsampled contribution."""
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
 EVALUATION_BYTES = 50_000
+FINAL_FIT_SECONDS = 0.3
+"""To fit the intercept and to compare the holdout with a full sample of the training rows."""
+SET_ASIDE_COPY_COUNT = 3
+CLIENT_GETS_PER_SECOND = 7.5
+WORKER_GETS_PER_SECOND = 2.0
+"""The reads of claims, control records and manifests that do not depend on the rounds."""
 JOIN_SECONDS = 1.2
 """The sequential requests of a successor: spec, control log, claim, manifests, rows and output."""
 
@@ -44,6 +68,8 @@ class Prediction:
     usage: Usage
     prices: Prices
     peak_memory_mb: float
+    required_memory_mb: float
+    """The peak with a margin for errors and for the tasks of a failed worker."""
     fleet_memory_mb: float
     """That of all workers on one machine, which share the pages of their libraries."""
     task_seconds: float
@@ -72,19 +98,43 @@ def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment)
     return _RunModel(job, inputs, environment).create_prediction()
 
 
+class _RoundGroup(NamedTuple):
+    """Consecutive rounds. The other fields are means for the slowest shard."""
+
+    round_count: int
+    fraction: float
+    """The share of the input that the shard trains on, times the shard count."""
+    skipped_fraction: float
+    """The share of the input that it decodes before its first row in a large file."""
+
+
 @lru_cache(maxsize=64)
-def _group_rounds(training: ResolvedTraining) -> list[tuple[int, float]]:
-    """Return groups of consecutive rounds: their count and their mean fraction of the input."""
+def _group_rounds(training: ResolvedTraining, file_ends: tuple[Fraction, ...]) -> list[_RoundGroup]:
+    def measure_task(interval: Interval, span: Interval) -> tuple[float, float]:
+        start, end = interval
+        index = bisect_right(file_ends, start)
+        file_start = file_ends[index - 1] if index else 0
+        return float(end - start), (start == span[0] < end) * float(start - file_start)
+
+    def measure_round(index: int) -> tuple[float, float]:
+        if not (tasks := list_aligned_tasks(file_ends, training, index + 1)):
+            return float(get_round_fraction(training, index + 1)), 0.0
+        share, skipped_share = max(starmap(measure_task, tasks), key=sum)
+        return share * training.shard_count, skipped_share
+
     groups = split_evenly(training.round_count, min(training.round_count, MAX_MODELED_ROUND_COUNT))
-    sizes = [get_round_fraction(training, index + 1) for index in range(training.round_count)]
-    return [(len(g), float(sum(sizes[g.start : g.stop]) / len(g))) for g in groups]
+    return [
+        _RoundGroup(len(group), *map(fmean, zip(*map(measure_round, group), strict=True)))
+        for group in groups
+    ]
 
 
 @lru_cache(maxsize=64)
 def _count_jumps(training: ResolvedTraining) -> float:
     """Return the mean number of spans that a shard starts in a round."""
-    spans = (get_shard_span(training, index + 1, 0) for index in range(training.round_count))
-    return len(list(groupby(spans))) / training.round_count
+    rounds = range(1 + is_pilot_round(training, 1), training.round_count + 1)
+    spans = (get_shard_span(training, index, 0) for index in rounds)
+    return max(len(list(groupby(spans))), training.epoch_count) / training.round_count
 
 
 class _RunModel:
@@ -101,9 +151,14 @@ class _RunModel:
         self._model = model = load_family(job.model).profile_model(
             job.model, job.training, inputs.summary, environment.has_cuda_libraries
         )
-        self._rounds = _group_rounds(job.training)
-        self._max_fraction = max(fraction for _, fraction in self._rounds)
+        self._rounds = _group_rounds(job.training, inputs.train.file_ends)
+        self._max_fraction = max(group.fraction for group in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
+        train = inputs.train
+        self._set_aside = plan_set_aside(
+            job.data, job.training, inputs.summary, train.record_size, inputs.holdout.row_count > 0
+        )
+        self._sample_bytes = train.row_count * train.record_size / self._set_aside.sample_stride
         self._pipeline = RowPipeline(
             self._fleet, model.task_overhead_seconds, self._budget.prefetch_bytes
         )
@@ -116,7 +171,9 @@ class _RunModel:
             "load version", worker_count, shard_count, version_size
         )
         self._pilot_seconds = self._pipeline.estimate_single_shard_seconds(
-            inputs.train, float(get_pilot_fraction(job.training)), model.train_seconds_per_row
+            train,
+            float(get_pilot_fraction(job.training)),
+            PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
@@ -136,16 +193,23 @@ class _RunModel:
         cpu_seconds = train.parse_seconds + train.row_count * self._model.train_seconds_per_row
         cpu_seconds *= self._job.training.epoch_count
         cpu_seconds += holdout.row_count * self._model.evaluation_seconds_per_row
-        fractions = [fraction for count, fraction in self._rounds for _ in range(min(count, 4))]
+        fractions = [fraction for count, fraction, _ in self._rounds for _ in range(min(count, 4))]
         peak_bytes = estimate_peak_bytes(
             self._model, train, self._max_payloads, fleet, self._budget, fractions
         )
+        set_aside_bytes = max(self._set_aside.task_size, self._sample_bytes / fleet.shard_count)
+        peak_bytes += SET_ASIDE_COPY_COUNT * set_aside_bytes
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
+        table_bytes = self._model.hash_bucket_count * self._model.resident_size
+        required_mb = (table_bytes + MEMORY_MARGIN * (peak_bytes - table_bytes)) / MB
+        if not load_family(self._job.model).has_known_size:
+            required_mb = max(required_mb, UNKNOWN_MODEL_MEMORY_MB)
         return Prediction(
             wall_seconds=self._sum_seconds(),
             usage=self._sum_usage(handover_count, overlap_seconds),
             prices=self._fleet.environment.prices,
             peak_memory_mb=peak_bytes / MB,
+            required_memory_mb=required_mb,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
             task_seconds=self._estimate_task_seconds(),
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
@@ -171,16 +235,21 @@ class _RunModel:
         model = self._model
         inputs = self._inputs
         jump_count = _count_jumps(self._job.training)
+        if any(group.skipped_fraction for group in self._rounds):
+            jump_count = 0  # `estimate_skip` has the jumps.
         if self._pilot_seconds:
             self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
-        for count, fraction in self._rounds:
+        for index, (count, fraction, skipped_fraction) in enumerate(self._rounds):
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
             exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
+            self._add_steps([estimate_skip(self._fleet, inputs.train, skipped_fraction)], count)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
                     "train", inputs.train, fraction, model.train_seconds_per_row, jump_count
                 )
-                self._add_steps([rows, *self._pipeline.prefetch_during(exchange)], repeat_count)
+                is_last = count == 1 and index == len(self._rounds) - 1
+                steps = exchange if is_last else self._pipeline.prefetch_during(exchange)
+                self._add_steps([rows, *steps], repeat_count)
 
     def _add_evaluation(self) -> None:
         """The run ends with the write of its result, which no worker has to read."""
@@ -191,11 +260,16 @@ class _RunModel:
         digest_seconds = model.hash_bucket_count * model.value_count * DIGEST_SECONDS_PER_VALUE
         # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
         task_count = count * count_rounds(self._job.training, 1)
+        train = self._inputs.train
+        size = self._set_aside.evaluated_fraction * train.row_count * train.record_size
+        size = (size + self._sample_bytes) * (1 - 1 / self._job.training.round_count)
+        seconds = 2 * fleet.estimate_transfer_time(size * fleet.worker_shard_count / count)
+        fit_seconds = FINAL_FIT_SECONDS * min(1, train.row_count / SAMPLE_ROW_COUNT)
         self._add_steps(
             [
                 self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds, 1),
-                Step("evaluate", 0.0, get_count=task_count, put_count=task_count),
-                fleet.estimate_computation("evaluate", digest_seconds),
+                Step("evaluate", seconds, 0, 0, task_count, task_count, stored_bytes=size),
+                fleet.estimate_computation("evaluate", digest_seconds + fit_seconds),
                 fleet.estimate_write("evaluate", count, EVALUATION_BYTES),
                 fleet.estimate_read("commit", 1, count, count * EVALUATION_BYTES),
                 fleet.estimate_write("commit", 1, 0),
@@ -209,7 +283,7 @@ class _RunModel:
         """
         fleet = self._fleet
         lifetime_seconds = self._limits.lifetime_seconds
-        round_seconds = self._sum_seconds() / sum(count for count, _ in self._rounds)
+        round_seconds = self._sum_seconds() / self._job.training.round_count
         start_seconds = sum_seconds([self._launch, self._creation, self._load])
         join_seconds = min(round_seconds, MAX_JOIN_SECONDS) / 2
         overlap_seconds = min(start_seconds + join_seconds, lifetime_seconds / 2)
@@ -249,10 +323,12 @@ class _RunModel:
         limits = self._limits
         bucket_count = self._fleet.environment.config.bucket_count
         worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
-        round_count = sum(count for count, _ in self._rounds)
+        round_count = self._job.training.round_count
+        get_count = CLIENT_GETS_PER_SECOND + WORKER_GETS_PER_SECOND * limits.worker_count
+        get_count *= worker_seconds
         requests = RequestCounts(
             put=round(sum(count * step.put_count for count, step in self._steps)),
-            get=round(sum(count * step.get_count for count, step in self._steps)),
+            get=round(get_count + sum(count * step.get_count for count, step in self._steps)),
             list=3 * bucket_count + 2,  # The final sweep.
             delete=round_count * min(bucket_count, self._grid.shard_count),
         )

@@ -2,7 +2,7 @@
 
 import math
 
-from scatterfit.planner.inputs import DatasetProfile
+from scatterfit.planner.inputs import DECOMPRESSION_SECONDS_PER_BYTE, DatasetProfile
 from scatterfit.planner.steps import (
     REQUEST_SECONDS,
     STRAGGLER_FRACTION,
@@ -10,10 +10,12 @@ from scatterfit.planner.steps import (
     Step,
     sum_seconds,
 )
+from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 from scatterfit.worker.rounds.waiting import POLL_INTERVAL_FACTOR
 
 MAX_THREAD_COUNT = 4
+HEARTBEAT_SECONDS = 7.5
 PREFETCH_CONNECTION_COUNT = 3
 POLLED_INPUT_FRACTION = 0.15
 """The share of a task's inputs that it polls at a time, on average over a long wait."""
@@ -30,6 +32,17 @@ def estimate_resident_load(fleet: FleetModel, dataset: DatasetProfile) -> Step:
     seconds += 2 * fleet.environment.estimate_read_seconds()
     get_count = dataset.get_count * dataset.download_count * fleet.fleet.worker_count
     return Step("train", seconds, cpu_seconds, size, get_count)
+
+
+def estimate_skip(fleet: FleetModel, dataset: DatasetProfile, fraction: float) -> Step:
+    """Return the step in which the slowest shard decodes and discards `fraction` of `dataset`."""
+    fraction *= fleet.worker_shard_count
+    size = fraction * dataset.read_bytes * dataset.download_count
+    cpu_seconds = size * (fleet.byte_seconds + DECOMPRESSION_SECONDS_PER_BYTE)
+    seconds = max(fleet.estimate_cpu_time(cpu_seconds), fleet.estimate_transfer_time(size))
+    count = fleet.fleet.worker_count / 2  # On average, the others skip half as much.
+    get_count = count * fraction * dataset.get_count
+    return Step("train", seconds, cpu_seconds, size, get_count, count * seconds / HEARTBEAT_SECONDS)
 
 
 class RowPipeline:
@@ -103,7 +116,8 @@ class RowPipeline:
             available_bytes += seconds * fleet.environment.bytes_per_second
         self._buffered_bytes = max(0.0, available_bytes - size)
         cpu_seconds = serial_seconds + read_seconds + poll_seconds
-        return Step(name, seconds, cpu_seconds, size, get_count + poll_count)
+        put_count = fleet.shard_count * _count_heartbeats(seconds / count)
+        return Step(name, seconds, cpu_seconds, size, get_count + poll_count, put_count)
 
     def estimate_single_shard_seconds(
         self, dataset: DatasetProfile, fraction: float, row_seconds: float
@@ -132,6 +146,12 @@ class RowPipeline:
         if idle_seconds > 0:
             self._buffered_bytes += idle_seconds * fleet.environment.bytes_per_second
         return step._replace(seconds=seconds)
+
+
+def _count_heartbeats(task_seconds: float) -> float:
+    """The interval doubles up to its maximum."""
+    doubling_count = math.log2(1 + min(task_seconds, HEARTBEAT_SECONDS) / FIRST_HEARTBEAT_SECONDS)
+    return doubling_count + max(0.0, task_seconds / HEARTBEAT_SECONDS - 1)
 
 
 def _count_polls(fleet: FleetModel, seconds: float, fan_in: int = 1) -> float:
