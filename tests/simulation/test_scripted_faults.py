@@ -85,7 +85,7 @@ def test_only_an_abandoned_round_runs_the_cycle_collector(monkeypatch):
     monkeypatch.setattr(SimulatedRuntime, "free_unreachable_objects", collect := Mock())
     simulate_and_check(ONE_LEVEL, shard_count=1)
     assert collect.call_count == 0
-    simulate_and_check(ONE_LEVEL, Fault("corrupt_object", "0002/0/contribution-*"), shard_count=1)
+    simulate_and_check(ONE_LEVEL, Fault("corrupt_object", "0002/0/contribution-*"), worker_count=1)
     assert collect.call_count == 1
 
 
