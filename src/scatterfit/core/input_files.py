@@ -17,15 +17,15 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     bucket: str = ""
     """Empty for a local file."""
     key: str = ""
-    """For a local file, its path if that is not `name`."""
+    """`path`, unless `name` implies it. Every worker holds all files, so they must be small."""
     etag: str = ""
     table_key: str = ""
     """For a file of a Delta Lake or Iceberg table, its key in `DataConfig.table_schemas`."""
 
     @property
     def path(self) -> str:
-        """The path of a local file."""
-        return self.key or self.name
+        """The path of a local file, or the key of an object."""
+        return self.key or self.name.removeprefix(f"s3://{self.bucket}/")
 
 
 class FileRange(NamedTuple):

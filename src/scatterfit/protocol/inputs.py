@@ -30,7 +30,7 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
     """Read from the version of `file` that the spec froze, or raise `InputUnavailableError`."""
 
     async def read_once() -> Buffer:
-        location = Location(file.bucket, file.key)
+        location = Location(file.bucket, file.path)
         try:
             data = await wait_briefly(
                 lambda: client.get_confirmed(location, range(start, end), if_match=file.etag)

@@ -42,7 +42,7 @@ def test_sibling_urls_share_a_listing_if_it_is_available(monkeypatch, behavior, 
     store = ListingStore(behavior)
     files = asyncio.run(list_keys(store, [*KEYS[::-2], "logs/directory"]))
     expected_keys = [*KEYS[::-2], "logs/directory/part-0"]
-    assert [(file.key, file.size) for file in files] == [(key, len(key)) for key in expected_keys]
+    assert [(file.path, file.size) for file in files] == [(key, len(key)) for key in expected_keys]
     assert store.head_count == head_count
 
 

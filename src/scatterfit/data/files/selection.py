@@ -179,4 +179,4 @@ def _attach_table(file: InputFile, live_file: LiveFile, table: _OpenTable) -> In
         f"{quote(key, safe='')}={format_partition_value(value)}/"
         for key, value in partition.items()
     )
-    return replace(file, name=f"{file.name}#/{suffix}", key=file.key or file.name)
+    return replace(file, name=f"{file.name}#/{suffix}", key=file.path)

@@ -201,7 +201,7 @@ async def _confirm_listing(
     sample = max(files, key=lambda file: file.size)
     if client.store.needs_confirmation(sample.bucket):
         # Only the response to a GET tells whether the store is the emulator.
-        await client.get(Location(sample.bucket, sample.key), range(1))
+        await client.get(Location(sample.bucket, sample.path), range(1))
     if not client.store.needs_confirmation(sample.bucket):
         return files
     for _ in range(MAX_CONFIRMATION_COUNT):
@@ -220,7 +220,7 @@ async def _list_directory(client: StoreClient, url: str) -> list[InputFile]:
 
 
 def _describe_object(bucket: str, info: ObjectInfo) -> InputFile:
-    return InputFile(f"{URL_PREFIX}{bucket}/{info.key}", info.size, bucket, info.key, info.etag)
+    return InputFile(f"{URL_PREFIX}{bucket}/{info.key}", info.size, bucket, etag=info.etag)
 
 
 def _split_url(url: str) -> Location:
