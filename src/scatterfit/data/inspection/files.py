@@ -52,8 +52,7 @@ def inspect_files(
         layout=sampler.layout,
     )
     if order_seed is not None:
-        skew = measure_skew(
-            select_rows(rows, slice(None, None, 1 + rows.row_count // SKEW_ROW_COUNT))
-        )
+        stride = 1 + rows.row_count // SKEW_ROW_COUNT
+        skew = measure_skew(select_rows(rows, slice(None, None, stride)))
         dataset = choose_order(replace(dataset, skew=skew), samples, order_seed, sampler.source)
     return dataset, rows

@@ -82,14 +82,12 @@ class Sampler:
         self.size = self._offsets[-1]
         self.is_exact = self.size <= SMALL_INPUT_SIZE
         """Whether the samples are all rows."""
-        self._is_described = not self.size
         self._efforts = [effort, MAX_EFFORT]
 
     def read_samples(self, request: RowRequest) -> list[RowSample]:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
-        if not self._is_described:
+        if self.size and self.layout == Layout():
             self.layout = self._describe_layout(request)
-            self._is_described = True
             # The estimate of the expansion must not exclude an input near the limit.
             self.is_exact &= self.size * self.layout.expansion <= 1.5 * SMALL_INPUT_SIZE
         request = request._replace(expansion=self.layout.expansion)
