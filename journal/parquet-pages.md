@@ -23,7 +23,7 @@ Four alternating runs, from bytes to hashed rows:
 Decoding alone took 0.72 to 0.86 with pyarrow, 0.86 to 0.89 with its `read_dictionary`, and 1.6 to 1.9 with DuckDB.
 The page decoder saves about 0.6 µs against the best library, or $0.03 on 1.68 billion rows (projected, at list prices).
 
-The decoder returns ordinary Arrow dictionary arrays, in which null is an entry, and `RowHasher` hashes each dictionary
+The first decoder returned only Arrow dictionary arrays, in which null is an entry, and `RowHasher` hashed each dictionary
 once. A kernel that wrote hashes directly would have needed a second copy of the value rules, the refusals and the
 error rows, and a second path for filters and crosses. The choice is made per column chunk. Nested columns, booleans,
 decimals, fixed-size binary, INT96, delta encodings and LZ4 stay with pyarrow.
@@ -49,8 +49,48 @@ What remains per row is Snappy (0.10 µs), the lookup (0.10), the indices (0.07)
 and Python (about 0.15). A column chunk has a fixed cost of about 0.15 ms, so pyarrow still decodes row groups of fewer
 than 3,000 rows: at 2,000 rows it takes 1.7 to 2.2 µs, and the page decoder 2.7 to 3.6.
 
+## From pages straight to hashes
+
+A worker still took 1.16 µs per row of Parquet, of which decoding was 0.6. A third of that was Python: each column of
+each batch became an Arrow array, was sliced four times and then unwrapped. In a worker, Python's time is several times
+that of a hot loop, because every kernel evicts the interpreter from the caches.
+
+So a column that is used by one field and nothing else now bypasses Arrow, as in text. Each dictionary, and each page
+of plain values, becomes a table of hashes, and one kernel decodes the indices and looks them up. The value rules stay
+in one place, since the tables come from the same kernels. If an entry is invalid, the rest of its row group goes
+through Arrow, which knows the filter and writes the error. The bits are unchanged.
+
+| Step, ns per row, one profile each | Before | After | Change |
+| --- | --- | --- | --- |
+| Snappy | 130 | 47 | `cramjam` instead of pyarrow |
+| Indices, lookup and transposition | 188 | 108 | The lookup is in the decoding loop, and the transposition has vectors |
+| Splitting and hashing strings | 75 | 29 | No copy for padding, no null mask, no concatenated pages |
+| The rest, mostly Python, with the profiler's overhead | 335 | 114 | No Arrow arrays |
+| All, without the profiler | 590 to 600 | 240 to 290 | |
+
+Timed by themselves, with the variants alternating in one process:
+
+| Choice | ns per row |
+| --- | --- |
+| Snappy: pyarrow; **cramjam**; our own, with branches; our own, without | 110 to 114; 49 to 51; 56 to 57; 35 to 36 |
+| Indices and lookup: scalar unpacking; **vector shifts** | 79; 66 (for `x86-64-v3`: 97; 84) |
+| Batches of 13,000 rows; 26,000; **52,000**; 105,000 | 311; 286; 271; 258 |
+| Row groups of 500 rows: pages, pyarrow | 3,900, 2,300 |
+| Of 1,000 rows; of **2,000**, the new threshold | 2,000, 1,500; 1,100, 1,300 |
+
+Our own Snappy would save another 2% of a worker's CPU, for 40 lines that write memory as untrusted bytes dictate.
+cramjam also reports the decompressed size. Larger batches would save 13 ns, and take 16 MB more.
+
+Files of 7,000 rows take about 1 µs per row to decode. The kernels are 0.3 of that, and the rest is 5 ms of Python for
+the footer, 40 columns and 80 pages. One kernel for a whole row group could halve it, but needs that Snappy decoder. It
+is not built: 5 ms cost a third of the file's GET (at list prices).
+
 ## What failed
 
+- Dropping Arrow's output from the page decoder would have saved 50 lines. But inspection, filters and crosses would
+  then wait for pyarrow, which cannot skip pages.
+- Decoding tiles of 4,096 or 8,192 rows, so that the transposition stays in the L2 cache, gained nothing.
+- Looking up the present values first, and selecting the null's hash afterwards, compiled to a branch: 101 against 55 ns.
 - Deleting `read_dictionary` altogether made lists of strings almost twice as slow (0.65 against 0.36 µs), so nested
   leaves keep it.
 - Transposing alone takes 0.02 µs in a loop, but took 0.08 in the reader, whose arrays are not in the cache. Blocks of

@@ -160,3 +160,16 @@ the dependency chain, for a projected 50 ns. Neither is built: a worker's link d
 per 3,100 ns.
 
 Packing the table for [round 1](cold-start.md) costs 0.11 to 0.15 µs per row, in that round only.
+
+Two more attempts on a busy Zen 5, compiled for `x86-64-v3`, gained nothing. All variants alternated in
+one process after every batch, each with its own table. Identical code differed by 2%, and by 13% in a
+series with five tables, probably through their huge pages.
+
+| Variant, ns per row of a shard | Series 1 | Series 2 |
+| --- | --- | --- |
+| As it is, twice | 354, 361 | 388, 396 |
+| Prefetch one block ahead: of 16 rows in series 1, of 8 in series 2 | 375 | 379 |
+| Sum the losses in a loop of their own | 347 | 394 |
+
+With a table in the cache, it takes 278 ns. The profile is flat: prefetching 18%, the update 15%, step
+sizes 11%, the parents 9%, the undo log 9%, and 4% to 6% each for four more parts.
