@@ -1,9 +1,11 @@
 """Turns a committed version into a model on disk."""
 
 import asyncio
+from collections.abc import Sequence
 from pathlib import Path
 
 from scatterfit.config.job import Job
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Metrics, Replica
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
@@ -27,7 +29,8 @@ async def preload_final_version(run: Run, client: StoreClient) -> Replica | None
     while run.get_open_round_index() <= run.spec.round_count:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     try:
-        return await _load_final_version(Run(client, run.spec, run.spec_digest))
+        slices = await _read_final_slices(Run(client, run.spec, run.spec_digest))
+        return await asyncio.to_thread(create_replica, run, slices, None)
     except ScatterfitError:  # A repair may succeed before the export reads it again.
         return None
 
@@ -48,7 +51,7 @@ async def export_final_version(run: Run, directory: Path, preloaded: Replica | N
 
 async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Replica:
     """Return the model of a run that has a result. It has the digest that the workers computed."""
-    replica = preloaded or await _load_final_version(run)
+    replica = preloaded or create_replica(run, await _read_final_slices(run), None)
     evaluation = await read_evaluation(run)
     replica = apply_intercept(replica, evaluation.intercept)
     if replica.compute_digest() != evaluation.model_digest:
@@ -56,11 +59,10 @@ async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Repl
     return replica
 
 
-async def _load_final_version(run: Run) -> Replica:
+async def _read_final_slices(run: Run) -> Sequence[Buffer]:
     if conflict := describe_layout_conflict(run.spec):
         raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
-    version = await read_version(run, run.spec.round_count)
-    return await asyncio.to_thread(create_replica, run, version.slices, None)
+    return (await read_version(run, run.spec.round_count)).slices
 
 
 def write_export(
