@@ -61,3 +61,26 @@ peaked at 765 to 823 MB. At 768 MB they ran out of memory: the replica and the l
 | Counting lines only after an error | Saves 0.03 µs, and would download the start of the file again |
 | Cheaper row fingerprints | 0.015 µs, or under 2% |
 | 24 MiB requests | Save $0.003 of the main job, and their memory costs as much (projected) |
+
+## After Parquet bypassed Arrow
+
+CPU µs per row on a machine with a load of 25 to 37, old and new alternately. The small text jobs ran
+side by side on two cores. Every digest is unchanged. [parquet-pages.md](parquet-pages.md) has the decoder's parts.
+
+| Input | Before | After |
+| --- | --- | --- |
+| Parquet, 70M rows | 1.22, 1.33, 1.17 | 0.87, 0.84, 0.92 |
+| Parquet in files of 7,000 rows, 20M rows | 2.86, 2.79, 3.09 | 2.42, 2.24, 2.44 |
+| Text in files of 7,000 rows, 24M rows: no thread per file, and batches of eight files instead of three | 1.52, 1.48, 1.68 | 1.45, 1.40, 1.55 |
+| Retail Parquet, 10 flat columns, 32M rows | 0.55 | 0.55, 0.49, 0.50 |
+| Also lists, weights, a cross, a filter and a derived column: 17.2 values per row read | 1.37 | 1.32, 1.24, 1.36 |
+
+Per hashed value, the last job costs 1.38, 1.47 and 1.57 times the flat one, and 1.44 times before. In
+reading alone the ratio is 3.1, mostly for pyarrow's lists (150 ns per row), the filter's copies (75)
+and DuckDB (70). Fingerprints of lists in one kernel saved 17 ns, and were dropped as a second copy of a rule.
+
+On 70M rows side by side, text took 0.70 µs in large files and 1.00 in small ones. That ratio of 1.43
+misses the aim of 1.3. Opening a file takes 0.18 ms in a loop and 1.1 ms in a worker, probably because
+its thread wakes on cold caches. The GET takes as much again. Reusing the parser and opening files in
+bursts saved 4% and 7% in two runs, which is not enough. They were dropped: the job uses 95% of its link, so
+its bill does not depend on that CPU time.
