@@ -85,3 +85,15 @@ The problem: the last entry was found by a galloping search, which stops at a ga
 | A write-once backup of each entry under another prefix | Chosen. One more PUT per promotion, and two LISTs per lookup |
 
 The conditional write of the entry still decides a race. A deletion reopens that key, so a writer first checks that no listing has the number.
+
+## Sampling noise in the comparison
+
+With `benchmarks.order.nights --seed 2513`, the gate refused one of 14 healthy nights: its loss ratio on 100,000 rows was 1.0024 against the bound of 1.002, while on the true probabilities it was 1.001 (measured).
+
+| Option | Verdict |
+| --- | --- |
+| A higher bound | It would also admit real regressions on a large holdout, which has no noise |
+| Two standard errors, without a limit | A holdout of a few hundred rows would admit a clearly worse model |
+| **Two standard errors, up to 0.003** | All 14 nights are promoted |
+
+The standard error comes from the paired losses of 16 interleaved groups of rows, so it works for every model type through `evaluate_shard`.

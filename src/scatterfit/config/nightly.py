@@ -48,7 +48,8 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     a difference that the incumbent has too, or for a first model, parts of the training rows."""
     max_log_loss_ratio: PositiveFloat = 1.002
     """The bound on the holdout log loss, relative to the incumbent's on the same rows. A difference
-    that only the intercepts cause is left to `max_calibration_ratio`."""
+    that only the intercepts cause is left to `max_calibration_ratio`. Sampling noise may exceed the
+    bound by two standard errors, up to 0.003."""
     min_incumbent_auc: Probability = 0.55
     """Below this AUC of the incumbent on the new holdout, the labels count as corrupt."""
     max_incumbent_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.75

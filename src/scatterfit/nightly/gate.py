@@ -2,11 +2,15 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from statistics import fmean, stdev
 from typing import NamedTuple
 
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics, sum_statistics
 from scatterfit.protocol.manifest import Evaluation
+
+MAX_NOISE_ALLOWANCE = 0.003
+"""A small holdout, whose noise is larger, must not let a clearly worse model pass."""
 
 
 class Comparison(NamedTuple):
@@ -16,6 +20,23 @@ class Comparison(NamedTuple):
     incumbent: Metrics
     refitted_loss_ratio: float | None = None
     """The ratio of their log losses if each model has the best intercept for these rows."""
+    standard_error: float = 0.0
+    """That of a ratio of their log losses, from the sampling of the rows."""
+
+
+def estimate_ratio_error(
+    candidate_losses: Sequence[float | None], incumbent_losses: Sequence[float | None]
+) -> float:
+    """Return the standard error of the loss ratio, given the losses on equal groups of rows."""
+    pairs = [
+        (new, old)
+        for new, old in zip(candidate_losses, incumbent_losses, strict=True)
+        if new and old
+    ]
+    if len(pairs) < 2:
+        return 0.0
+    deviation = stdev(new - old for new, old in pairs)
+    return deviation / math.sqrt(len(pairs)) / fmean(old for _, old in pairs)
 
 
 def list_gate_failures(
@@ -64,12 +85,13 @@ def _list_comparison_checks(
     config: RegistryConfig, comparison: Comparison
 ) -> Iterator[tuple[str, float | None, str]]:
     """A candidate fits labels that are wrong in both inputs. Only the incumbent shows that."""
-    candidate, incumbent, refitted_loss_ratio = comparison
+    candidate, incumbent, refitted_loss_ratio, standard_error = comparison
     loss_ratio = None
     if candidate.log_loss is not None and incumbent.log_loss:
         loss_ratio = candidate.log_loss / incumbent.log_loss
     # The intercept alone favors the model that has trained on more days like the holdout's.
-    if refitted_loss_ratio is None or refitted_loss_ratio > config.max_log_loss_ratio:
+    max_ratio = config.max_log_loss_ratio + min(2 * standard_error, MAX_NOISE_ALLOWANCE)
+    if all(ratio is None or ratio > max_ratio for ratio in (loss_ratio, refitted_loss_ratio)):
         yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
     yield "incumbent's AUC on this holdout", incumbent.auc, "min_incumbent_auc"
     yield (

@@ -1,13 +1,16 @@
 """Scores a candidate and the incumbent on the same rows of the candidate's holdout."""
 
 import asyncio
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import Metrics
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.errors import ObjectMissingError
 from scatterfit.models.composite import get_intercept_learner
 from scatterfit.models.family import get_row_options
@@ -16,12 +19,22 @@ from scatterfit.models.logit_sums import sum_totals
 from scatterfit.models.metrics import derive_metrics
 from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
 from scatterfit.nightly.comparison_rows import sample_same_rows
-from scatterfit.nightly.gate import Comparison
+from scatterfit.nightly.gate import Comparison, estimate_ratio_error
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.replicas import create_run_model
+
+GROUP_COUNT = 16
+"""The variation between this many groups of rows gives the standard error of a loss ratio."""
+
+
+class _Scores(NamedTuple):
+    metrics: Metrics
+    refitted_loss: float | None
+    """The log loss at the best intercept, if the model has one."""
+    group_losses: list[float | None]
 
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
@@ -41,10 +54,13 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         samples = await asyncio.to_thread(
             sample_same_rows, holdout, job.training, feature_sets, source
         )
-    candidate_metrics, candidate_loss = await _evaluate_run(candidate, samples[0])
-    incumbent_metrics, incumbent_loss = await _evaluate_run(incumbent, samples[-1])
-    loss_ratio = candidate_loss / incumbent_loss if candidate_loss and incumbent_loss else None
-    return Comparison(candidate_metrics, incumbent_metrics, loss_ratio)
+    new = await _evaluate_run(candidate, samples[0])
+    old = await _evaluate_run(incumbent, samples[-1])
+    ratio = None
+    if new.refitted_loss and old.refitted_loss:
+        ratio = new.refitted_loss / old.refitted_loss
+    standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
+    return Comparison(new.metrics, old.metrics, ratio, standard_error)
 
 
 def _has_same_features(job: Job, other: Job) -> bool:
@@ -52,13 +68,25 @@ def _has_same_features(job: Job, other: Job) -> bool:
     return has_same_options and get_feature_keys(job.data) == get_feature_keys(other.data)
 
 
-async def _evaluate_run(run: Run, batches: list[RowBatch]) -> tuple[Metrics, float | None]:
-    """Return the final model's metrics, and its log loss at the best intercept if it has one."""
+async def _evaluate_run(run: Run, batches: list[RowBatch]) -> _Scores:
     replica = await load_final_replica(run)
-    sums = [replica.evaluate_shard(batches)]
+    sums = [
+        replica.evaluate_shard(
+            select_rows(batch, np.arange(batch.row_count) % GROUP_COUNT == index)
+            for batch in batches
+        )
+        for index in range(GROUP_COUNT)
+    ]
     if get_intercept_learner(replica) is None:
-        return create_run_model(run).compute_metrics(sums), None
+        model = create_run_model(run)
+        losses = [model.compute_metrics([part]).log_loss for part in sums]
+        return _Scores(model.compute_metrics(sums), None, losses)
     totals = sum_totals(sums)
     intercept = (await read_evaluation(run)).intercept
     metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
-    return metrics, derive_metrics(totals.shift_logits(solve_holdout_offset(totals))).log_loss
+    offset = solve_holdout_offset(totals)
+    refitted_loss, *losses = (
+        derive_metrics(part.shift_logits(offset)).log_loss
+        for part in (totals, *(sum_totals([part]) for part in sums))
+    )
+    return _Scores(metrics, refitted_loss, losses)

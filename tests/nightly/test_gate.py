@@ -1,0 +1,34 @@
+"""The gate's allowance for the sampling noise of a holdout."""
+
+import numpy as np
+import pytest
+
+from scatterfit.config.nightly import RegistryConfig
+from scatterfit.core.model import Metrics
+from scatterfit.nightly.gate import Comparison, estimate_ratio_error, list_gate_failures
+from scatterfit.protocol.manifest import Evaluation
+
+
+def test_standard_error_matches_the_spread_of_the_ratio():
+    random = np.random.default_rng(0)
+    incumbent = random.normal(0.3, 0.02, (2000, 16))
+    candidate = incumbent + random.normal(0, 0.001, incumbent.shape)
+    errors = list(map(estimate_ratio_error, candidate.tolist(), incumbent.tolist()))
+    ratios = candidate.mean(axis=1) / incumbent.mean(axis=1)
+    assert np.mean(errors) == pytest.approx(ratios.std(), rel=0.1)
+
+
+def test_groups_without_rows_are_ignored():
+    assert estimate_ratio_error([0.3, None, None], [0.2, None, None]) == 0
+
+
+@pytest.mark.parametrize(
+    ("ratio", "standard_error", "is_refused"),
+    [(1.0024, 0.0, True), (1.0024, 0.0005, False), (1.004, 0.0005, True), (1.006, 0.1, True)],
+)
+def test_noise_raises_the_bound_only_up_to_its_limit(ratio, standard_error, is_refused):
+    candidate, incumbent = (Metrics(0.3 * factor, 0.9, 0.7, 1.0) for factor in (ratio, 1))
+    comparison = Comparison(candidate, incumbent, ratio, standard_error)
+    evaluation = Evaluation(model_digest="", metrics=candidate)
+    failures = list_gate_failures(RegistryConfig(), evaluation, [], comparison)
+    assert any("max_log_loss_ratio" in failure for failure in failures) == is_refused
