@@ -79,7 +79,7 @@ The target of half is missed.
 
 | Change | Gain by itself, one run each |
 | --- | --- |
-| The planner prices the wait, so the worker has 1,769 MB instead of 640, and a lone shard keeps its own outputs | 7 s together. Without them the command took 18 s |
+| The planner prices the wait, so the worker has 1,769 MB instead of 640, and a lone shard keeps its own outputs | About 7 s together. Without them the command took 18 s |
 | The worker downloads its first rows while it loads its kernels | 0.7 s. The first row follows the kernels by 0.2 s instead of 1.0 |
 | The client loads the last version while the workers evaluate it | About 0.4 s. The command ends 0.4 to 0.5 s after the client sees the result |
 | The client waits for the compiling child process after the upload, not before | 0.4 s |
