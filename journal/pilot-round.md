@@ -78,3 +78,17 @@ I expected the 20-shard study to carry over, and it did not. On the main job's 1
 I then made 9 rounds the default. In an earlier study with a sequential start and 300 shards on 240M rows, 8 merges lost about 0.4 times as much as 5, which **projects** 99.2% for 9 rounds and 99.0% for 8.
 
 That projection was wrong. Measured on 300 workers, 9 tapered rounds give log losses of 0.131111 (Parquet), 0.131109 (gzip) and 0.131101 (text), which retain 98.8%. They took 57.2 s and $0.87, 44.0 s and $0.73, and 82.8 s and $1.41, in one run each. The text run had 319 invocations, for a cause that is not known. The default is 12 strided rounds after all, the pilot round included, and `round_count = 9` selects the cheaper job.
+
+## Ten strided rounds
+
+`tapered` was removed afterwards, since no default job used it. Ten `strided` rounds had never been run at full size. These are measured in one process on the main job's generated rows, where 99% requires 0.131075:
+
+| Shards | Training seed | Log loss | Retained | With a last step of 1 instead of 0.5 |
+| --- | --- | --- | --- | --- |
+| 300 | 0 | 0.131053 | 99.13% | 99.19% |
+| 300, in the narrower grid | 1 | 0.131055 | 99.12% | 99.18% |
+| 24 | 0 | 0.130980 | 99.56% | 99.62% |
+
+Momentum in the last round gained nothing. The last step stays, because a full one was not tested on other workloads.
+
+Two rounds fewer save a projected 5 s and $0.11 at 300 workers, and $0.006 with 24 lean ones. They cost 0.3 points here. On 8 shards of 4M rows, ten rounds have 99.4% of the improvement of twelve for `full-drift` and `rare-clicks`, 99.8% for `by-campaign` and 100.0% for `drift`. So ten rounds are the default only from a billion rows, near the measured size. The margin is thin: in the runs of twelve rounds, the three formats differed by 0.1 points. `benchmarks/calder_baseline.py` computes the sequential passes for other logs.
