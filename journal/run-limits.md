@@ -176,3 +176,5 @@ Slow processors and links in the histories, and a new order of the commit, showe
 | Workers that ran out of memory while loading the kernels had downloaded their model, which counted as progress. That left time for a restart, its grace of 8 s, and the exits of the new fleet | A startup is no progress. Measured at a timeout of 15 s, `resume` returns after 33.5 and 33.8 s instead of 46.1 to 47.9. Watching the fleet, tried first, gave 47.3 and 47.5 s, because the deaths were over a second apart |
 | An upload that hung counted as a computation for a minute, and the grace of a computation was added to that of a retry: 33 s after the timeout | A request is failing once an attempt has failed after a second, and the two graces no longer add up |
 | Seed 2030619: under a quota of 1 with lifetimes of 10 s, each lifetime queued a successor and several replacements. About 90 events started after the run's end | A takeover omits its first invocation for a minute after any invocation was queued, which leaves 15. A worker's own count of queued children was rejected on paper: each lifetime would still add one event |
+
+With these fixes, the 10,000 histories from seed 2040000 have no violation (simulated).
