@@ -105,7 +105,7 @@ class ReplicaLoader:
 
     async def _load_version(self, creation: asyncio.Task[Replica], version: Version) -> None:
         """Download the slices, also while `creation` is pending."""
-        count = math.ceil(MAX_LOADED_FRACTION * self._run.spec.shard_count)
+        count = math.ceil(MAX_LOADED_FRACTION * len(self._run.topology.shards))
         requests = asyncio.Semaphore(min(count, SLICE_REQUEST_COUNT))
 
         async def load_slice(index: int) -> None:
