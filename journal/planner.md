@@ -153,3 +153,9 @@ the platform. Two things changed for users:
   The shard count still assumes the slower CPU.
 - A job of 400,000 rows got 640 MB, because the search ended at the first size that saved no time. It now always
   continues to one vCPU, and bills below $0.005 count as equal.
+
+The model was then run once on ten new jobs (now `c11` to `c20`), on five cores of a loaded machine. Seven were
+within 20%. The errors of the time were −10, −4, −8, −7, **−26**, +5, −15, **−30**, **−21** and −19%, and those of the
+bill −1% to −15%, and −24% for wide Parquet. Nearly every job took about a second longer in its last round. That, a
+time for each file, and the requests of a jump into scattered columns were added, and ten other jobs defined. The
+model still has no figure for zstd pages and long strings in Parquet.

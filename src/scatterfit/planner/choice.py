@@ -14,7 +14,8 @@ from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
 
-SHARD_COUNTS = (1, 2, 3, 4, 6, *range(8, 33, 4), 40, 48, 64, 81, 100, 144, 196, 300, 484, 729)
+SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 40, 48, 64, 81, 100)
+SHARD_COUNTS += (144, 196, 300, 484, 729)
 MIN_ROWS_PER_SHARD = 2_000_000
 """Shards with fewer rows learn worse."""
 MAX_SHARD_RATIO = 4

@@ -33,6 +33,8 @@ MAX_DOWNLOAD_SIZE = 80 << 20
 EXPRESSION_SECONDS_PER_ROW = 100e-9
 """For the filter and for each derived column."""
 EXPRESSION_IMPORT_SECONDS = 0.25
+OPENING_SECONDS = 2e-3
+"""To read the schema of a file and to create its parser."""
 FILE_SECONDS = 4e-6
 """For a worker to decode a file's entry in the spec, and to plan its ranges."""
 PARQUET_IMPORT_SECONDS = 0.6
@@ -54,6 +56,8 @@ class DatasetProfile:
     parse_seconds: float = 0.0
     unit_fraction: float = 0.0
     """The share of a compressed file or a row group, which a shard decodes from its start."""
+    entry_get_count: int = 2
+    """The requests of a task that starts inside a file."""
     stream_count: int = 1
     """The units that a shard reads side by side."""
     download_size: float = 0.0
@@ -118,8 +122,9 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         stored_bytes=size,
         read_bytes=size * layout.read_fraction,
         get_count=get_count,
-        parse_seconds=size / layout.row_size * row_seconds,
+        parse_seconds=size / layout.row_size * row_seconds + len(dataset.files) * OPENING_SECONDS,
         unit_fraction=min(1, layout.unit_size / size),
+        entry_get_count=1 + layout.range_count,
         stream_count=stream_count,
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),

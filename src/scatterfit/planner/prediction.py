@@ -50,8 +50,8 @@ PILOT_TIME_FACTOR = 3
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
 EVALUATION_BYTES = 50_000
-FINAL_FIT_SECONDS = 0.3
-"""To fit the intercept and to compare the holdout with a full sample of the training rows."""
+FINAL_FIT_SECONDS = 1.0
+"""To score a full sample of the training rows, fit the intercept and compare the holdout."""
 SET_ASIDE_COPY_COUNT = 3
 CLIENT_GETS_PER_SECOND = 7.5
 WORKER_GETS_PER_SECOND = 2.0

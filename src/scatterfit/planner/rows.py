@@ -84,7 +84,8 @@ class RowPipeline:
         serial_seconds += count * self._task_overhead_seconds
         entry_count = dataset.stream_count * (jump_count if dataset.unit_fraction else 1)
         skipped_share = count * entry_count * dataset.unit_fraction * (fleet.shard_count > 1)
-        get_count = fraction * dataset.get_count + 2 * entry_count * fleet.shard_count
+        get_count = fraction * dataset.get_count
+        get_count += dataset.entry_get_count * entry_count * fleet.shard_count
         if dataset.is_resident:  # `estimate_resident_load` has the download.
             share = skipped_share = get_count = 0
         # Sizes count transferred bytes. A confirmed range is buffered only once.
