@@ -150,12 +150,13 @@ def test_the_cost_limit_stops_a_run_that_commits_during_the_diagnosis():
 
 
 def test_a_prune_between_the_commit_and_the_update_phase_does_not_stall_the_run():
-    fault = Fault("pause", "0001/0/bundle-0000", ("get",), seconds=20)
-    changes = {"worker_count": 2, "prune_times": (6.0,), "max_resume_count": 0}
-    world = simulate_and_check(TWO_LEVELS, fault, **changes)
-    deletions = [request for request in world.history.requests if request.method == "delete"]
-    assert any("0001/0/bundle" in request.key and request.time < 8 for request in deletions)
-    assert all(worker.report.error is None for worker in list_workers(world))
+    fault = Fault("pause", "0001/0/bundle-0000", ("get",), seconds=8)
+    changes = {"worker_count": 2, "prune_times": (47.0,), "max_resume_count": 0}
+    world = simulate_and_check(TWO_LEVELS, fault, workload=Workload(train_seconds=20), **changes)
+    requests = [r for r in world.history.requests if "0001/0/bundle-0000" in r.key]
+    deletion_time = next(r.time for r in requests if r.method == "delete")
+    assert any(r.status == 404 and r.time > deletion_time for r in requests)
+    assert len(list_workers(world)) == 2
 
 
 def test_a_reader_outlasts_an_outage_that_the_run_outlasts():

@@ -16,6 +16,7 @@ from scatterfit.service.runs import repair
 from scatterfit.service.runs.lifecycle import resume_run
 from scatterfit.worker.rounds.tasks import TaskOperations
 from simulation.faults import Fault
+from simulation.scenario import Workload
 from tests.simulation.test_repair import (
     ONE_LEVEL,
     SimulatedRun,
@@ -55,11 +56,15 @@ def test_worker_that_has_derived_another_manifest_stores_nothing_on_it(monkeypat
         return msgspec.structs.replace(manifest, contribution_hash=1)
 
     monkeypatch.setattr(TaskOperations, "create_manifest", create_other_manifest)
-    fault = Fault("pause", "manifests/0003.json", ("create",), seconds=0.8)
-    run = SimulatedRun(replace(ONE_LEVEL, round_count=4, faults=(fault,)))
+    fault = Fault("pause", "manifests/0003.json", ("create",), seconds=1.2)
+    workload = Workload(train_seconds=0.1)  # Round 4's contribution is ready before the commit.
+    run = SimulatedRun(replace(ONE_LEVEL, round_count=4, workload=workload, faults=(fault,)))
     run.assert_reference_result(run.follow())
-    reports = [worker.report for worker in run.world.functions.started if worker.report]
-    assert any("other contributions" in report.exit_reason for report in reports)
+    workers = [worker for worker in run.world.functions.started if worker.report]
+    agents = {w.launcher_id for w in workers if "other contributions" in w.report.exit_reason}
+    writes = [r for r in run.world.history.requests if r.agent in agents and r.method == "create"]
+    assert any("rounds/0003/" in write.key for write in writes)
+    assert not any("rounds/0004/" in write.key for write in writes)
     assert read_manifest(run, 4).generation == 0
 
 
