@@ -296,6 +296,19 @@ def test_backup_stands_in_for_a_record_until_resume_restores_it(damage, key):
     assert run.list_problems() == run.list_locations("replays/") == []
 
 
+@with_each_damage
+@pytest.mark.parametrize("spare_key", ["backups/run.spare", "backups/run.backup-spare"])
+def test_record_whose_two_copies_were_corrupt_survives_the_loss_of_a_spare(damage, spare_key):
+    run = SimulatedRun(replace(ONE_LEVEL, round_count=2))
+    run.follow()
+    for key in ("backups/run", "spec.json"):
+        run.damage("corrupt", key)
+        run.resume()
+    run.damage(damage, spare_key)
+    run.assert_reference_result(run.resume())
+    assert run.list_problems() == []
+
+
 def test_resume_restores_a_record_whose_spare_is_corrupt_too():
     run = SimulatedRun(replace(ONE_LEVEL, round_count=2))
     run.follow()

@@ -3,7 +3,7 @@
 Every copy is written once. The primary decides a race between writers, and the backup is created
 after it with the same bytes. A spare is created only in place of a corrupt copy or spare.
 
-Everybody reads by one rule: the backup counts, and without an intact backup the spare or else the
+Everybody reads by one rule: the backup counts, and without an intact backup a spare or else the
 primary. So a late writer that finds the primary deleted changes nothing.
 """
 
@@ -128,12 +128,12 @@ async def recreate_record(
 
 
 async def find_spare(
-    client: StoreClient, copies: RecordCopies, record_type: type[Record]
+    client: StoreClient, copies: RecordCopies, copy: Location, record_type: type[Record]
 ) -> tuple[Location, StoredRecord[Record] | None]:
-    """Return the first spare key that is not corrupt, and its record unless it is missing."""
+    """Return the first spare key of `copy` that is not corrupt, and its record if it exists."""
     index = 0
     while True:
-        location = copies.get_spare(index)
+        location = copies.get_spare(copy, index)
         with suppress(CorruptObjectError):
             return location, await read_copy(client, location, record_type)
         index += 1
@@ -144,7 +144,8 @@ async def _find_intact_copy(
 ) -> StoredRecord[Record] | None:
     return (
         await read_intact_copy(client, copies.backup, record_type)
-        or (await find_spare(client, copies, record_type))[1]
+        or (await find_spare(client, copies, copies.backup, record_type))[1]
+        or (await find_spare(client, copies, copies.primary, record_type))[1]
         or await read_intact_copy(client, copies.primary, record_type)
     )
 
@@ -157,6 +158,6 @@ async def _create_missing_copies(
             if await read_copy(client, location, record_type) is None:
                 await client.create(location, data)
         except CorruptObjectError:
-            spare_location, spare = await find_spare(client, copies, record_type)
+            spare_location, spare = await find_spare(client, copies, location, record_type)
             if spare is None:
                 await client.create(spare_location, data)

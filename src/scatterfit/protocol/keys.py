@@ -21,9 +21,10 @@ class RecordCopies(NamedTuple):
     primary: Location
     backup: Location
 
-    def get_spare(self, index: int) -> Location:
-        """Return a substitute key for a corrupt copy or, if `index` > 0, for a corrupt spare."""
-        return Location(self.backup.bucket, f"{self.backup.key}.spare{index or ''}")
+    def get_spare(self, copy: Location, index: int) -> Location:
+        """Return a substitute key for a corrupt `copy` or, if `index` > 0, for a corrupt spare."""
+        suffix = "spare" if copy == self.primary else "backup-spare"
+        return Location(self.backup.bucket, f"{self.backup.key}.{suffix}{index or ''}")
 
 
 class KeyLayout:

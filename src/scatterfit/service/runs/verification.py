@@ -112,7 +112,7 @@ async def _read_record(
             return stored
     except CorruptObjectError as error:
         problem = str(error)
-    _, spare = await find_spare(run.client, copies, record_type)
+    _, spare = await find_spare(run.client, copies, copies.primary, record_type)
     if spare is None:
         problems.append(f"{problem}; `resume` restores it from its backup")
     return stored
