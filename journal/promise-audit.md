@@ -333,3 +333,44 @@ run. The multipart billing assertion is still missing, and the checker's rule fo
 
 The audit's whole runner was then repeated at commit 820c711, by the author of the last fixes, with the fresh seeds
 201 to 204. All 105 checks passed, with about 48,000 requests and 2,500 faults in the four random runs.
+
+## Audit of the overlapped commit and the one reader (04361ce)
+
+### Method
+
+The recording proxy stood in front of MinIO again, with a new checker of its history: no output precedes its
+parent's manifest, no manifest precedes its slices, and all attempts of a key have the same bytes or
+digest. A poller read the status and the newest version. Every run had to end with the reference's digest,
+metrics and export. Ten cores carried ten scripts at once. All figures are measured, once each.
+
+| Check | Count | Outcome |
+| --- | --- | --- |
+| Scripted races: a held or refused manifest with `cancel`, `prune`, kills and damage; manifests of two generations; a paused committer; a lone shard with corrupt outputs; lost set-aside rows; spares; the preload; a starved worker | 17 runs | Held, but see defect 1 |
+| Random store faults, kills, pauses, duplicates, damage at rest and concurrent commands, on 1 to 70 shards | 6 runs | Held |
+| `chaos`, a 25 s lifetime and kills inside files, on 66 to 662 MiB of text, gzip, zstd, Parquet and JSON lines, with 2 to 66 shards and no patched constant | 9 runs, 170 kills | The reference digest, and exact row counts |
+| Gzip and zstd logs with a wrong checksum, a missing trailer or a truncated end | 6 | Exit status 2 with the file's name, and no model |
+| New, continued and abandoned cursors in seven encodings of 1.3M rows | 115 tasks | The same rows |
+| Parquet pages against pyarrow's decoder: 3 writers, 20 types | 250 files | The same rows |
+| The Criteo pair with 1 and 8 shards | 2 runs | The reference digest, log losses 0.46881 and 0.46967 |
+| Registries of d092141 and f01f175 | 2 | The same predictions, and two more nights with warm starts |
+| The reproductions of the repair, meter and stall faults of f01f175 | 15 scripts | As expected. A damaged run of d092141 is refused by its kernel version |
+
+In all, that is 212,000 recorded requests, 6,300 faults, 686 status reads, 186 version reads and 51 replayed rounds.
+
+### Defects
+
+1. One spare stood in for both copies of a record. After both had been corrupt, `resume` left one intact
+   copy and `verify` passed, so the next damage lost the record. Each copy now has its own spare.
+2. `test_a_prune_between_the_commit_and_the_update_phase_does_not_stall_the_run` and
+   `test_worker_that_has_derived_another_manifest_stores_nothing_on_it` had been rewritten for the overlapped
+   commit, and passed with their guards deleted. Both now fail without them. The other changed tests are as
+   strict as before, including the two with `LOST_SLICE`, whose attached variant also replays if the deletion is early enough.
+
+A wrong guess: a run with four kills seemed to stop at 0.77 of its cost limit. With an external store, the reported
+bill lacks the requests of killed workers. With the proxy's count, a repetition that reported 0.75 had spent 0.94.
+
+### Left open
+
+- A heartbeat that states a past time is trusted. With clock errors of 45 to 105 s, a live worker lost and reclaimed
+  its index about every 3 s, which cost invocations and changed no bit. The cause is from reading `_read_write_time`.
+- `verify` does not report a damaged backup while the first copy is intact. `resume` restores it.
