@@ -15,8 +15,6 @@ from scatterfit.data.text.criteo import parse_lines
 from scatterfit.errors import ModelError
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
-from scatterfit.models.fm.logits import compute_logits
-from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.reference import run_rounds
 from scatterfit.synthetic.rows import compute_true_probabilities, generate_text
 from scatterfit.synthetic.workload import Workload
@@ -120,14 +118,10 @@ def describe_holdout(workload, row_count):
     return loss, rate / compute_true_probabilities(workload, 0, row_count, row_count, True).mean()
 
 
-def measure_expected_improvement(workload, replica, model, count):
-    tensors = replica.learner.export_tensors()
-    table = tensors["parameters"].copy()
-    bias = float(tensors["bias"][0])
+def measure_expected_improvement(workload, replica, count):
+    bias = float(replica.learner.export_tensors()["bias"][0])
     batches = generate_batches(workload, range(count), count, True)
-    logits = np.concatenate(
-        [compute_logits(table, ROW_SHAPES[model.type], bias, batch) for batch in batches]
-    )
+    logits = np.concatenate([replica.learner.compute_logits(batch) for batch in batches])
     probabilities = compute_true_probabilities(workload, 0, count, count, True)
     logits = logits.astype(float)
     return np.mean(
@@ -160,7 +154,7 @@ def train_model(
     loss = result.metrics.log_loss
     calibration = result.metrics.calibration or math.nan
     expected = measure_expected_improvement(
-        workload, result.replica, model, min(holdout_count, EXPECTATION_ROW_COUNT)
+        workload, result.replica, min(holdout_count, EXPECTATION_ROW_COUNT)
     )
     return Result(
         base_loss - loss, float(expected), float(calibration * rate_ratio), loss, training

@@ -18,5 +18,5 @@ def compile_kernels(job: Job) -> None:
 if __name__ == "__main__":
     warmup.compile_other_kernels()
     optional_models = [ModelConfig(type="dcn")] if find_spec("torch") else []
-    for model in (ModelConfig(type="fm"), ModelConfig(type="linear"), *optional_models):
+    for model in (ModelConfig(), ModelConfig(rank=1), ModelConfig(type="linear"), *optional_models):
         compile_kernels(Job(data=DataConfig(train=()), model=model))

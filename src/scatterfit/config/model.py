@@ -6,6 +6,7 @@ import msgspec
 
 from scatterfit.config.section import ConfigSection, PositiveInt, Seed, extend_section
 
+DEFAULT_RANK = 7
 LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
 
@@ -18,6 +19,8 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     network), `torch` (the module of `builder`), or a type that an installed package adds."""
     parameter_count: PositiveInt | None = None
     """The number of parameters. The default follows from the row count."""
+    rank: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_RANK
+    """For type `fm`: the factors of each hash bucket. The default has the fastest kernel."""
     builder: ImportPath | None = None
     """For type `torch`: `module:function`, which returns an `nn.Module` and its loss."""
     arguments: dict[str, Any] = msgspec.field(default_factory=dict)

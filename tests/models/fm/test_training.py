@@ -8,7 +8,7 @@ from scatterfit.core.model import LOSS_SCALE
 from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.fm.initialization import initialize_values
-from scatterfit.models.fm.shape import ROW_SHAPES
+from scatterfit.models.fm.shape import LINEAR_SHAPE, create_fm_shape
 from scatterfit.models.fm.step_sizes import derive_step_settings
 from scatterfit.models.fm.training import FINAL_DECAY, train_batch
 from scatterfit.models.fm.undo_log import create_undo_log
@@ -92,13 +92,13 @@ def train_in_float64(table, shape, settings, rows, labels, row_weights):
 
 @pytest.mark.parametrize("l2_regularization", [0.0, 0.05])
 @pytest.mark.parametrize("shard_count", [1, 10])
-@pytest.mark.parametrize("model_type", ["fm", "linear"])
+@pytest.mark.parametrize("rank", [0, 1, 7, 10, 16])
 @pytest.mark.parametrize(
     ("field_count", "has_lists", "has_weights"),
     [(4, False, False), (19, False, False), (4, False, True), (3, True, True), (0, True, False)],
 )
 def test_kernel_matches_the_definition(
-    field_count, has_lists, has_weights, model_type, shard_count, l2_regularization
+    field_count, has_lists, has_weights, rank, shard_count, l2_regularization
 ):
     hash_buckets = draw_hash_buckets(field_count)
     rows = [list(row[:, np.newaxis]) for row in hash_buckets]
@@ -120,10 +120,8 @@ def test_kernel_matches_the_definition(
         summary = msgspec.structs.replace(
             SUMMARY, unit_weight=4, high_weight=8, class_weight_ratio=0.4
         )
-    _, training = resolve_configs(
-        model_type, 8000, shard_count, l2_regularization=l2_regularization
-    )
-    shape = ROW_SHAPES[model_type]
+    _, training = resolve_configs("fm", 8000, shard_count, l2_regularization=l2_regularization)
+    shape = create_fm_shape(rank) if rank else LINEAR_SHAPE
     settings = derive_step_settings(training, summary)
     table = allocate_rows(1000, shape.column_count)
     initialize_values(table, range(len(table)), shape, 0)

@@ -23,8 +23,7 @@ from scatterfit.core.schedule import is_pilot_round, list_round_positions
 from scatterfit.kernels.arithmetic import compute_exp
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.vector import fill_vector, get_lane
-from scatterfit.models.fm.logits import load_parameters, store_parameters
+from scatterfit.kernels.vector import fill_vector, load_vector, store_vector
 from scatterfit.models.fm.settings import FmSettings
 from scatterfit.models.fm.shape import FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.fm.step_sizes import (
@@ -88,7 +87,8 @@ class GaussNewtonRule:
     def compute_local_update(self, changes: LocalChanges) -> Floats:
         row_count, value_count = changes.old_values.shape
         local_update = np.empty((row_count, value_count + 1), np.float32)
-        fill_update = _fill_fm_update if self.state_column_count > 1 else _fill_linear_update
+        kernels = {FM_WIDTH: _fill_fm_update, LINEAR_WIDTH: _fill_linear_update}
+        fill_update = kernels.get(self.state_column_count, _fill_update_of_any_rank)
         fill_update(changes, self._steps, self._local_collinearities, local_update)
         return local_update
 
@@ -178,10 +178,10 @@ def _fill_update(
     steps: StepSettings,
     collinearities: tuple[float, float],
     local_update: Floats,
-    has_factors: bool,
+    width: int,
 ) -> None:
     old_values, new_values, round_curvatures = changes
-    width = FM_WIDTH if has_factors else LINEAR_WIDTH
+    has_factors = width > LINEAR_WIDTH
     group_count = 2 if has_factors else 1
     # Contiguous copies of the columns let `_fill_update_scales` use vector instructions.
     columns = np.empty((3, group_count, len(local_update)), np.float32)
@@ -202,14 +202,18 @@ def _fill_update(
             scales[group],
         )
     for row in range(len(local_update)):
-        old = load_parameters(old_values, has_factors, row)
-        new = load_parameters(new_values, has_factors, row)
-        distances = fill_vector(scales[0, row], scales[group_count - 1, row]) * (new - old)
-        store_parameters(local_update, has_factors, row, distances)
+        if width == FM_WIDTH:
+            distances = load_vector(new_values, row, 0) - load_vector(old_values, row, 0)
+            distances = fill_vector(scales[0, row], scales[1, row]) * distances
+            store_vector(local_update, row, 0, distances)
+        else:
+            for column in range(width):
+                distance = new_values[row, column] - old_values[row, column]
+                local_update[row, column] = scales[min(column, 1), row] * distance
         for group in range(group_count):
             local_update[row, width + group] = curvatures[group, row]
         # The first column is about the sum of the errors. A frequent row must always be reported.
-        error = get_lane(distances, 0)
+        error = local_update[row, 0]
         curvature = curvatures[0, row]
         local_update[row, width + group_count] = error * error + curvature * curvature
 
@@ -221,7 +225,7 @@ def _fill_fm_update(
     collinearities: tuple[float, float],
     local_update: Floats,
 ) -> None:
-    _fill_update(changes, steps, collinearities, local_update, True)
+    _fill_update(changes, steps, collinearities, local_update, FM_WIDTH)
 
 
 @kernel
@@ -231,7 +235,17 @@ def _fill_linear_update(
     collinearities: tuple[float, float],
     local_update: Floats,
 ) -> None:
-    _fill_update(changes, steps, collinearities, local_update, False)
+    _fill_update(changes, steps, collinearities, local_update, LINEAR_WIDTH)
+
+
+@kernel
+def _fill_update_of_any_rank(
+    changes: LocalChanges,
+    steps: StepSettings,
+    collinearities: tuple[float, float],
+    local_update: Floats,
+) -> None:
+    _fill_update(changes, steps, collinearities, local_update, changes.old_values.shape[1] - 2)
 
 
 @inline_kernel

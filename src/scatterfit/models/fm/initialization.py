@@ -5,8 +5,8 @@ import numpy as np
 from scatterfit.exchange.stored_matrix import round_to_bfloat16
 from scatterfit.kernels.arithmetic import compute_log, hash_key, mix_bits
 from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.kernels.decorators import kernel
-from scatterfit.models.fm.shape import FACTOR_COUNT, RowShape
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.models.fm.shape import FM_WIDTH, RowShape
 
 MAX_INITIAL_FACTOR = 0.014
 INITIAL_LINEAR_ACCUMULATOR = 1.0
@@ -38,18 +38,41 @@ def initialize_values(
         return
     if isinstance(hash_buckets, range):
         hash_buckets = np.arange(hash_buckets.start, hash_buckets.stop, dtype=np.uint32)
-    _initialize_fm_rows(rows, hash_buckets, np.uint64(seed), factors, accumulators)
+    width = shape.parameter_count
+    _initialize_fm_rows(rows, hash_buckets, width, np.uint64(seed), factors, accumulators)
 
 
-@kernel
-def _initialize_fm_rows(
-    rows: Floats, hash_buckets: Indices, seed: np.uint64, factors: Floats, accumulators: Floats
+@inline_kernel
+def _draw_rows(
+    rows: Floats,
+    hash_buckets: Indices,
+    width: int,
+    seed: np.uint64,
+    factors: Floats,
+    accumulators: Floats,
 ) -> None:
     """Draw each factor from `factors`, by one byte of a 64-bit hash of its hash bucket."""
     key = mix_bits(seed + np.uint64(1))
     for row in range(len(rows)):
         bits = hash_key(hash_buckets[row], key)
-        for column in range(1, 1 + FACTOR_COUNT):
-            rows[row, column] = factors[np.uint8(bits >> np.uint64(8 * column))]
-        rows[row, 1 + FACTOR_COUNT] = accumulators[0]
-        rows[row, 2 + FACTOR_COUNT] = accumulators[1]
+        for column in range(1, width):
+            if column % 8 == 0:
+                bits = mix_bits(bits)
+            rows[row, column] = factors[np.uint8(bits >> np.uint64(8 * (column % 8)))]
+        rows[row, width] = accumulators[0]
+        rows[row, width + 1] = accumulators[1]
+
+
+@kernel
+def _initialize_fm_rows(
+    rows: Floats,
+    hash_buckets: Indices,
+    width: int,
+    seed: np.uint64,
+    factors: Floats,
+    accumulators: Floats,
+) -> None:
+    if width == FM_WIDTH:  # A constant lets the compiler unroll the loop over the columns.
+        _draw_rows(rows, hash_buckets, FM_WIDTH, seed, factors, accumulators)
+    else:
+        _draw_rows(rows, hash_buckets, width, seed, factors, accumulators)

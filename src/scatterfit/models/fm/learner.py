@@ -60,7 +60,7 @@ class HashedLearner:
         is_bfloat16 = spec.exchange.is_bfloat16
         is_sequential = spec.step_settings.is_sequential
         column_count = spec.shape.get_column_count(is_bfloat16, is_sequential)
-        is_inline = is_bfloat16 and not is_sequential
+        is_inline = is_bfloat16 and not is_sequential and spec.shape.is_specialized
         self._table = LazyTable((spec.partition.row_count, column_count), spec.initialize_rows)
         self._log = create_undo_log(self._table.rows, spec.shape, is_inline)
 

@@ -40,9 +40,11 @@ def compute_logits(table: Floats, shape: RowShape, bias: float, batch: RowBatch)
     """Return the logit of each row. Only the parameter columns of `table` need to exist."""
     logits = np.empty(len(batch.hashes), np.float32)
     rows, lists = flatten_rows(batch, len(table))
-    _fill_logits(
-        view_read_only(table), shape.group_count > 1, np.float32(bias), rows, lists, logits
-    )
+    table, width = view_read_only(table), shape.parameter_count
+    if shape.is_specialized:
+        _fill_logits(table, shape.group_count > 1, np.float32(bias), rows, lists, logits)
+    else:
+        _fill_logits_of_any_rank(table, width, np.float32(bias), rows, lists, logits)
     if not np.isfinite(logits).all():
         raise ModelError("the model computes a non-finite logit")
     return logits
@@ -158,3 +160,51 @@ def _compute_logit(
             store_vector(elements, element, 0, load_parameters(table, has_factors, hash_bucket))
     sums, squares = add_lists(sums, squares, elements, 0, lists, row)
     return combine_sums(sums, squares)
+
+
+@inline_kernel_without_refcounts
+def compute_logit_of_any_rank(
+    table: Floats,
+    hash_buckets: Indices,
+    field_count: int,
+    lists: Lists | None,
+    row: int,
+    totals: Floats,
+) -> np.float32:
+    """`totals` gets the sum of the fields' parameters, that of their squares, and scratch space."""
+    width = np.uint32(totals.shape[1])
+    totals[:] = 0
+    for hash_bucket in hash_buckets[:field_count].flat:
+        for column in range(width):
+            parameter = table[hash_bucket, column]
+            totals[0, column] += parameter
+            totals[1, column] += parameter * parameter
+    if lists is not None:
+        start = field_count
+        for length in lists.lengths[row]:
+            value = compute_element_value(length)
+            totals[2] = 0
+            for hash_bucket in hash_buckets[start : start + length].flat:
+                for column in range(width):
+                    totals[2, column] += value * table[hash_bucket, column]
+            for column in range(width):
+                totals[0, column] += totals[2, column]
+                totals[1, column] += totals[2, column] * totals[2, column]
+            start += length
+    interactions = ZERO
+    for column in range(np.uint32(1), width):
+        interactions += totals[0, column] * totals[0, column] - totals[1, column]
+    return np.float32(totals[0, 0] + np.float32(0.5) * interactions)
+
+
+@kernel
+def _fill_logits_of_any_rank(
+    table: Floats, width: int, bias: np.float32, rows: FlatRows, lists: Lists | None, logits: Floats
+) -> None:
+    block = np.empty(rows.max_value_count, np.uint32)
+    totals = np.empty((3, width), np.float32)
+    for row in range(rows.row_count):
+        hashes = rows.hashes[get_offset(rows, lists, row) : get_offset(rows, lists, row + 1)]
+        prefetch_block(table, hashes, block)
+        logit = compute_logit_of_any_rank(table, block, rows.field_count, lists, row, totals)
+        logits[row] = bias + logit

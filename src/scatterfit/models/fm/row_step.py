@@ -34,7 +34,6 @@ from scatterfit.models.fm.logits import (
     pool_list,
 )
 from scatterfit.models.fm.shape import (
-    FACTOR_COUNT,
     FM_VALUE_COUNT,
     FM_WIDTH,
     LINEAR_VALUE_COUNT,
@@ -59,6 +58,9 @@ class RowScratch(NamedTuple):
     """The logit's change by the field's step on an error of -1."""
     values: Floats
     """Only for rows with lists: 1 for a field, and `compute_element_value` for an element."""
+    field_indices: Indices
+    totals: Floats
+    """Both are for `any_rank.py`: the rows of `base_parameters`, and the sums over them."""
 
 
 class Row(NamedTuple):
@@ -70,10 +72,12 @@ class Row(NamedTuple):
     """The index into the arrays of `Lists`."""
 
 
-def create_row_scratch(max_value_count: int) -> RowScratch:
+def create_row_scratch(max_value_count: int, width: int) -> RowScratch:
     size = (max_value_count // LANE_COUNT + 1) * LANE_COUNT
-    matrices, vectors = np.split(allocate_rows(2 * FM_WIDTH + 5, size), [2 * FM_WIDTH])
-    scratch = RowScratch(*matrices.reshape(2, size, FM_WIDTH), *vectors[:, np.newaxis])
+    matrices, vectors = np.split(allocate_rows(2 * width + 5, size), [2 * width])
+    indices, totals = np.arange(size, dtype=np.uint32), np.empty((3, width), np.float32)
+    arrays = (*matrices.reshape(2, size, width), *vectors[:, np.newaxis], indices, totals)
+    scratch = RowScratch(*arrays)
     scratch.values[:] = 1
     return scratch
 
@@ -107,10 +111,10 @@ def load_parents(
 
 
 @inline_kernel_without_refcounts
-def _fill_gradients(
+def fill_gradients(
     has_factors: bool, sums: Vector, row: Row, lists: Lists | None, fields: RowScratch
 ) -> None:
-    """Also fill `fields.values`."""
+    """Also fill `fields.values` and `fields.norms`."""
     ones = fill_vector(ONE, ONE)
     for field in range(row.field_count if has_factors else 0):
         rest = sums - load_vector(fields.base_parameters, field, 0)
@@ -124,6 +128,10 @@ def _fill_gradients(
                 store_vector(fields.gradients, element, 0, gradient)
                 fields.values[0, element] = value
             start += length
+    group_count = (len(row.hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
+    for group in range(group_count if has_factors else 0):
+        norms = _compute_norms(fields.gradients, group * LANE_COUNT)
+        store_vector(fields.norms, 0, group * LANE_COUNT, norms)
 
 
 @inline_kernel_without_refcounts
@@ -133,33 +141,29 @@ def _compute_norms(gradients: Floats, first_field: int) -> Vector:
     fourth, fifth, sixth, seventh = gather_four_columns(gradients, first_field, 4)
     even = fourth * fourth + (second * second + sixth * sixth)
     odd = (first * first + fifth * fifth) + (third * third + seventh * seventh)
-    return (even + odd) * np.float32(1 / FACTOR_COUNT)
+    return (even + odd) * np.float32(1 / (FM_WIDTH - 1))
 
 
 @inline_kernel_without_refcounts
 def prepare_steps(
     table: Floats,
-    has_factors: bool,
+    width: int,
     settings: StepSettings,
     log: UndoLog,
-    sums: Vector,
     curvature: np.float32,
     row: Row,
     lists: Lists | None,
     fields: RowScratch,
 ) -> None:
-    """Fill the rest of `fields`."""
+    """Fill the steps and the sensitivities of `fields`. `width` is the parameter count."""
     hash_buckets = row.hash_buckets
     group_count = (len(hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
-    _fill_gradients(has_factors, sums, row, lists, fields)
-    for group in range(group_count if has_factors else 0):
-        norms = _compute_norms(fields.gradients, group * LANE_COUNT)
-        store_vector(fields.norms, 0, group * LANE_COUNT, norms)
+    has_factors = width > LINEAR_WIDTH
     for group in range(group_count):
         field = group * LANE_COUNT
         if has_factors:
             linear_sums, factor_sums, linear_round_curvature, factor_round_curvature = (
-                gather_four_columns(table, (hash_buckets, field), FM_WIDTH)
+                gather_four_columns(table, (hash_buckets, field), width)
             )
         else:
             linear_sums, linear_round_curvature = gather_two_columns(
@@ -179,7 +183,7 @@ def prepare_steps(
             )
             steps = values / compute_inverse_step(settings.factor, factor_sums)
             store_vector(fields.factor_steps, 0, field, steps)
-            responses = responses + np.float32(FACTOR_COUNT) * steps * norms
+            responses = responses + np.float32(width - 1) * steps * norms
         store_vector(fields.logit_sensitivities, 0, field, values * responses)
 
 
@@ -223,7 +227,7 @@ def apply_steps(
 ) -> None:
     """`terms` are the row's weighted error, curvature and L2 penalty."""
     error, curvature, penalty = terms
-    _, gradients, norms, linear_steps, factor_steps, _, _ = fields
+    _, gradients, norms, linear_steps, factor_steps = fields[:5]
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
         column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT

@@ -31,6 +31,7 @@ from scatterfit.kernels.arithmetic import (
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.vector import LANE_COUNT
+from scatterfit.models.fm import any_rank
 from scatterfit.models.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.fm.logits import BLOCK_ROW_COUNT, prefetch_block
 from scatterfit.models.fm.row_step import (
@@ -38,11 +39,12 @@ from scatterfit.models.fm.row_step import (
     RowScratch,
     apply_steps,
     create_row_scratch,
+    fill_gradients,
     load_parents,
     prepare_steps,
     sum_fields,
 )
-from scatterfit.models.fm.shape import FM_SHAPE, FM_WIDTH, RowShape
+from scatterfit.models.fm.shape import FM_SHAPE, FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.fm.step_sizes import StepSettings
 from scatterfit.models.fm.undo_log import UndoLog, prefetch_saved_parameters, save_values
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
@@ -100,15 +102,17 @@ def train_batch(
     if lists is None and batch.weights is not None:  # The fastest kernel ignores weights too.
         offsets = rows.field_count * np.arange(rows.row_count + 1)
         lists = Lists(np.empty((rows.row_count, 0), np.int32), offsets)
+    width = shape.parameter_count
     block_size = BLOCK_ROW_COUNT * rows.max_value_count
     block = np.zeros(block_size + LANE_COUNT, np.uint32)
     workspace = _Workspace(
         block,
         block[:block_size].reshape(BLOCK_ROW_COUNT, rows.max_value_count),
         np.empty(block_size, np.uint32),
-        create_row_scratch(rows.max_value_count),
+        create_row_scratch(rows.max_value_count, FM_WIDTH if shape.is_specialized else width),
     )
-    train_rows = _train_fm_rows if shape.group_count > 1 else _train_linear_rows
+    kernels = {FM_WIDTH: _train_fm_rows, LINEAR_WIDTH: _train_linear_rows}
+    train_rows = kernels.get(width, _train_rows_of_any_rank)
     sample = _Sample(labels, weights, row_indices, rows, first_row_index)
     loss, prediction = train_rows(table, sample, lists, settings, log, workspace)
     if loss < 0:
@@ -135,7 +139,7 @@ def _select_rows(
 @inline_kernel_without_refcounts
 def _load_block(
     table: Floats,
-    has_factors: bool,
+    width: int,
     hashes: Indices,
     settings: StepSettings,
     log: UndoLog,
@@ -144,7 +148,9 @@ def _load_block(
     """Fill `workspace.block` from `hashes`, and log its hash buckets."""
     block = workspace.block[: len(hashes)]
     prefetch_block(table, hashes, block)
-    save_values(table, has_factors, log, block, workspace.unsaved)
+    if width > FM_WIDTH:
+        any_rank.prefetch_later_lines(table, block)
+    save_values(table, width, log, block, workspace.unsaved)
     if settings.is_linearized:
         prefetch_saved_parameters(log, block)
 
@@ -167,7 +173,8 @@ def _compute_curvatures(
 @inline_kernel_without_refcounts
 def _train_rows(
     table: Floats,
-    has_factors: bool,
+    width: int,
+    is_specialized: bool,
     sample: _Sample,
     lists: Lists | None,
     settings: StepSettings,
@@ -175,6 +182,7 @@ def _train_rows(
     workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
+    has_factors = width > LINEAR_WIDTH
     scaled_loss_sum = 0
     prediction_sum = 0
     l2 = settings.l2_regularization
@@ -186,7 +194,7 @@ def _train_rows(
         next_start = get_offset(rows, lists, index + BLOCK_ROW_COUNT)
         if index % BLOCK_ROW_COUNT == 0:
             block_start = start
-            _load_block(table, has_factors, rows.hashes[start:next_start], settings, log, workspace)
+            _load_block(table, width, rows.hashes[start:next_start], settings, log, workspace)
         if lists is None:  # With a constant length, the compiler prepares each pass only once.
             hash_buckets = workspace.block_rows[index % BLOCK_ROW_COUNT]
             row = Row(hash_buckets, len(hash_buckets), index)
@@ -196,7 +204,10 @@ def _train_rows(
             row = Row(hash_buckets, rows.field_count, index)
         for offset in range(0, len(hash_buckets), HASHES_PER_CACHE_LINE):
             prefetch_row(rows.hashes, next_start + offset)
-        logit, sums = load_parents(table, has_factors, settings, log, row, lists, fields)
+        if is_specialized:
+            logit, sums = load_parents(table, has_factors, settings, log, row, lists, fields)
+        else:
+            logit = any_rank.load_parents(table, settings, log, row, lists, fields)
         if not np.isfinite(logit):
             return -1, -1
         prediction = compute_probability(np.float64(settings.bias + logit))
@@ -211,8 +222,14 @@ def _train_rows(
             high_weight = settings.high_weight
             curvature, high_curvature = _compute_curvatures(probability, label, settings)
             step_curvature = max(row_weight * curvature, high_curvature)
-        prepare_steps(table, has_factors, settings, log, sums, step_curvature, row, lists, fields)
-        response, change = sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
+        if is_specialized:
+            fill_gradients(has_factors, sums, row, lists, fields)
+        prepare_steps(table, width, settings, log, step_curvature, row, lists, fields)
+        response, change = (
+            sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
+            if is_specialized
+            else any_rank.sum_fields(table, settings, hash_buckets, fields)
+        )
         loss = compute_loss(prediction, label) * LOSS_SCALE
         rate = 1.0 if label else settings.negative_rate
         scaled_loss_sum += int(row_weight * loss / rate + 0.5)
@@ -226,14 +243,16 @@ def _train_rows(
         weight = np.float32(min(max(FINAL_DECAY + decay, FINAL_DECAY), 1.0))
         weight = row_weight * weight / (ONE + weight * stiffness * response)
         terms = weight * error, weight * curvature, weight * l2
-        if has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
+        if not is_specialized:
+            any_rank.apply_steps(table, settings, terms, hash_buckets, fields)
+        elif has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
             apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
         else:
             apply_steps(table, has_factors, True, settings, terms, hash_buckets, fields)
     return scaled_loss_sum, prediction_sum
 
 
-# Separate kernels make `has_factors` a constant.
+# Separate kernels make `width` and `is_specialized` constants.
 @kernel
 def _train_fm_rows(
     table: Floats,
@@ -250,7 +269,7 @@ def _train_fm_rows(
     assert (
         workspace.fields.base_parameters.shape[1] == workspace.fields.gradients.shape[1] == FM_WIDTH
     )
-    return _train_rows(table, True, sample, lists, settings, log, workspace)
+    return _train_rows(table, FM_WIDTH, True, sample, lists, settings, log, workspace)
 
 
 @kernel
@@ -262,4 +281,17 @@ def _train_linear_rows(
     log: UndoLog,
     workspace: _Workspace,
 ) -> tuple[int, int]:
-    return _train_rows(table, False, sample, lists, settings, log, workspace)
+    return _train_rows(table, LINEAR_WIDTH, True, sample, lists, settings, log, workspace)
+
+
+@kernel
+def _train_rows_of_any_rank(
+    table: Floats,
+    sample: _Sample,
+    lists: Lists | None,
+    settings: StepSettings,
+    log: UndoLog,
+    workspace: _Workspace,
+) -> tuple[int, int]:
+    width = workspace.fields.gradients.shape[1]
+    return _train_rows(table, width, False, sample, lists, settings, log, workspace)

@@ -102,9 +102,24 @@ def undo_changes(
     table: Floats, shape: RowShape, log: UndoLog, hash_buckets: Indices
 ) -> LocalChanges:
     """Restore `hash_buckets`, each of which must be in `log`, and return what was undone."""
+    if not shape.is_specialized:
+        return _undo_changes_of_any_rank(table, shape.value_count, log, hash_buckets)
     widths = (shape.value_count, shape.value_count, shape.group_count)
     changes = LocalChanges(*(np.empty((len(hash_buckets), width), np.float32) for width in widths))
     _undo_changes(table, log, hash_buckets, changes)
+    return changes
+
+
+def _undo_changes_of_any_rank(
+    table: Floats, value_count: int, log: UndoLog, hash_buckets: Indices
+) -> LocalChanges:
+    rows = table[hash_buckets]
+    old_values = log.values[rows.view(np.uint32)[:, -1] - 1]
+    new_values = rows[:, :value_count].copy()
+    changes = LocalChanges(old_values, new_values, rows[:, value_count : value_count + 2].copy())
+    rows[:, :value_count] = old_values
+    rows[:, value_count:] = 0
+    table[hash_buckets] = rows
     return changes
 
 
@@ -123,9 +138,10 @@ def find_saved(shape: RowShape, log: UndoLog, hash_buckets: Indices) -> NDArray[
 
 @inline_kernel_without_refcounts
 def save_values(
-    table: Floats, has_factors: bool, log: UndoLog, hash_buckets: Indices, unsaved: Indices
+    table: Floats, width: int, log: UndoLog, hash_buckets: Indices, unsaved: Indices
 ) -> None:
     """Record `hash_buckets` in `log`. `unsaved` is scratch space of the same size."""
+    has_factors = width > LINEAR_WIDTH
     count = np.uint64(0)
     # A branch on the first touch of a hash bucket would be mispredicted.
     for hash_bucket in hash_buckets.flat:
@@ -133,7 +149,7 @@ def save_values(
         count += np.uint64(not _is_saved(has_factors, log, hash_bucket))
     for hash_bucket in unsaved[:count]:
         if not _is_saved(has_factors, log, hash_bucket):
-            _save_row(table, has_factors, log, hash_bucket)
+            _save_row(table, width, log, hash_bucket)
 
 
 @inline_kernel_without_refcounts
@@ -158,7 +174,8 @@ def _is_saved(has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> bool:
 
 
 @inline_kernel_without_refcounts
-def _save_row(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> None:
+def _save_row(table: Floats, width: int, log: UndoLog, hash_bucket: np.uint32) -> None:
+    has_factors = width > LINEAR_WIDTH
     if log.is_inline:
         if has_factors:
             parameters = load_vector(table, hash_bucket, 0)
@@ -167,7 +184,7 @@ def _save_row(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.ui
             log.halves[hash_bucket, LINEAR_SAVED_START] = ~log.halves[hash_bucket, 1]
     else:
         entry = np.uint64(log.counts[0])
-        for column in range(FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT):
+        for column in range(width + 2 if has_factors else LINEAR_VALUE_COUNT):
             log.values[entry, column] = table[hash_bucket, column]
         log.entry_numbers[hash_bucket, -1] = log.counts[0] + 1
     log.pending[np.uint64(log.counts[0] - log.counts[1])] = hash_bucket
