@@ -25,8 +25,8 @@ def split_batch(batch, bounds):
     return [select_rows(batch, rows) for rows in np.array_split(np.arange(batch.row_count), bounds)]
 
 
-def resolve_configs(model_type="fm", parameter_count=8000, shard_count=3, **training):
-    model = ModelConfig(type=model_type, parameter_count=parameter_count)
+def resolve_configs(model_type="fm", parameter_count=8000, shard_count=3, rank=7, **training):
+    model = ModelConfig(type=model_type, parameter_count=parameter_count, rank=rank)
     return resolve_model(model, TrainingConfig(shard_count=shard_count, **training), SUMMARY)
 
 

@@ -1,8 +1,8 @@
 # mypy: allow-subclassing-any
 """A vector of 8 float32 lanes for kernels. It lives in a register and has `+ - * /` and `np.sqrt`.
 
-The other operand may be a float32. Every operation is an IEEE 754 basic operation per lane, in a
-fixed order, so the bits do not depend on the instruction set that LLVM selects.
+The other operand may be a float32, and that of `np.minimum` must be. Every operation is an IEEE 754
+basic operation per lane, in a fixed order, so the bits do not depend on the instruction set.
 """
 
 import operator
@@ -99,6 +99,13 @@ def _define_sqrt(_context: Any, vector: Any) -> Any:
     return VECTOR_TYPE(vector), generate_code
 
 
+def _define_minimum(_context: Any, first: Any, second: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.select(builder.fcmp_ordered("<", *arguments), *arguments)
+
+    return VECTOR_TYPE(first, second), generate_code
+
+
 def _define_truncate(_context: Any, vector: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         words = builder.bitcast(arguments[0], _LLVM_WORDS)
@@ -169,6 +176,15 @@ _compute_sqrt = intrinsic(_define_sqrt)
 overload(np.sqrt, strict=False, jit_options={"forceinline": True})(
     lambda vector: (lambda vector: _compute_sqrt(vector)) if vector == VECTOR_TYPE else None
 )
+_select_minimum = intrinsic(_define_minimum)
+
+
+@overload(np.minimum, strict=False, jit_options={"forceinline": True})
+def _select_minimum_implementation(vector: Any, limit: Any) -> Any:
+    if (vector, limit) != (VECTOR_TYPE, types.float32):
+        return None
+    return lambda vector, limit: _select_minimum(vector, fill_vector(limit, limit))
+
 
 load_vector = intrinsic(_define_load)
 """`load_vector(table, row, column)` returns `table[row, column : column + 8]`."""

@@ -2,7 +2,12 @@ import numpy as np
 import pytest
 
 from benchmarks.quality.workloads import define_workload, train_model
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.models.defaults import resolve_model
+from scatterfit.models.factory import create_model
+from tests.models.helpers import train_rounds
 
 WORKLOAD = define_workload(seed=0, numeric_count=2, categorical_count=8, click_rate=0.2)
 
@@ -50,3 +55,30 @@ def test_mean_prediction_does_not_follow_the_clicks_of_the_last_rounds(seed):
     workload = define_workload(seed, 5, 15, 0.03)
     result = train_small_model(workload=workload, shard_count=4)
     assert result.calibration == pytest.approx(1, abs=0.04)  # 3 standard errors of 6,000 clicks.
+
+
+def generate_sessions(seed, user_count=1500, row_count=60):
+    """Return training and holdout rows in which each user's rows are consecutive."""
+    random = np.random.default_rng(seed)
+    users = np.arange(user_count).repeat(row_count)
+    keys = np.column_stack([users, user_count + random.integers(0, 200, len(users))])
+    logits = random.normal(0, 1, user_count + 200)[keys].sum(axis=1)
+    hashes = (keys * 2654435761 % 2**32).astype(np.uint32)
+    labels = random.random((2, len(users))) < 1 / (1 + np.exp(-logits))
+    return [RowBatch(part.astype(np.float32), hashes) for part in labels]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_shards_learn_features_that_only_one_shard_sees(seed):
+    train, holdout = generate_sessions(seed)
+    summary = InputSummary(2, 0, train.row_count, 0.5)
+    gains = []
+    for count in (1, 16):
+        training = TrainingConfig(shard_count=count, round_count=12, schedule="equal")
+        configs = resolve_model(ModelConfig(), training, summary)
+        model = create_model(*configs, summary, create_grid(count))
+        replica, _, _ = train_rounds(model, create_grid(count), train, 12)
+        gains.append(
+            np.log(2) - model.compute_metrics([replica.evaluate_shard([holdout])]).log_loss
+        )
+    assert gains[1] > 0.95 * gains[0] > 0

@@ -56,7 +56,7 @@ def test_single_shard_does_not_depend_on_round_count(model_type):
 def test_factors_learn_an_interaction_that_linear_weights_cannot():
     losses = {}
     for model_type in ("fm", "linear"):
-        model = build_model(ONE_LEVEL, model_type=model_type)
+        model = build_model(ONE_LEVEL, model_type=model_type, round_count=12)
         replica, _, _ = train_rounds(model, ONE_LEVEL, generate_batch(120_000), 12)
         evaluation = replica.evaluate_shard([generate_batch(2000, seed=1)])
         losses[model_type] = model.compute_metrics([evaluation]).log_loss

@@ -9,7 +9,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.fm.initialization import initialize_values
 from scatterfit.models.fm.shape import LINEAR_SHAPE, create_fm_shape
-from scatterfit.models.fm.step_sizes import derive_step_settings
+from scatterfit.models.fm.step_sizes import list_round_step_settings
 from scatterfit.models.fm.training import FINAL_DECAY, train_batch
 from scatterfit.models.fm.undo_log import create_undo_log
 from tests.models.helpers import SUMMARY, build_model, generate_batch, resolve_configs, split_batch
@@ -47,7 +47,11 @@ def train_in_float64(table, shape, settings, rows, labels, row_weights):
     parameters = table[:, :width].astype(np.float64)
     parents = parameters if settings.is_sequential else parameters.copy()
     accumulators = table[:, width : shape.value_count].astype(np.float64)
-    scales, offsets = np.array([settings.linear, settings.factor])[: shape.group_count].T
+    amplifications = settings.min_amplification + settings.amplification_slope * (
+        accumulators[:, :1] - 1
+    )
+    amplifications = np.minimum(amplifications, settings.max_amplification)
+    scales, offsets, limits = np.array([settings.linear, settings.factor])[: shape.group_count].T
     groups = np.minimum(np.arange(width), 1)
     loss_sum = 0
     for index, (fields, label, row_weight) in enumerate(
@@ -76,8 +80,8 @@ def train_in_float64(table, shape, settings, rows, labels, row_weights):
         )
         gradients = values * field_gradients
         step_curvature = max(row_weight * curvature, high_curvature)
-        sums = accumulators[row] + settings.amplification * step_curvature * norms
-        steps = ((scales * sums + offsets) ** -0.5)[:, groups]
+        sums = accumulators[row] + amplifications[row] * step_curvature * norms
+        steps = (((scales * sums + offsets) / amplifications[row] ** 2 + limits) ** -0.5)[:, groups]
         weight = min(1, FINAL_DECAY + (settings.decay_end_index - index) * settings.decay_slope)
         response = (steps * gradients**2).sum()
         weight *= row_weight / (
@@ -86,7 +90,7 @@ def train_in_float64(table, shape, settings, rows, labels, row_weights):
         change = (gradients * (parameters[row] - parents[row])).sum()
         error = probability - label + curvature * change
         parameters[row] -= weight * steps * (error * gradients + l2 * values * parameters[row])
-        accumulators[row] += settings.amplification * weight * (curvature * norms + l2)
+        accumulators[row] += amplifications[row] * weight * (curvature * norms + l2)
     return parameters, loss_sum
 
 
@@ -122,9 +126,10 @@ def test_kernel_matches_the_definition(
         )
     _, training = resolve_configs("fm", 8000, shard_count, l2_regularization=l2_regularization)
     shape = create_fm_shape(rank) if rank else LINEAR_SHAPE
-    settings = derive_step_settings(training, summary)
+    settings = list_round_step_settings(training, summary)[-1]
     table = allocate_rows(1000, shape.column_count)
     initialize_values(table, range(len(table)), shape, 0)
+    table[:, shape.parameter_count] += np.arange(1000) % 5 * 100  # Up to the full amplification.
     expected, loss_sum = train_in_float64(table, shape, settings, rows, labels, weights)
     statistics = train_batch(table, shape, batch, settings, 0, create_undo_log(table, shape))
     np.testing.assert_allclose(table[:, : shape.parameter_count], expected, atol=1e-4)

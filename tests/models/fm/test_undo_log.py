@@ -70,11 +70,11 @@ def test_table_is_restored_when_encoding_fails_midway(
     if is_packed:
         replica = model.create_replica()
 
-    def fail_second_block(rule, changes):
+    def fail_second_block(rule, changes, steps):
         calls.append(changes)
         if len(calls) == 2:
             raise ModelError("second block")
-        return compute_local_update(rule, changes)
+        return compute_local_update(rule, changes, steps)
 
     monkeypatch.setattr(GaussNewtonRule, "compute_local_update", fail_second_block)
     with pytest.raises(ModelError, match="second block"):

@@ -167,6 +167,22 @@ def test_warm_start_adopts_the_layout_of_its_base_and_refuses_another(
         scatterfit.train(conflicting_job, platform=platform)
 
 
+def test_warm_start_continues_a_rank_and_refuses_another(tmp_path, platform):
+    write_night(tmp_path, 0)
+    job = {
+        "data": {"train": tmp_path / "logs" / "2024*"},
+        "model": {"rank": 16},
+        "training": {"shard_count": 2, "round_count": 3},
+    }
+    base = scatterfit.train(job, platform=platform)
+    job["warm_start_run"] = base.run_id
+    warm = scatterfit.train(job, platform=platform)
+    assert warm.model_digest == scatterfit.train_reference(job, platform=platform).model_digest
+    assert warm.progressive_losses[0] < base.progressive_losses[0]
+    with pytest.raises(InvalidJobError, match=r"model\.rank is 7, and that run has 16"):
+        scatterfit.train(job | {"model": {}}, platform=platform)
+
+
 def test_missed_and_interrupted_dates_are_listed_until_they_are_repeated(tmp_path, platform):
     def list_states():
         (status,) = scatterfit.list_schedules(platform=platform)

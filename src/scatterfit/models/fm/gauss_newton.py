@@ -30,8 +30,9 @@ from scatterfit.models.fm.step_sizes import (
     LINEAR_PRIOR,
     StepSettings,
     StepSize,
+    compute_amplification,
     compute_factor_prior,
-    compute_inverse_step,
+    compute_step_divisor,
 )
 from scatterfit.models.fm.undo_log import LocalChanges
 from scatterfit.models.merge.click_count_weights import (
@@ -55,22 +56,18 @@ class GroupSettings(NamedTuple):
     """Added in proportion to the convergence fraction, since frequent features lag the most."""
     max_step: float
     """The radius of the trust region, outside of which the linearization is not valid."""
+    max_step_growth: float
+    """The radius grows by this times a round's share of all the curvature so far. A feature may
+    have most of its rows in one round, and then no later step makes up for a limited one."""
 
 
 class GaussNewtonRule:
     """A local update has each distance times its curvature, the curvatures, a sampling weight."""
 
-    def __init__(
-        self,
-        shape: RowShape,
-        training: ResolvedTraining,
-        summary: InputSummary,
-        steps: StepSettings,
-    ) -> None:
+    def __init__(self, shape: RowShape, training: ResolvedTraining, summary: InputSummary) -> None:
         self.update_encodings = shape.value_encodings
         self.squared_error_column: int | None = shape.value_count
         self.state_column_count = shape.parameter_count
-        self._steps = steps
         self._training = training
         # What a logit gains if every linear weight gains 1. A list of length `n` adds `sqrt(n)`.
         list_value_sum = math.sqrt(summary.list_count * summary.mean_list_value_count)
@@ -84,12 +81,12 @@ class GaussNewtonRule:
             self._click_weights.interpolate(0.57, 0.52, 0.52) * summary.total_field_count,
         )
 
-    def compute_local_update(self, changes: LocalChanges) -> Floats:
+    def compute_local_update(self, changes: LocalChanges, steps: StepSettings) -> Floats:
         row_count, value_count = changes.old_values.shape
         local_update = np.empty((row_count, value_count + 1), np.float32)
         kernels = {FM_WIDTH: _fill_fm_update, LINEAR_WIDTH: _fill_linear_update}
         fill_update = kernels.get(self.state_column_count, _fill_update_of_any_rank)
-        fill_update(changes, self._steps, self._local_collinearities, local_update)
+        fill_update(changes, steps, self._local_collinearities, local_update)
         return local_update
 
     def merge_rows(
@@ -133,6 +130,7 @@ def _derive_group_settings(
         momentum=interpolate(0.16, 0.12, 0.2),
         saturated_momentum=interpolate(0.2, 0.24, 0.2),
         max_step=interpolate(0.6, 0.8, 1.3) / root,
+        max_step_growth=2.0,
     )
     factor = GroupSettings(
         collinearity=interpolate(0.66, 0.6, 0.6) * field_count,
@@ -142,6 +140,7 @@ def _derive_group_settings(
         momentum=interpolate(0.07, 0.21, 0.25),
         saturated_momentum=interpolate(0.26, 0.38, 0.3),
         max_step=interpolate(0.25, 0.33, 0.4) / root,
+        max_step_growth=0.0,
     )
     return linear, factor
 
@@ -155,7 +154,7 @@ def _compute_convergence_ratio(exponent: float) -> float:
 @kernel
 def _fill_update_scales(
     size: StepSize,
-    amplification: np.float32,
+    amplifications: Floats,
     collinearity: float,
     accumulators: Floats,
     curvatures: Floats,
@@ -165,8 +164,10 @@ def _fill_update_scales(
     for row in range(len(curvatures)):
         start = accumulators[row]
         curvature = curvatures[row]
-        end = start + amplification * curvature
-        inverse_step = 0.5 * (compute_inverse_step(size, start) + compute_inverse_step(size, end))
+        amplification = amplifications[row]
+        start_divisor = compute_step_divisor(size, start, amplification)
+        end_divisor = compute_step_divisor(size, start + amplification * curvature, amplification)
+        inverse_step = 0.5 * ((start_divisor + end_divisor) / amplification)
         scales[row] = inverse_step / _compute_convergence_ratio(
             collinearity * curvature / inverse_step
         )
@@ -188,14 +189,16 @@ def _fill_update(
     accumulators = columns[0]
     curvatures = columns[1]
     scales = columns[2]
+    amplifications = np.empty(len(local_update), np.float32)
     for row in range(len(local_update)):
+        amplifications[row] = compute_amplification(steps, old_values[row, width])
         for group in range(group_count):
             accumulators[group, row] = old_values[row, width + group]
             curvatures[group, row] = round_curvatures[row, group]
     for group in range(group_count):
         _fill_update_scales(
             (steps.linear, steps.factor)[group],
-            steps.amplification,
+            amplifications,
             collinearities[group],
             accumulators[group],
             curvatures[group],
@@ -289,8 +292,9 @@ def _merge_rows(
             for column in columns:
                 square_sum += np.float64(totals[row, column]) * totals[row, column]
             scale *= ratio
-            # A smooth limit: the norm of the group's step approaches `max_step` from below.
-            relative_scale = scale / settings.max_step
+            # A smooth limit: the norm of the group's step approaches the radius from below.
+            share = curvature / (settings.prior + values[row, accumulator] + curvature)
+            relative_scale = scale / (settings.max_step * (1 + settings.max_step_growth * share))
             scale /= math.sqrt(1 + square_sum * relative_scale * relative_scale)
             for column in columns:
                 step = momentum * velocity[row, column] + scale * totals[row, column]

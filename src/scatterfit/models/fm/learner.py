@@ -44,7 +44,7 @@ class HashedSpec:
     shape: RowShape
     partition: TablePartition
     step_settings: StepSettings
-    pilot_settings: StepSettings
+    round_step_settings: Sequence[StepSettings]
     training: ResolvedTraining
     rule: MergeRule
     exchange: TableExchange
@@ -73,10 +73,10 @@ class HashedLearner:
     ) -> tuple[list[list[Buffer]], Statistics]:
         table = self._table.rows
         shape = self._spec.shape
-        settings = self._spec.step_settings
-        compute_update = self._spec.rule.compute_local_update
+        settings = self._spec.round_step_settings[len(history)]
+        compute_update: Callable[[LocalChanges], Floats]
+        compute_update = partial(self._spec.rule.compute_local_update, steps=settings)
         if is_pilot_round(self._spec.training, len(history) + 1):
-            settings = self._spec.pilot_settings
             compute_update = compute_pilot_update
         check_progressive_loss(history, self._spec.training, settings)
         log = self._log

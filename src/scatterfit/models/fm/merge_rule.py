@@ -10,6 +10,7 @@ from scatterfit.exchange.float32_rows import scatter_rows
 from scatterfit.exchange.table import TableRule
 from scatterfit.kernels.arrays import Floats, view_read_only
 from scatterfit.models.fm.shape import RowShape
+from scatterfit.models.fm.step_sizes import StepSettings
 from scatterfit.models.fm.undo_log import LocalChanges
 
 
@@ -19,7 +20,7 @@ class MergeRule(TableRule, Protocol):
     Every matrix has one row per hash bucket. `TableRule` has the owner's part.
     """
 
-    def compute_local_update(self, changes: LocalChanges) -> Floats:
+    def compute_local_update(self, changes: LocalChanges, steps: StepSettings) -> Floats:
         """Return the additive columns of the hash buckets that one shard touched."""
 
 
@@ -31,7 +32,7 @@ class SequentialRule:
         self.squared_error_column: int | None = None
         self.state_column_count = 0
 
-    def compute_local_update(self, changes: LocalChanges) -> Floats:
+    def compute_local_update(self, changes: LocalChanges, steps: StepSettings) -> Floats:
         return changes.new_values
 
     def merge_rows(

@@ -15,7 +15,7 @@ from scatterfit.models.fm.learner import HashedLearner, HashedSpec
 from scatterfit.models.fm.merge_rule import MergeRule, SequentialRule
 from scatterfit.models.fm.settings import derive_encoding_settings
 from scatterfit.models.fm.shape import RowShape
-from scatterfit.models.fm.step_sizes import derive_step_settings
+from scatterfit.models.fm.step_sizes import derive_step_settings, list_round_step_settings
 from scatterfit.models.metrics import (
     combine_evaluations,
     compute_reliability,
@@ -35,7 +35,7 @@ def create_hashed_model(
     step_settings = derive_step_settings(training, summary)
     rule: MergeRule = SequentialRule(shape)
     if not step_settings.is_sequential:
-        rule = GaussNewtonRule(shape, training, summary, step_settings)
+        rule = GaussNewtonRule(shape, training, summary)
     encoding = encoding or derive_encoding_settings(training, summary, partition.row_count)
     initialize_rows = partial(
         initialize_values, shape=shape, seed=training.seed, is_bfloat16=encoding.is_bfloat16
@@ -52,7 +52,7 @@ def create_hashed_model(
         shape=shape,
         partition=partition,
         step_settings=step_settings,
-        pilot_settings=derive_step_settings(training, summary, is_pilot=True),
+        round_step_settings=list_round_step_settings(training, summary),
         training=training,
         rule=rule,
         exchange=exchange,

@@ -39,7 +39,11 @@ from scatterfit.models.fm.shape import (
     LINEAR_VALUE_COUNT,
     LINEAR_WIDTH,
 )
-from scatterfit.models.fm.step_sizes import StepSettings, compute_inverse_step
+from scatterfit.models.fm.step_sizes import (
+    StepSettings,
+    compute_amplification,
+    compute_step_divisor,
+)
 from scatterfit.models.fm.undo_log import UndoLog, clear_saved_bits, load_saved_parameters
 
 
@@ -172,16 +176,16 @@ def prepare_steps(
             linear_sums = clear_saved_bits(log, linear_sums)
             if settings.is_sequential:  # The undo log may use this column.
                 linear_round_curvature = fill_vector(ZERO, ZERO)
-        linear_sums = linear_sums + settings.amplification * (linear_round_curvature + curvature)
+        amplification = compute_amplification(settings, linear_sums)
+        linear_sums = linear_sums + amplification * (linear_round_curvature + curvature)
         values = fill_vector(ONE, ONE) if lists is None else load_vector(fields.values, 0, field)
-        responses = values / compute_inverse_step(settings.linear, linear_sums)
+        scales = values * amplification
+        responses = scales / compute_step_divisor(settings.linear, linear_sums, amplification)
         store_vector(fields.linear_steps, 0, field, responses)
         if has_factors:
             norms = load_vector(fields.norms, 0, field)
-            factor_sums = factor_sums + settings.amplification * (
-                factor_round_curvature + curvature * norms
-            )
-            steps = values / compute_inverse_step(settings.factor, factor_sums)
+            factor_sums = factor_sums + amplification * (factor_round_curvature + curvature * norms)
+            steps = scales / compute_step_divisor(settings.factor, factor_sums, amplification)
             store_vector(fields.factor_steps, 0, field, steps)
             responses = responses + np.float32(width - 1) * steps * norms
         store_vector(fields.logit_sensitivities, 0, field, values * responses)
