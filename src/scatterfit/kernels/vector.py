@@ -148,6 +148,12 @@ def _define_sum_rest(_context: Any, vector: Any) -> Any:
     return types.float32(vector), generate_code
 
 
+def _select_minimum(vector: Any, limit: Any) -> Any:
+    if (vector, limit) != (VECTOR_TYPE, types.float32):
+        return None
+    return lambda vector, limit: _compute_minimum(vector, fill_vector(limit, limit))
+
+
 def _overload_operator(function: Callable[[Any, Any], Any], instruction: str) -> None:
     def define_operation(_context: Any, left: Any, right: Any) -> Any:
         def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
@@ -176,15 +182,8 @@ _compute_sqrt = intrinsic(_define_sqrt)
 overload(np.sqrt, strict=False, jit_options={"forceinline": True})(
     lambda vector: (lambda vector: _compute_sqrt(vector)) if vector == VECTOR_TYPE else None
 )
-_select_minimum = intrinsic(_define_minimum)
-
-
-@overload(np.minimum, strict=False, jit_options={"forceinline": True})
-def _select_minimum_implementation(vector: Any, limit: Any) -> Any:
-    if (vector, limit) != (VECTOR_TYPE, types.float32):
-        return None
-    return lambda vector, limit: _select_minimum(vector, fill_vector(limit, limit))
-
+_compute_minimum = intrinsic(_define_minimum)
+overload(np.minimum, strict=False, jit_options={"forceinline": True})(_select_minimum)
 
 load_vector = intrinsic(_define_load)
 """`load_vector(table, row, column)` returns `table[row, column : column + 8]`."""

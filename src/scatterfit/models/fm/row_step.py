@@ -79,8 +79,8 @@ class Row(NamedTuple):
 def create_row_scratch(max_value_count: int, width: int) -> RowScratch:
     size = (max_value_count // LANE_COUNT + 1) * LANE_COUNT
     matrices, vectors = np.split(allocate_rows(2 * width + 5, size), [2 * width])
-    indices, totals = np.arange(size, dtype=np.uint32), np.empty((3, width), np.float32)
-    arrays = (*matrices.reshape(2, size, width), *vectors[:, np.newaxis], indices, totals)
+    arrays = [*matrices.reshape(2, size, width), *vectors[:, np.newaxis]]
+    arrays += [np.arange(size, dtype=np.uint32), np.empty((3, width), np.float32)]
     scratch = RowScratch(*arrays)
     scratch.values[:] = 1
     return scratch
