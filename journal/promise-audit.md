@@ -356,6 +356,8 @@ metrics and export. Ten cores carried ten scripts at once. All figures are measu
 | The reproductions of the repair, meter and stall faults of f01f175 | 15 scripts | As expected. A damaged run of d092141 is refused by its kernel version |
 
 In all, that is 212,000 recorded requests, 6,300 faults, 686 status reads, 186 version reads and 51 replayed rounds.
+Two scripts needed corrections of their own. A repetition at 3d7a12f, with at most 36 shards in the random runs,
+passed all 54 checks, with 145,000 requests and 6,100 faults.
 
 ### Defects
 
