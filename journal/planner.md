@@ -159,3 +159,10 @@ within 20%. The errors of the time were −10, −4, −8, −7, **−26**, +5, 
 bill −1% to −15%, and −24% for wide Parquet. Nearly every job took about a second longer in its last round. That, a
 time for each file, and the requests of a jump into scattered columns were added, and ten other jobs defined. The
 model still has no figure for zstd pages and long strings in Parquet.
+
+## No floor under the bill
+
+Counting all bills below $0.005 as equal made a small job pay anything for a second. A text job of 16M rows on 2 shards
+got 1,769 MB although its link bounds it, and cost $0.00295 against release 0.1.0's $0.00228 in the same time (measured,
+medians of three alternating runs). Without the floor it gets 832 MB, and the price of the wait alone still gives a job of
+400,000 rows a whole vCPU.

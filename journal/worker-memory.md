@@ -166,3 +166,21 @@ A worker gets its table plus 1.25 times the rest of the predicted peak.
 
 The last job showed a defect of the model, which counted two downloads of at most 32 MB for each stream. A stream
 holds three whole row groups.
+
+### The margin was too small at full size
+
+The jobs above had tasks of at most 6M rows. At full size, with tasks of up to 26M, every streamed job exceeded its
+prediction (measured, one run each).
+
+| Job | Predicted | Measured | Excess over the part that is not the table |
+| --- | --- | --- | --- |
+| Text, 24 × 840 MB, the planner's choice | 747 MB | Killed in round 7 | |
+| Text, 24 × 1,024 MB | 800 MB | 922 MB | 29% |
+| Text, 32 × 896 MB | 753 MB | 873 MB | 32% |
+| Gzip, 12 × 2,560 MB | 1,053 MB | 1,286 MB | 35% |
+| Parquet, 12 × 2,048 MB | 1,212 MB | 1,169 MB | None |
+
+23 of the 24 lean workers ran out of memory. Their successors finished the job with the same digest, in 382 s and
+for $0.174 instead of a predicted 249 s and $0.123. The margin is now 1.5, and sizes are multiples of 64 MB, so this job
+gets 1,024 MB and costs $0.139. The cause of the excess is not known. Holes in the heap are the first suspect, since
+a task keeps a few small arrays for each batch until it ends.

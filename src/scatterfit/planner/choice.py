@@ -23,7 +23,7 @@ MAX_SHARD_RATIO = 4
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
 NEGLIGIBLE_USD = 0.005
-MEMORY_SIZES_MB = range(128, 10_240 + 1, 8)
+MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
 MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
 """The sizes that are tried above the smallest one that suffices."""
 MIN_MEMORY_GAIN = 0.01
@@ -41,8 +41,7 @@ class Candidate(NamedTuple):
     @property
     def price(self) -> float:
         """The dollars that the choice minimizes: the bill and the wait."""
-        bill = max(self.prediction.cost.total, NEGLIGIBLE_USD)
-        return bill + WAITING_USD_PER_SECOND * self.prediction.wall_seconds
+        return self.prediction.cost.total + WAITING_USD_PER_SECOND * self.prediction.wall_seconds
 
     def list_utilizations(self, environment: Environment) -> list[float]:
         """Return the used fraction of each limit, the most important first."""

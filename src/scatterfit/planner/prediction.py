@@ -41,7 +41,7 @@ from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
 
-MEMORY_MARGIN = 1.25
+MEMORY_MARGIN = 1.5
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
