@@ -31,6 +31,8 @@ if TYPE_CHECKING:
     from scatterfit.service.scheduling.operations import export_promoted as export_promoted
     from scatterfit.service.scheduling.operations import list_models as list_models
     from scatterfit.service.scheduling.operations import list_schedules as list_schedules
+    from scatterfit.service.scheduling.operations import promote as promote
+    from scatterfit.service.scheduling.operations import rollback as rollback
     from scatterfit.service.scheduling.operations import schedule as schedule
     from scatterfit.service.scheduling.operations import unschedule as unschedule
     from scatterfit.service.training import resume as resume
@@ -58,6 +60,8 @@ _NAMES_BY_MODULE = {
         "export_promoted",
         "list_models",
         "list_schedules",
+        "promote",
+        "rollback",
         "schedule",
         "unschedule",
     ],

@@ -7,10 +7,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from scatterfit.errors import InvalidJobError, ObjectMissingError
+from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissingError
 from scatterfit.nightly.attempts import FIRST_RETRY_SECONDS, claim_attempt
 from scatterfit.nightly.gate import Comparison
-from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
+from scatterfit.nightly.promotion import promote_run, read_promotion
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.nightly.warm_start import find_base_run
 from scatterfit.protocol.control import find_latest_control
@@ -30,8 +31,9 @@ from tests.service.idle_runs import (
 )
 
 
-async def create_finished_run(store, run_id, day, log_loss, **registry):
-    run = await start_idle_run(store, run_id, date=f"2024-01-{day:02}", registry=registry)
+async def create_finished_run(store, run_id, day, log_loss, base=None, **registry):
+    date = f"2024-01-{day:02}"
+    run = await start_idle_run(store, run_id, date=date, warm_start_run=base, registry=registry)
     await commit_result(run, log_loss)
     await record_success(run, await find_latest_control(run), "worker", 0.0)
     return run
@@ -177,3 +179,125 @@ def test_attempts_are_spaced_by_a_doubling_delay():
         return [await claim_attempt(run.client, prefix, now, 1e9) for now in times]
 
     assert asyncio.run(list_claims()) == [False, True, False, True]
+
+
+def roll_back(run, number=None):
+    return roll_back_registry(run.client, ["bucket"], "job", number)
+
+
+async def list_run_ids(run):
+    return [entry.run_id for entry in await Registry(run.client, "bucket", "job").list_entries()]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_rollbacks_undo_promotions_like_a_stack(seed):
+    async def apply_random_operations():
+        random = Random(seed)
+        store = MemoryStore()
+        run, _ = await promote_night(store, 1)
+        stacks = [[1]]  # For each entry, the days of its lineage.
+        for day in range(2, 16):
+            operation = random.choice(["night", "night", "previous", "number"])
+            if operation == "night":
+                run, _ = await promote_night(store, day)
+                stacks.append([*stacks[-1], day])
+            elif operation == "number":
+                index = random.randrange(len(stacks))
+                await roll_back(run, index + 1)
+                stacks += [stacks[index]] if stacks[index] != stacks[-1] else []
+            elif len(stacks[-1]) > 1:
+                await roll_back(run)
+                stacks.append(stacks[-1][:-1])
+            else:
+                with pytest.raises(InvalidJobError, match="has no previous model"):
+                    await roll_back(run)
+            assert await list_run_ids(run) == [f"night-{stack[-1]}" for stack in stacks]
+            recent = await Registry(run.client, "bucket", "job").list_recent_entries(len(stacks), 3)
+            assert [entry.date.day for entry in recent] == stacks[-1][-3:]
+            # The base is of an earlier date, also when the served date is repeated.
+            job = replace(run.spec.job, date=recent[-1].date)
+            base = await find_base_run(run.client, ["bucket"], job)
+            assert ([base.spec.job.date.day] if base else []) == stacks[-1][-2:-1]
+
+    asyncio.run(apply_random_operations())
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_racing_rollbacks_go_back_one_step_and_outlast_a_run_from_the_bad_model(seed):
+    random = Random(seed)
+
+    async def delay(coroutine):
+        await run_other_tasks(random.randrange(600))
+        return await coroutine
+
+    async def race():
+        store = InterleavingStore(random)
+        for day in (1, 2, 3):
+            run, _ = await promote_night(store, day)
+        first, second = await asyncio.gather(roll_back(run), roll_back(run))
+        assert first == second
+        assert (first.number, first.restored_number) == (4, 2)
+        run = await create_finished_run(store, "descendant", 4, 0.4, base="night-2")
+        outcome, entry = await asyncio.gather(
+            promote_run(run, compare_stored_metrics, 0.0), delay(roll_back(run, 1))
+        )
+        expected = ["descendant"] * outcome.is_promoted + ["night-1"]
+        assert (await list_run_ids(run))[4:] == expected
+        assert entry.number == 4 + len(expected)
+        assert outcome.is_promoted or "model 2, which was rolled back" in outcome.failures[0]
+
+    asyncio.run(race())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_racing_and_crashing_manual_promotions_add_one_entry(seed):
+    random = Random(seed)
+
+    async def promote_with_crash(run, outcome):
+        task = asyncio.create_task(promote_manually(run, outcome, 1.0))
+        await run_other_tasks(random.randrange(400))
+        task.cancel()
+        with suppress(asyncio.CancelledError):
+            await task
+        return await promote_manually(run, await read_promotion(run), 1.0)
+
+    async def race():
+        store = InterleavingStore(random)
+        await promote_night(store, 1)
+        run = await create_finished_run(store, "worse", 2, 0.5)
+        refusal = await promote_run(run, compare_stored_metrics, 0.0)
+        await asyncio.gather(*(promote_with_crash(run, refusal) for _ in range(2)))
+        assert await list_run_ids(run) == ["night-1", "worse"]
+        outcome = (await read_promotion(run)).format_outcome()
+        assert outcome == f"promoted by hand as model 2, although {refusal.failures[0]}"
+        # The gate compares with the served model, and after a rollback with the restored one.
+        for run_id, is_promoted in (("after-promotion", True), ("after-rollback", False)):
+            run = await create_finished_run(store, run_id, 3, 0.45)
+            assert (await promote_run(run, compare_stored_metrics, 0.0)).is_promoted == is_promoted
+            await roll_back(run, 1)
+
+    asyncio.run(race())
+
+
+def test_rollback_refuses_a_damaged_model_and_needs_a_number_after_a_damaged_entry(monkeypatch):
+    monkeypatch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
+
+    async def damage_and_roll_back():
+        store = MemoryStore()
+        for day in (1, 2, 3):
+            run, _ = await promote_night(store, day)
+        for root in ("runs", "models"):
+            listing = await run.client.list_objects(Location("bucket", f"{root}/night-2/versions/"))
+            await run.client.put(Location("bucket", listing[0].key), b"damaged")
+        with pytest.raises(CorruptObjectError, match="night-2 is damaged"):
+            await roll_back(run)
+        for root in ("registry", "backups/registry"):
+            location = Location("bucket", f"{root}/job/000003.json")
+            await damage_object(run.client, location, "corrupt")
+        with pytest.raises(CorruptObjectError, match="entry of model 3 is damaged"):
+            await roll_back(run)
+        assert (await roll_back(run, 1)).number == 4
+        _, promotion = await promote_night(store, 4)
+        assert (promotion.model_number, promotion.is_compared) == (5, True)
+
+    asyncio.run(damage_and_roll_back())

@@ -11,16 +11,18 @@ from scatterfit.cli.application import (
     JobArgument,
     JsonOption,
     PlatformOption,
+    RunArgument,
     app,
     create_date_option,
 )
+from scatterfit.cli.comparison import print_comparison
 from scatterfit.cli.display import print_json, print_table
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
 from scatterfit.service.scheduling.history import DateStatus, ScheduleStatus
 
 NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The `name` of the job.")]
 
-registry_app = typer.Typer(help="Read the promoted models of a job.", no_args_is_help=True)
+registry_app = typer.Typer(help="Read and change the served model of a job.", no_args_is_help=True)
 app.add_typer(registry_app, name="registry")
 
 
@@ -53,12 +55,17 @@ def unschedule_job(name: NameArgument, platform: PlatformOption = None) -> None:
 def list_models(
     name: NameArgument, is_json: JsonOption = False, platform: PlatformOption = None
 ) -> None:
-    """List the promoted models of a job."""
+    """List the promoted models of a job. The last one is served."""
     entries = scatterfit.list_models(name, platform=platform)
     if is_json:
         print_json({"name": name, "models": entries})
         return
-    print_table([("MODEL", "DATE", "LOG LOSS", "RUN"), *map(_describe_entry, entries)])
+    models = [entry if isinstance(entry, RegistryEntry) else None for entry in entries]
+    print_comparison(
+        [("MODEL", "DATE", "RUN", "ORIGIN"), *map(_describe_entry, entries)],
+        [model.metrics if model else None for model in models],
+        [model.settings if model else None for model in models],
+    )
 
 
 @registry_app.command("export")
@@ -79,10 +86,44 @@ def export_model(
         print(f"exported model {entry.number} of {entry.date} to {directory}")
 
 
+@registry_app.command("rollback")
+def roll_back_model(
+    name: NameArgument,
+    number: Annotated[
+        int | None, typer.Option(min=1, help="The model number. Default: the previous model.")
+    ] = None,
+    is_json: JsonOption = False,
+    platform: PlatformOption = None,
+) -> None:
+    """Serve an earlier model, as a new entry. Repeat the command to go further back."""
+    _print_served_entry(scatterfit.rollback(name, number=number, platform=platform), is_json)
+
+
+@registry_app.command("promote")
+def promote_model(
+    name: NameArgument,
+    run_id: RunArgument,
+    is_json: JsonOption = False,
+    platform: PlatformOption = None,
+) -> None:
+    """Serve the model of a run, as a new entry. This overrides the gate."""
+    _print_served_entry(scatterfit.promote(name, run_id, platform=platform), is_json)
+
+
+def _print_served_entry(entry: RegistryEntry, is_json: bool) -> None:
+    if is_json:
+        print_json(entry)
+    else:
+        print("serving model {} of {}, from run {} ({})".format(*_describe_entry(entry)))
+
+
 def _describe_entry(entry: RegistryEntry | DamagedEntry) -> tuple[object, ...]:
     if isinstance(entry, DamagedEntry):
         return entry.number, None, None, f"damaged: {entry.error}"
-    return entry.number, entry.date, f"{entry.metrics.log_loss:.5f}", entry.run_id
+    origin = "by hand" if entry.is_manual else "gate"
+    if entry.restored_number:
+        origin = f"rollback to {entry.restored_number}"
+    return entry.number, entry.date, entry.run_id, origin
 
 
 def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:

@@ -10,13 +10,13 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import JsonOption, PlatformOption, RunArgument, app
+from scatterfit.cli.comparison import print_comparison
 from scatterfit.cli.display import (
     allow_closed_output,
     exit_with_result,
     print_json,
     print_output_path,
     print_result,
-    print_table,
 )
 from scatterfit.cli.escaping import escape_message, print_error
 from scatterfit.errors import InvalidJobError
@@ -34,12 +34,13 @@ def show_status(
 
 @app.command("list")
 def list_runs(is_json: JsonOption = False, platform: PlatformOption = None) -> None:
-    """List the runs in the store, oldest first."""
+    """List the runs in the store, oldest first. Each has its metrics and differing settings."""
     runs = scatterfit.list_runs(platform=platform)
     if is_json:
         print_json({"runs": [run.get_fields() for run in runs]})
         return
-    print_table([("RUN", "STATE", "VERSION", "ROWS"), *map(_describe_run, runs)])
+    rows = [("RUN", "STATE", "VERSION", "ROWS"), *map(_describe_run, runs)]
+    print_comparison(rows, [run.metrics for run in runs], [run.settings for run in runs])
 
 
 def _describe_run(run: RunResult) -> tuple[object, ...]:

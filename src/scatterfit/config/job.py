@@ -13,7 +13,12 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
-from scatterfit.config.model_types import check_type_keys, load_model_type
+from scatterfit.config.model_types import (
+    BUILT_IN_TYPES,
+    check_type_keys,
+    list_unused_keys,
+    load_model_type,
+)
 from scatterfit.config.nightly import (
     RegistryConfig,
     ScheduleConfig,
@@ -119,6 +124,19 @@ def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:
 def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
     """Return the value of `data.train` or `data.holdout` as a tuple."""
     return (patterns,) if isinstance(patterns, str) else patterns
+
+
+def describe_settings(job: Job) -> dict[str, Any]:
+    """Return `job` as JSON values, without the feature spec and the keys that its type ignores."""
+    job = replace(job, data=replace(job.data, features=None))
+    settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
+    settings["data"].pop("features", None)
+    settings["data"].pop("table_schemas", None)
+    if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
+        for name in ("model", "training"):
+            for key in list_unused_keys(getattr(job, name), job.model.type):
+                del settings[name][key]
+    return settings
 
 
 def _check_nesting_depth(value: object, source: str, depth: int = 0) -> None:

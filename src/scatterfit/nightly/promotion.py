@@ -11,6 +11,7 @@ from functools import partial
 
 import msgspec
 
+from scatterfit.config.job import describe_settings
 from scatterfit.errors import (
     CorruptObjectError,
     InvalidInputError,
@@ -26,7 +27,7 @@ from scatterfit.nightly.input_checks import (
     describe_training_input,
     list_input_failures,
 )
-from scatterfit.nightly.registry import Registry, RegistryEntry
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.protocol.backups import read_either_copy, recreate_record
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.model_copies import copy_model, open_model, read_model
@@ -57,6 +58,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     model_number: int | None = None
     incumbent_number: int | None = None
     failures: tuple[str, ...] = ()
+    is_manual: bool = False
+    """Whether the run was promoted by hand. `failures` are then those that were overridden."""
     is_compared: bool = False
     """Whether the incumbent was scored on this run's holdout."""
     comparison_error: str | None = None
@@ -64,6 +67,9 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     time: float
 
     def format_outcome(self) -> str:
+        if self.is_manual:
+            suffix = f", although {'; '.join(self.failures)}" if self.failures else ""
+            return f"promoted by hand as model {self.model_number}{suffix}"
         if self.is_promoted:
             note = self.comparison_error and f" without a comparison: {self.comparison_error}"
             return f"promoted as model {self.model_number}{note or ''}"
@@ -78,6 +84,10 @@ async def read_promotion(run: Run) -> Promotion | None:
         stored = await read_either_copy(run.client, run.keys.promotion_copies, Promotion)
     except CorruptObjectError:
         return None  # `promote_run` derives it again from the verdicts.
+    if stored and not stored.record.is_promoted:
+        with suppress(CorruptObjectError):  # `registry promote` writes it again.
+            if manual := await read_record(run.client, run.keys.manual_promotion, Promotion):
+                return manual
     return None if stored is None else stored.record
 
 
@@ -103,7 +113,7 @@ async def _find_last_verdict(run: Run, compare_runs: CompareRuns, now: float) ->
             verdict = await create_record(run.client, location, verdict)
         if verdict.model_number is None:
             break
-        entry = await registry.create_entry(await _describe_model(run, verdict.model_number))
+        entry = await registry.create_entry(await describe_model(run, verdict.model_number))
         if isinstance(entry, RegistryEntry) and entry.run_id == run.spec.run_id:
             break
     assert verdict is not None
@@ -118,6 +128,7 @@ async def _evaluate_gate(
     assert config and run.latest
     last_number = await registry.find_last_number()
     failures = await _list_date_failures(run, registry, last_number)
+    failures += await _list_base_failures(run, registry, last_number)
     comparison = None
     comparison_error = None
     if last_number and not failures:
@@ -160,6 +171,21 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
     return []
 
 
+async def _list_base_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
+    """A run that started before a rollback has the weights of the model that was undone."""
+    base_run_id = run.spec.job.warm_start_run
+
+    def is_base(entry: RegistryEntry | DamagedEntry) -> bool:
+        return isinstance(entry, RegistryEntry) and entry.run_id == base_run_id
+
+    if base_run_id is None or await registry.find_latest(last_number, is_base):
+        return []
+    for entry in filter(is_base, await registry.list_entries()):
+        if entry.number <= last_number:
+            return [f"the run continues from model {entry.number}, which was rolled back"]
+    return []
+
+
 async def _adopt_recent_models(
     run: Run, registry: Registry, last_number: int
 ) -> list[TrainingInput]:
@@ -178,7 +204,7 @@ async def _read_training_input(run: Run) -> TrainingInput:
     return describe_training_input(run.spec.job, commit.manifest.history)
 
 
-async def _describe_model(run: Run, number: int) -> RegistryEntry:
+async def describe_model(run: Run, number: int) -> RegistryEntry:
     job = run.spec.job
     assert job.date
     evaluation = await read_evaluation(run)
@@ -189,4 +215,5 @@ async def _describe_model(run: Run, number: int) -> RegistryEntry:
         warm_start_run=job.warm_start_run,
         model_digest=evaluation.model_digest,
         metrics=evaluation.metrics,
+        settings=describe_settings(job),
     )

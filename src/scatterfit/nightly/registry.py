@@ -1,12 +1,15 @@
 """The promoted models of a job name: write-once entries with gapless numbers from 1.
 
 Each entry is stored twice, so that the loss of one object loses neither a model nor its number.
+The last entry is the served model. Its *lineage* is the entries from the last to the first, without
+those that a rollback has undone.
 """
 
 import datetime
 import re
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
+from typing import Any
 
 import msgspec
 
@@ -26,11 +29,17 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
 
     number: int
     date: datetime.date
-    """The date of the run. It never decreases from one number to the next."""
+    """The date of the run. Only a rollback or a manual promotion can lower it."""
     run_id: str
     warm_start_run: str | None
     model_digest: str
     metrics: Metrics
+    settings: dict[str, Any] | None = None
+    """The tables of the run's job. Entries of earlier releases lack them."""
+    is_manual: bool = False
+    """Whether the model was promoted by hand instead of by the gate."""
+    restored_number: int | None = None
+    """In a rollback, the number under which the model was promoted."""
 
 
 class DamagedEntry(msgspec.Struct, frozen=True):
@@ -89,22 +98,60 @@ class Registry:
             raise CorruptObjectError(f"the entry of model {number} is damaged: {entry.error}")
         return entry
 
+    async def select_entry(self, number: int | None) -> RegistryEntry:
+        """Return the intact entry of a number that a user gave, by default the served one."""
+        last_number = await self.find_last_number()
+        selected_number = last_number if number is None else number
+        if not 1 <= selected_number <= last_number:
+            suffix = "" if number is None else f" {number}"
+            raise InvalidJobError(f"the registry of job {self._name} has no model{suffix}")
+        return await self.get_intact_entry(selected_number)
+
     async def list_entries(self) -> list[RegistryEntry | DamagedEntry]:
         return await map_concurrently(self.read_entry, range(1, await self.find_last_number() + 1))
 
+    async def iterate_lineage(
+        self, last_number: int
+    ) -> AsyncIterator[RegistryEntry | DamagedEntry]:
+        """Yield the lineage of `last_number`. A damaged entry is assumed not to be a rollback."""
+        number = last_number
+        while number:
+            entry = await self.read_entry(number)
+            yield entry
+            if isinstance(entry, RegistryEntry) and entry.restored_number:
+                number = entry.restored_number
+            number -= 1
+
     async def list_recent_entries(self, last_number: int, count: int) -> list[RegistryEntry]:
-        """Return the intact entries among the last `count` up to `last_number`, in order."""
-        entries = await map_concurrently(self.read_entry, range(1, last_number + 1)[-count:])
-        return [entry for entry in entries if isinstance(entry, RegistryEntry)]
+        """Return the last `count` intact entries of the lineage of `last_number`, in order."""
+        entries: list[RegistryEntry] = []
+        async for entry in self.iterate_lineage(last_number):
+            if isinstance(entry, RegistryEntry):
+                entries.insert(0, entry)
+            if len(entries) == count:
+                break
+        return entries
 
     async def find_latest(
         self, last_number: int, predicate: Callable[[RegistryEntry | DamagedEntry], bool]
     ) -> RegistryEntry | DamagedEntry | None:
-        """Return the last entry up to `last_number` for which `predicate` holds."""
-        for number in range(last_number, 0, -1):
-            if predicate(entry := await self.read_entry(number)):
+        """Return the last entry of the lineage of `last_number` for which `predicate` holds."""
+        async for entry in self.iterate_lineage(last_number):
+            if predicate(entry):
                 return entry
         return None
+
+    async def serve_model(self, entry: RegistryEntry) -> RegistryEntry:
+        """Append `entry` under the next free number, unless its model is already served.
+
+        Returns the entry that serves the model, so racing and repeated calls add only one.
+        """
+        number = await self.find_last_number()
+        served = await self.read_entry(number) if number else None
+        while not (isinstance(served, RegistryEntry) and served.run_id == entry.run_id):
+            number += 1
+            served = await self.create_entry(msgspec.structs.replace(entry, number=number))
+        return served
 
     async def create_entry(self, entry: RegistryEntry) -> RegistryEntry | DamagedEntry:
         """Return the entry that holds `entry.number`. The previous number must be taken."""

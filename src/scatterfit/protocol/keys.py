@@ -50,6 +50,7 @@ class KeyLayout:
         self.clock = self._get_record("clock")
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
+        self.manual_promotion = self._get_record("promotion/manual.json")
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")
         self.index_marker = Location(buckets[0], RUN_INDEX_PREFIX + run_id)
         self.active_prefix = Location(buckets[0], f"{ACTIVE_RUN_PREFIX}{run_id}/")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from scatterfit.config.job import Job, JobSource
+from scatterfit.config.job import Job, JobSource, describe_settings
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
 from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
@@ -48,7 +48,6 @@ from scatterfit.service.runs.status import (
     RunResult,
     add_bill,
     add_total_seconds,
-    describe_settings,
     summarize_history,
 )
 

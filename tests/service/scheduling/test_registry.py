@@ -14,10 +14,10 @@ import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.nightly import get_utc_date
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import CorruptObjectError
+from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
-from tests.jobs import INSTANT_EMULATOR
+from tests.jobs import INSTANT_EMULATOR, run_command, run_json_command
 from tests.released.archive import EXPECTED, open_released_store
 
 ROW_COUNT = 6000
@@ -77,7 +77,8 @@ def platform(tmp_path):
     csv.write_csv(create_rows(100), tmp_path / "holdout.csv")
     for day in range(4):
         csv.write_csv(create_rows(day), tmp_path / f"{get_date(day)}.csv")
-    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+    config = EmulatorConfig(**INSTANT_EMULATOR)
+    with open_local_emulator(tmp_path / ".scatterfit", config) as platform:
         yield platform
 
 
@@ -175,3 +176,44 @@ def test_incomplete_nights_are_not_promoted(tmp_path, platform):
         key.split("/")[1] for _, key in asyncio.run(list_locations(platform, "models/"))
     }
     assert copied_run_ids == {e.run_id for e in scatterfit.list_models("clicks", platform=platform)}
+
+
+def test_commands_promote_a_refused_run_and_roll_it_back(tmp_path, platform):
+    first = scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    expected = scatterfit.train_reference(create_job(tmp_path, 2), platform=platform)
+    job = create_job(tmp_path, 1, max_normalized_entropy=0.1)
+    job["training"]["round_count"] = 4
+    refused = scatterfit.train(job, platform=platform)
+    assert not refused.promotion.is_promoted
+    scatterfit.prune_all(platform=platform)
+    entry = run_json_command(tmp_path, "registry", "promote", "clicks", refused.run_id)
+    assert (entry["number"], entry["settings"]) == (2, refused.settings)
+    assert scatterfit.get_status(refused.run_id, platform=platform).promotion.model_number == 2
+    assert export_digest(tmp_path, platform) == refused.model_digest
+    with pytest.raises(InvalidJobError, match="belongs to job clicks, not to other"):
+        scatterfit.promote("other", refused.run_id, platform=platform)
+    row = run_command(tmp_path, "list").stdout.splitlines()[2]
+    assert f"{refused.metrics.auc:.5f}" in row
+    assert row.endswith("fm round_count=4")
+
+    delete_runs(platform)
+    assert "serving model 3" in run_command(tmp_path, "registry", "rollback", "clicks").stdout
+    assert export_digest(tmp_path, platform) == first.model_digest
+    process = run_command(tmp_path, "registry", "rollback", "clicks", "--number", 9, exit_status=2)
+    assert "has no model 9" in process.stderr
+    rows = run_command(tmp_path, "registry", "list", "clicks").stdout.splitlines()
+    assert "by hand" in rows[2]
+    assert all(text in rows[3] for text in ("rollback to 1", f"{first.metrics.log_loss:.5f}"))
+    night = scatterfit.train(create_job(tmp_path, 2), platform=platform)
+    assert (night.model_digest, night.promotion.model_number) == (expected.model_digest, 4)
+
+
+def test_released_registry_rolls_back_and_its_runs_can_be_promoted(tmp_path):
+    with open_released_store(tmp_path / "store") as platform:
+        first, second = scatterfit.list_models("clicks", platform=platform)
+        assert scatterfit.rollback("clicks", platform=platform).number == 3
+        assert scatterfit.promote("clicks", second.run_id, platform=platform).number == 4
+        delete_runs(platform)
+        assert export_digest(tmp_path, platform) == second.model_digest
+        assert scatterfit.rollback("clicks", platform=platform).restored_number == 1
+        assert export_digest(tmp_path, platform) == first.model_digest

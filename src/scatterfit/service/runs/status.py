@@ -6,9 +6,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import describe_settings
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.config.model_types import BUILT_IN_TYPES, list_unused_keys
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
@@ -107,19 +106,6 @@ def summarize_history(
         ),
         exit_status=exit_status,
     )
-
-
-def describe_settings(job: Job) -> dict[str, Any]:
-    """Return `job` as JSON values, without the feature spec and the keys that its type ignores."""
-    job = msgspec.structs.replace(job, data=msgspec.structs.replace(job.data, features=None))
-    settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
-    settings["data"].pop("features", None)
-    settings["data"].pop("table_schemas", None)
-    if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
-        for name in ("model", "training"):
-            for key in list_unused_keys(getattr(job, name), job.model.type):
-                del settings[name][key]
-    return settings
 
 
 def add_total_seconds(result: RunResult, start_time: float) -> RunResult:

@@ -10,6 +10,7 @@ from pathlib import Path
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.errors import CorruptObjectError, InvalidJobError
+from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.schedules import (
     Schedule,
@@ -20,7 +21,9 @@ from scatterfit.nightly.schedules import (
 )
 from scatterfit.platforms.selection import PlatformSource, find_platform
 from scatterfit.protocol.model_copies import open_model, read_model
+from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection, open_connection
+from scatterfit.service.operations import operate_on_run
 from scatterfit.service.scheduling.history import ScheduleStatus, describe_schedule
 
 _logger = logging.getLogger(__name__)
@@ -106,23 +109,51 @@ def export_promoted(
     number: int | None = None,
     platform: PlatformSource = None,
 ) -> RegistryEntry:
-    """Write a promoted model of the job `name`, by default the latest, and return its entry."""
+    """Write a promoted model of the job `name`, by default the served one, and return its entry."""
     from scatterfit.service.runs.export import export_final_version  # Only this needs kernels.
 
     async def export_entry(connection: Connection) -> RegistryEntry:
-        registry = _open_registry(connection, name)
-        last_number = await registry.find_last_number()
-        selected_number = last_number if number is None else number
-        if not 1 <= selected_number <= last_number:
-            suffix = "" if number is None else f" {number}"
-            raise InvalidJobError(f"the registry of job {name} has no model{suffix}")
-        entry = await registry.get_intact_entry(selected_number)
+        entry = await _open_registry(connection, name).select_entry(number)
         model = await open_model(connection.client, connection.buckets, entry.run_id)
         await read_model(model, lambda run: export_final_version(run, Path(output_directory)))
         return entry
 
     with open_connection(platform) as connection:
         return run_coroutine(export_entry(connection))
+
+
+def rollback(
+    name: str, *, number: int | None = None, platform: PlatformSource = None
+) -> RegistryEntry:
+    """Serve the previous model of the job `name`, or model `number`, and return its new entry.
+
+    Each further call without `number` goes back one more model. Naming the served model adds
+    no entry.
+    """
+    with open_connection(platform) as connection:
+        return run_coroutine(
+            roll_back_registry(connection.client, connection.buckets, name, number)
+        )
+
+
+def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> RegistryEntry:
+    """Serve the model of a succeeded run of the job `name`, whatever the gate has decided.
+
+    Returns the new entry, or the last one if it already has this model.
+    """
+    from scatterfit.service.runs.promotion import repair_and_promote  # This needs kernels.
+
+    async def promote_model(connection: Connection, run: Run) -> RegistryEntry:
+        job = run.spec.job
+        if job.name != name:
+            raise InvalidJobError(f"run {run_id} belongs to job {job.name}, not to {name}")
+        if job.registry is None:
+            raise InvalidJobError(f"the job of run {run_id} has no [registry] table")
+        # The gate finishes first, so that it cannot add an entry for this run after a rollback.
+        outcome = await repair_and_promote(connection.platform.create_launcher(), run)
+        return await promote_manually(run, outcome, time.time())
+
+    return operate_on_run(run_id, platform, promote_model)
 
 
 def _open_registry(connection: Connection, name: str) -> Registry:
