@@ -7,6 +7,8 @@ from typing import Annotated, Any
 
 import typer
 
+from scatterfit.config.overrides import parse_override
+
 app = typer.Typer(
     help="Train models on function workers that talk only to an object store.",
     no_args_is_help=True,
@@ -36,10 +38,22 @@ def create_date_option(help_text: str) -> Any:
     return typer.Option(parser=date.fromisoformat, metavar="YYYY-MM-DD", help=help_text)
 
 
+def parse_overrides(assignments: list[str] | None) -> dict[str, Any]:
+    return dict(map(parse_override, assignments or ()))
+
+
 DateOption = Annotated[
     date | None, create_date_option("The value of {date} in the job. Default: today, UTC.")
 ]
 JobArgument = Annotated[Path, typer.Argument(metavar="JOB", help="The job file.")]
+SetOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--set",
+        metavar="TABLE.KEY=VALUE",
+        help="Override a key of the job file with a TOML value or a bare string. Repeatable.",
+    ),
+]
 RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run id.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 OutputOption = Annotated[

@@ -9,8 +9,8 @@ from typing import Annotated
 import typer
 
 import scatterfit
-from scatterfit.cli.application import app
-from scatterfit.config.job import convert_table
+from scatterfit.cli.application import SetOption, app, parse_overrides
+from scatterfit.config.job import convert_table, load_job_template
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
 from scatterfit.platforms.aws.template import create_template
@@ -31,6 +31,7 @@ def deploy_stack(
     job: Annotated[
         list[Path] | None, typer.Option(metavar="FILE", help="A job to schedule. Repeatable.")
     ] = None,
+    assignments: SetOption = None,
     memory_mb: Annotated[
         list[int] | None,
         typer.Option(help="A worker size. Repeatable. Default: 768, 1024, 1769, 3008."),
@@ -57,6 +58,8 @@ def deploy_stack(
     """Set up AWS. This creates or updates the buckets, functions, roles and watchdog."""
     if is_removing and is_printing:
         raise InvalidJobError("--remove excludes --print-template")
+    if assignments and not job:
+        raise InvalidJobError("--set requires --job")
     if image is None and not is_removing:
         raise InvalidJobError("--image is required: docs/guides/aws.md shows how to build it")
     if image is not None:
@@ -79,6 +82,7 @@ def deploy_stack(
     elif is_printing:
         print(json.dumps(create_template(deployment), indent=2))
     else:
+        jobs = [load_job_template(path, parse_overrides(assignments)) for path in job or ()]
         print(f"deploying stack {name} to {region}, which takes some minutes", file=sys.stderr)
-        scatterfit.deploy(deployment, output, job or ())
+        scatterfit.deploy(deployment, output, jobs)
         print(f"export {PLATFORM_VARIABLE}={shlex.quote(str(output.absolute()))}")

@@ -12,8 +12,10 @@ from scatterfit.cli.application import (
     JsonOption,
     PlatformOption,
     RunArgument,
+    SetOption,
     app,
     create_date_option,
+    parse_overrides,
 )
 from scatterfit.cli.comparison import print_comparison
 from scatterfit.cli.display import print_json, print_table
@@ -32,11 +34,14 @@ def schedule_job(
     first_date: Annotated[
         date | None, create_date_option("The first date to train. Default: the next occurrence.")
     ] = None,
+    assignments: SetOption = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Run a job every day at its `schedule.time`. This replaces a schedule of the same name."""
-    _print_schedules([scatterfit.schedule(job, first_date=first_date, platform=platform)], is_json)
+    overrides = parse_overrides(assignments)
+    status = scatterfit.schedule(job, first_date=first_date, overrides=overrides, platform=platform)
+    _print_schedules([status], is_json)
 
 
 @app.command("schedules")

@@ -3,7 +3,15 @@
 import typer
 
 import scatterfit
-from scatterfit.cli.application import DateOption, JobArgument, JsonOption, PlatformOption, app
+from scatterfit.cli.application import (
+    DateOption,
+    JobArgument,
+    JsonOption,
+    PlatformOption,
+    SetOption,
+    app,
+    parse_overrides,
+)
 from scatterfit.cli.display import format_bill, format_requests, print_json, print_table
 from scatterfit.cli.escaping import print_error
 from scatterfit.errors import InvalidJobError
@@ -15,11 +23,12 @@ SHOWN_STEP_COUNT = 4
 def plan_job(
     job_path: JobArgument,
     date: DateOption = None,
+    assignments: SetOption = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Predict the time, bill and memory of a job, and spend nothing."""
-    job = scatterfit.load_job(job_path, date)
+    job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     plan = scatterfit.plan(job, platform=platform)
     if is_json:
         print_json(plan)

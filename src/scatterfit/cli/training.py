@@ -16,7 +16,9 @@ from scatterfit.cli.application import (
     OutputOption,
     PlatformOption,
     RunArgument,
+    SetOption,
     app,
+    parse_overrides,
 )
 from scatterfit.cli.display import (
     allow_closed_output,
@@ -56,13 +58,14 @@ def run_demo(is_json: JsonOption = False) -> None:
 def train_job(
     job_path: JobArgument,
     date: DateOption = None,
+    assignments: SetOption = None,
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Run a job on function workers."""
-    job = scatterfit.load_job(job_path, date)
+    job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     if is_detached:
         if output_directory is not None:
             raise InvalidJobError("--detach excludes --output: use `scatterfit export` afterwards")
@@ -116,12 +119,13 @@ def resume_run(
 def train_reference(
     job_path: JobArgument,
     date: DateOption = None,
+    assignments: SetOption = None,
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Train a job in one process, without a store. The model is the same as that of `train`."""
-    job = scatterfit.load_job(job_path, date)
+    job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     exit_with_result(scatterfit.train_reference(job, output_directory, platform=platform), is_json)
 
 

@@ -26,6 +26,7 @@ from scatterfit.config.nightly import (
     get_utc_date,
     has_date_template,
 )
+from scatterfit.config.overrides import Overrides, apply_overrides
 from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
 from scatterfit.config.sql.program import check_expressions, check_label_sources, list_steps
@@ -166,6 +167,10 @@ def convert_table(values: dict[str, Any], table_type: type[TableType], source: s
 
 def load_table(path: Path, table_type: type[TableType]) -> TableType:
     """Read and validate a TOML file."""
+    return convert_table(_read_toml(path), table_type, str(path))
+
+
+def _read_toml(path: Path) -> dict[str, Any]:
     try:
         values = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
@@ -175,18 +180,21 @@ def load_table(path: Path, table_type: type[TableType]) -> TableType:
     except RecursionError:
         raise _create_nesting_error(str(path)) from None
     _check_nesting_depth(values, str(path))
-    return convert_table(values, table_type, str(path))
+    return values
 
 
 JobSource = Job | dict[str, Any] | Path | str
 
 
-def load_job(source: JobSource, date: datetime.date | None = None) -> Job:
+def load_job(
+    source: JobSource, date: datetime.date | None = None, *, overrides: Overrides | None = None
+) -> Job:
     """Return a validated job with absolute input paths and expanded date templates.
 
     `source` is a job file, a `dict` of its tables or a `Job`. `date` overrides `Job.date`.
+    `overrides` replaces keys like `--set`, as in `{"training.round_count": 8}`.
     """
-    job = load_job_template(source)
+    job = load_job_template(source, overrides)
     train = list_patterns(job.data.train)
     holdout = list_patterns(job.data.holdout)
     date = date or job.date
@@ -230,18 +238,29 @@ def _convert_to_text(value: object) -> str:
     return str(value)
 
 
-def load_job_template(source: JobSource) -> Job:
+def _convert_to_tables(value: object, source: str) -> Any:
+    _check_nesting_depth(value, source)
+    return msgspec.to_builtins(value, enc_hook=_convert_to_text)
+
+
+def load_job_template(source: JobSource, overrides: Overrides | None = None) -> Job:
     """Return a validated job whose input paths are absolute.
 
     Paths in a job file are relative to the file, and all others to the working directory.
     """
     if isinstance(source, Path | str):
-        job = load_table(Path(source), Job)
+        name = str(Path(source))
+        tables = _read_toml(Path(source))
         directory = Path(source).absolute().parent
     else:
-        _check_nesting_depth(source, "job")
-        job = convert_table(msgspec.to_builtins(source, enc_hook=_convert_to_text), Job, "job")
+        name = "job"
+        tables = _convert_to_tables(source, name)
         directory = Path.cwd()
+    if overrides:
+        name += " with overrides"
+        apply_overrides(tables, _convert_to_tables(dict(overrides), name))
+        _check_nesting_depth(tables, name)
+    job = convert_table(tables, Job, name)
     check_type_keys(job.model, job.training)
     for key in ("features", "is_holdout", "table_schemas"):
         if getattr(job.data, key):

@@ -203,3 +203,12 @@ def test_schedule_reports_missing_logs_and_can_be_removed(tmp_path, job, platfor
     )
     run_command(tmp_path, "unschedule", "clicks")
     assert run_json_command(tmp_path, "schedules") == {"schedules": []}
+
+
+def test_commands_with_a_job_file_apply_overrides(tmp_path, job, platform):
+    write_night(tmp_path, 0)
+    options = ["--set", f"date={DATES[0]}", "--set", "training.round_count=2"]
+    for command in ("plan", "reference", "train"):
+        assert run_json_command(tmp_path, command, job, *options)["round_count"] == 2
+    stored = run_json_command(tmp_path, "schedule", job, "--set", "schedule.time=03:30")
+    assert stored["schedules"][0]["time"] == "03:30"

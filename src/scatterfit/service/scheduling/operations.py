@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
+from scatterfit.config.overrides import Overrides
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
@@ -30,13 +31,18 @@ _logger = logging.getLogger(__name__)
 
 
 def schedule(
-    job: JobSource, *, first_date: datetime.date | None = None, platform: PlatformSource = None
+    job: JobSource,
+    *,
+    first_date: datetime.date | None = None,
+    overrides: Overrides | None = None,
+    platform: PlatformSource = None,
 ) -> ScheduleStatus:
     """Store or replace the daily schedule of `job`.
 
     `first_date` defaults to that of the replaced schedule, or else to the next `schedule.time`.
+    `overrides` are those of `load_job`, and are stored with the job.
     """
-    template = load_job_template(job)
+    template = load_job_template(job, overrides)
     if template.schedule is None or template.date is not None:
         raise InvalidJobError("a scheduled job needs a [schedule] table and no `date` key")
     next_date = template.schedule.get_due_date(time.time()) + datetime.timedelta(1)
