@@ -301,3 +301,22 @@ def test_rollback_refuses_a_damaged_model_and_needs_a_number_after_a_damaged_ent
         assert (promotion.model_number, promotion.is_compared) == (5, True)
 
     asyncio.run(damage_and_roll_back())
+
+
+def test_model_that_needs_approval_is_neither_served_nor_a_base_until_it_is_promoted():
+    async def train_and_approve():
+        store = MemoryStore()
+        await promote_night(store, 1)
+        waiting, outcome = await promote_night(store, 2, require_approval=True)
+        assert (outcome.is_promoted, outcome.is_compared, outcome.failures) == (False, True, ())
+        assert "awaits" in outcome.format_outcome()
+        worse = await create_finished_run(store, "worse", 3, 0.5, require_approval=True)
+        assert (await promote_run(worse, compare_stored_metrics, 0.0)).failures
+        base = await find_base_run(worse.client, ["bucket"], worse.spec.job)
+        assert [base.spec.run_id] == await list_run_ids(worse) == ["night-1"]
+        await promote_manually(waiting, outcome, 1.0)
+        assert (await read_promotion(waiting)).format_outcome() == "promoted by hand as model 2"
+        base = await find_base_run(worse.client, ["bucket"], worse.spec.job)
+        assert base.spec.run_id == "night-2"
+
+    asyncio.run(train_and_approve())

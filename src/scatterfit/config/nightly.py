@@ -41,6 +41,9 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     require_comparison: bool = True
     """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
     such a model only has to meet the other bounds. A comparison that is possible always counts."""
+    require_approval: bool = False
+    """Whether a model that passes the gate waits for `scatterfit registry promote`. It is off so
+    that nights need nobody. Turn it on if a person or another test must check each model."""
     max_normalized_entropy: PositiveFloat = 0.99
     """The bound on the holdout, and on the last third of the training rows. A constant has 1."""
     max_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.25

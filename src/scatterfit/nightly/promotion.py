@@ -58,6 +58,7 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     model_number: int | None = None
     incumbent_number: int | None = None
     failures: tuple[str, ...] = ()
+    """Why the gate refused the model. A model that awaits approval has none."""
     is_manual: bool = False
     """Whether the run was promoted by hand. `failures` are then those that were overridden."""
     is_compared: bool = False
@@ -73,6 +74,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
         if self.is_promoted:
             note = self.comparison_error and f" without a comparison: {self.comparison_error}"
             return f"promoted as model {self.model_number}{note or ''}"
+        if not self.failures:
+            return "not promoted yet: it passed the gate, and awaits `scatterfit registry promote`"
         return f"not promoted: {'; '.join(self.failures)}"
 
 
@@ -141,19 +144,20 @@ async def _evaluate_gate(
     if comparison_error is not None and config.require_comparison:
         failures.append(
             f"the comparison with model {last_number} failed: {comparison_error}. To promote "
-            "without a comparison, train this date again with registry.require_comparison = false"
+            "without one, use `registry promote`, or train with registry.require_comparison = false"
         )
     evaluation = await read_evaluation(run)
     history = run.latest.manifest.history
     failures = failures or list_gate_failures(config, evaluation, history, comparison)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
+    is_promoted = not failures and not config.require_approval
     if not failures:
         # No entry may name an absent model. A damaged one raises, and gets no verdict yet.
         await copy_model(run)
     return Promotion(
-        is_promoted=not failures,
-        model_number=None if failures else last_number + 1,
+        is_promoted=is_promoted,
+        model_number=last_number + 1 if is_promoted else None,
         incumbent_number=last_number or None,
         failures=tuple(failures),
         is_compared=comparison is not None,
