@@ -15,6 +15,7 @@ version. Results go to standard output. Progress, notes and errors go to standar
 | 1 | The run failed or was cancelled, `verify` found damage, or another error occurred |
 | 2 | The job file, an argument or the input is invalid |
 | 3 | The run has stalled, and [`resume`](../guides/operations.md#resume-a-run) can continue it |
+| 4 | With `--check`, a night [needs attention](../guides/nightly.md#monitor-the-nights) |
 | 130 | You interrupted the command with Ctrl-C |
 """
 SHARED_OPTION_NAMES = ("--json", "--platform")

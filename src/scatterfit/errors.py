@@ -1,5 +1,6 @@
 """The exceptions that scatterfit raises. `exit_status` is the command line's exit status."""
 
+FAILED_CHECK_EXIT_STATUS = 4
 INTERRUPTED_EXIT_STATUS = 130
 
 

@@ -60,6 +60,9 @@ OutputOption = Annotated[
     Path | None, typer.Option("--output", metavar="DIR", help="Export the model to DIR.")
 ]
 DetachOption = Annotated[bool, typer.Option("--detach", help="Start the workers and return.")]
+CheckOption = Annotated[
+    bool, typer.Option("--check", help="Exit with 4 if the gate has refused the model.")
+]
 PlatformOption = Annotated[
     Path | None,
     typer.Option(

@@ -17,7 +17,7 @@ from scatterfit.cli import START_TIME
 from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.core.segments import tabulate_segments
-from scatterfit.errors import INTERRUPTED_EXIT_STATUS
+from scatterfit.errors import FAILED_CHECK_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
 from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
@@ -187,12 +187,16 @@ def print_result(result: RunResult, is_json: bool) -> None:
             print_table(table)
 
 
-def exit_with_result(result: RunResult, is_json: bool) -> NoReturn:
+def exit_with_result(result: RunResult, is_json: bool, is_checking: bool = False) -> NoReturn:
     if result.total_seconds is not None:
         result = add_total_seconds(result, START_TIME)
     print_result(result, is_json)
     if result.reason is not None:
         print_error(f"the run is {result.state}: {result.reason}")
+    promotion = result.promotion
+    if is_checking and promotion and promotion.failures and not promotion.is_promoted:
+        print_error(f"the model was {promotion.format_outcome()}")
+        raise typer.Exit(FAILED_CHECK_EXIT_STATUS)
     raise typer.Exit(result.exit_status)
 
 

@@ -19,6 +19,8 @@ from scatterfit.cli.application import (
 )
 from scatterfit.cli.comparison import print_comparison
 from scatterfit.cli.display import print_json, print_table
+from scatterfit.cli.escaping import print_error
+from scatterfit.errors import FAILED_CHECK_EXIT_STATUS
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
 from scatterfit.service.scheduling.history import DateStatus, ScheduleStatus
 
@@ -45,9 +47,22 @@ def schedule_job(
 
 
 @app.command("schedules")
-def list_schedules(is_json: JsonOption = False, platform: PlatformOption = None) -> None:
+def list_schedules(
+    is_checking: Annotated[
+        bool,
+        typer.Option("--check", help="Exit with 4 if a schedule's newest outcome needs attention."),
+    ] = False,
+    is_json: JsonOption = False,
+    platform: PlatformOption = None,
+) -> None:
     """List the schedules. Each has its recent dates, and how to repeat a missed one."""
-    _print_schedules(scatterfit.list_schedules(platform=platform), is_json)
+    statuses = scatterfit.list_schedules(platform=platform)
+    _print_schedules(statuses, is_json)
+    if is_checking:
+        problems = [status.describe_problem() for status in statuses] or ["there is no schedule"]
+        for problem in filter(None, problems):
+            print_error(problem)
+        raise typer.Exit(FAILED_CHECK_EXIT_STATUS if any(problems) else 0)
 
 
 @app.command("unschedule")

@@ -9,6 +9,7 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import (
+    CheckOption,
     DateOption,
     DetachOption,
     JobArgument,
@@ -62,6 +63,7 @@ def train_job(
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
+    is_checking: CheckOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Run a job on function workers."""
@@ -69,11 +71,13 @@ def train_job(
     if is_detached:
         if output_directory is not None:
             raise InvalidJobError("--detach excludes --output: use `scatterfit export` afterwards")
+        if is_checking:
+            raise InvalidJobError("--detach excludes --check: use `resume --check` afterwards")
         exit_with_result(scatterfit.submit(job, platform=platform), is_json)
     with display_run(platform) as show:
         result = scatterfit.train(job, output_directory, platform=platform, on_progress=show)
     print_disk_usage_note()
-    exit_with_result(result, is_json)
+    exit_with_result(result, is_json, is_checking)
 
 
 @app.command("resume")
@@ -82,6 +86,7 @@ def resume_run(
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
+    is_checking: CheckOption = False,
     max_cost_usd: Annotated[
         float | None, typer.Option(help="Replaces limits.max_cost_usd, which covers the whole run.")
     ] = None,
@@ -112,7 +117,7 @@ def resume_run(
             platform=platform,
             on_progress=show,
         )
-    exit_with_result(result, is_json)
+    exit_with_result(result, is_json, is_checking)
 
 
 @app.command("reference")

@@ -25,6 +25,9 @@ class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
 
     time: Annotated[str, msgspec.Meta(pattern=r"\A([01][0-9]|2[0-3]):[0-5][0-9]\Z")]
     """The time of day in UTC, as `"HH:MM"`."""
+    max_delay_seconds: Annotated[float, msgspec.Meta(gt=0, le=86_400)] = 3600.0
+    """A date that has no outcome this long after `time` is reported as `missing`. This stops
+    neither its run nor the retries of its submission."""
 
     def get_due_date(self, now: float) -> datetime.date:
         """Return the last date whose start time is not after `now`, in Unix seconds."""

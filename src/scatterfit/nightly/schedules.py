@@ -42,6 +42,12 @@ class SubmissionKeys:
         """Write-once: it decides which of several stored specs becomes the date's run."""
         self.started_marker = Location(bucket, f"{prefix}started")
         self.error = Location(bucket, f"{prefix}error.json")
+        self.closed_marker = Location(bucket, f"{prefix}closed")
+        """The date's final outcome has been logged."""
+        self._prefix = Location(bucket, prefix)
+
+    def get_logged_marker(self, outcome: str) -> Location:
+        return Location(self._prefix.bucket, f"{self._prefix.key}logged/{outcome}")
 
 
 def get_schedule_location(bucket: str, name: str) -> Location:

@@ -66,6 +66,8 @@ async def handle_action(connection: Connection, action: Promote | Submit | None)
 
 async def check_store(connection: Connection, now: float) -> None:
     """Restart dead runs and request due work. One failure does not keep the rest from running."""
+    # A worker also imports this module, to request its run's promotion.
+    from scatterfit.service.scheduling.outcome_log import log_outcomes
 
     async def capture_error(check: Awaitable[None]) -> ScatterfitError | None:
         try:
@@ -81,6 +83,7 @@ async def check_store(connection: Connection, now: float) -> None:
     checks = [
         check_active_runs(connection.platform.create_launcher(), client, buckets),
         *map(partial(request_submission, connection, now=now), names),
+        *map(partial(log_outcomes, connection, now=now), names),
         *map(partial(request_promotion, connection, now=now), run_ids),
     ]
     for error in filter(None, await gather(map(capture_error, checks))):

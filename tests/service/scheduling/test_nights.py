@@ -1,6 +1,7 @@
 """Consecutive nights on the emulator, with warm starts and the promotion gate."""
 
 import asyncio
+import json
 import time
 from datetime import UTC, date, datetime, timedelta
 from random import Random
@@ -16,6 +17,7 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.connection import Connection
 from scatterfit.service.events import Submit, check_store, invoke_action
+from scatterfit.service.scheduling.submission import submit_scheduled_job
 from scatterfit.synthetic.logs import generate_text
 from tests.jobs import INSTANT_EMULATOR, run_command, run_json_command
 
@@ -212,3 +214,69 @@ def test_commands_with_a_job_file_apply_overrides(tmp_path, job, platform):
         assert run_json_command(tmp_path, command, job, *options)["round_count"] == 2
     stored = run_json_command(tmp_path, "schedule", job, "--set", "schedule.time=03:30")
     assert stored["schedules"][0]["time"] == "03:30"
+
+
+def test_watchdog_logs_each_outcome_once(tmp_path, job, platform, capsys, monkeypatch):
+    def read_new_lines(day, hour):
+        now = datetime(day.year, day.month, day.day, hour, 30, tzinfo=UTC).timestamp()
+        for _ in range(2):
+            asyncio.run(check_store(connection, now))
+        return list(map(json.loads, capsys.readouterr().out.splitlines()))
+
+    def read_new_outcomes(day, hour):
+        return [(line["outcome"], line["needs_attention"]) for line in read_new_lines(day, hour)]
+
+    def submit_night(day):
+        return asyncio.run(submit_scheduled_job(connection, "clicks", day))
+
+    async def skip_action(*_):
+        pass
+
+    monkeypatch.setattr("scatterfit.service.events.invoke_action", skip_action)
+    connection = Connection(platform)
+    scatterfit.schedule(job, first_date=DATES[0], platform=platform)
+    with pytest.raises(InvalidInputError):
+        submit_night(DATES[0])
+    assert read_new_lines(DATES[0], 2) == []
+    (line,) = read_new_lines(DATES[0], 3)
+    assert (line["name"], line["date"], line["outcome"]) == ("clicks", str(DATES[0]), "missing")
+    assert "no input file" in line["reason"]
+    write_night(tmp_path, 0)
+    scatterfit.resume(submit_night(DATES[0]), platform=platform)
+    assert read_new_outcomes(DATES[1], 2) == [("promoted", False)]
+
+    write_night(tmp_path, 1, "flipped")
+    run_id = submit_night(DATES[1])
+    scatterfit.cancel(run_id, platform=platform)
+    assert read_new_outcomes(DATES[1], 2) == [("cancelled", True)]
+    assert (
+        "not promoted" in run_command(tmp_path, "resume", run_id, "--check", exit_status=4).stderr
+    )
+    assert read_new_outcomes(DATES[1], 4) == [("refused", True)]
+
+
+def test_check_fails_until_the_newest_night_has_a_good_outcome(tmp_path, job, platform):
+    def check_schedules(exit_status):
+        return run_command(tmp_path, "schedules", "--check", exit_status=exit_status).stderr
+
+    def train_night(setting, exit_status):
+        options = ["--date", day, "--set", setting, "--check"]
+        return run_json_command(tmp_path, "train", job, *options, exit_status=exit_status)
+
+    assert "there is no schedule" in check_schedules(4)
+    due_time = datetime.now(UTC) - timedelta(hours=2)
+    day = due_time.date()
+    overrides = {"schedule.time": f"{due_time:%H:%M}", "data.train": "absent"}
+    scatterfit.schedule(job, first_date=day, overrides=overrides, platform=platform)
+    assert f"clicks for {day} is missing" in check_schedules(4)
+    write_night(tmp_path, 0)
+    job.write_text(
+        tomli_w.dumps({**JOB, "data": {"train": "logs/2024*", "holdout": "logs/holdout*"}})
+    )
+    train_night("registry.max_normalized_entropy=0.1", 4)
+    assert "is refused" in check_schedules(4)
+    run_id = train_night("registry.require_approval=true", 0)["run_id"]
+    assert check_schedules(0) == ""
+    assert scatterfit.list_schedules(platform=platform)[0].dates[0].outcome == "awaiting_approval"
+    scatterfit.promote("clicks", run_id, platform=platform)
+    assert scatterfit.list_schedules(platform=platform)[0].dates[0].outcome == "promoted"
