@@ -136,4 +136,5 @@ def _draw_registry(random):
         max_first_positive_rate=[0.1, 1],
         min_row_ratio=[0, 1],
         min_presence_ratio=[0, 1],
+        require_approval=[True],
     )
