@@ -9,6 +9,7 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import (
+    CheckOption,
     DateOption,
     DetachOption,
     JobArgument,
@@ -16,7 +17,9 @@ from scatterfit.cli.application import (
     OutputOption,
     PlatformOption,
     RunArgument,
+    SetOption,
     app,
+    parse_overrides,
 )
 from scatterfit.cli.display import (
     allow_closed_output,
@@ -56,21 +59,25 @@ def run_demo(is_json: JsonOption = False) -> None:
 def train_job(
     job_path: JobArgument,
     date: DateOption = None,
+    assignments: SetOption = None,
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
+    is_checking: CheckOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Run a job on function workers."""
-    job = scatterfit.load_job(job_path, date)
+    job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     if is_detached:
         if output_directory is not None:
             raise InvalidJobError("--detach excludes --output: use `scatterfit export` afterwards")
+        if is_checking:
+            raise InvalidJobError("--detach excludes --check: use `resume --check` afterwards")
         exit_with_result(scatterfit.submit(job, platform=platform), is_json)
     with display_run(platform) as show:
         result = scatterfit.train(job, output_directory, platform=platform, on_progress=show)
     print_disk_usage_note()
-    exit_with_result(result, is_json)
+    exit_with_result(result, is_json, is_checking)
 
 
 @app.command("resume")
@@ -79,6 +86,7 @@ def resume_run(
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
+    is_checking: CheckOption = False,
     max_cost_usd: Annotated[
         float | None, typer.Option(help="Replaces limits.max_cost_usd, which covers the whole run.")
     ] = None,
@@ -109,19 +117,20 @@ def resume_run(
             platform=platform,
             on_progress=show,
         )
-    exit_with_result(result, is_json)
+    exit_with_result(result, is_json, is_checking)
 
 
 @app.command("reference")
 def train_reference(
     job_path: JobArgument,
     date: DateOption = None,
+    assignments: SetOption = None,
     output_directory: OutputOption = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Train a job in one process, without a store. The model is the same as that of `train`."""
-    job = scatterfit.load_job(job_path, date)
+    job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     exit_with_result(scatterfit.train_reference(job, output_directory, platform=platform), is_json)
 
 
