@@ -1,0 +1,158 @@
+"""One trial: the sequential learner with candidate settings, scored on rows that it has not seen.
+
+The sample is divided into blocks in training order, and each block is scored before it is trained
+on. Unlike the progressive loss, that gives no credit for memorizing the current session or hour.
+"""
+
+import dataclasses
+import math
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.batches import select_rows
+from scatterfit.data.features.lists import cross_hashes
+from scatterfit.errors import ModelError
+from scatterfit.kernels.arithmetic import compute_loss, compute_probability
+from scatterfit.kernels.arrays import Floats, allocate_rows
+from scatterfit.kernels.decorators import kernel
+from scatterfit.models.defaults import resolve_model
+from scatterfit.models.fm.initialization import initialize_values
+from scatterfit.models.fm.logits import compute_logits
+from scatterfit.models.fm.shape import ROW_SHAPES
+from scatterfit.models.fm.step_sizes import derive_step_settings
+from scatterfit.models.fm.training import train_batch
+from scatterfit.models.fm.undo_log import create_undo_log
+from scatterfit.models.row_weights import compute_relative_weights
+
+BLOCK_COUNT = 10
+FIRST_SCORED_BLOCK = 4
+"""The loss of earlier blocks shows how fast a learner starts, and not where it ends."""
+
+Cross = tuple[int, ...]
+"""Indices of scalar fields."""
+
+
+class Candidate(NamedTuple):
+    crosses: tuple[Cross, ...] = ()
+    linear_scale: float = 1.0
+    factor_scale: float = 1.0
+    """Both multiply the default learning rate, which depends on the number of crosses."""
+    epoch_count: int = 1
+
+
+class Gain(NamedTuple):
+    """A reduction of the weighted sum of the log loss."""
+
+    total: float
+    standard_error: float
+
+
+class Trials:
+    """Runs trials on `rows`, which are in training order. Thread-safe."""
+
+    def __init__(
+        self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, rows: RowBatch
+    ) -> None:
+        self._model = model
+        self._training = replace(training, shard_count=1, round_count=None, epoch_count=1)
+        self._summary = summary
+        self.rows = rows
+        self.weights = compute_relative_weights(rows, summary.unit_weight)
+        self.offsets = [rows.row_count * index // BLOCK_COUNT for index in range(BLOCK_COUNT + 1)]
+        self._blocks = [select_rows(rows, slice(*bounds)) for bounds in pairwise(self.offsets)]
+
+    def resolve_training(self, candidate: Candidate) -> ResolvedTraining:
+        """Return the settings of a trial. A learning rate that the job sets is not scaled."""
+        _, defaults = resolve_model(self._model, self._training, self._summarize(candidate))
+        scales = {
+            "linear_learning_rate": candidate.linear_scale,
+            "factor_learning_rate": candidate.factor_scale,
+        }
+        rates = {
+            key: round(scale * getattr(defaults, key), 4)
+            for key, scale in scales.items()
+            if getattr(self._training, key) is None
+        }
+        return replace(defaults, epoch_count=candidate.epoch_count, **rates)
+
+    def compute_logits(self, candidate: Candidate) -> Floats | None:
+        """Return each row's logit before its block was trained on, or None after a divergence.
+
+        The last block is never trained on. After several epochs, only its logits are meaningful.
+        """
+        summary = self._summarize(candidate)
+        training = self.resolve_training(candidate)
+        settings = derive_step_settings(training, summary)
+        shape = ROW_SHAPES[self._model.type]
+        default_model, _ = resolve_model(
+            replace(self._model, parameter_count=None), self._training, summary
+        )
+        counts = (self._model.parameter_count, default_model.parameter_count)
+        hash_bucket_count = max(1, min(filter(None, counts)) // shape.parameter_count)
+        table = allocate_rows(hash_bucket_count, shape.min_column_count)
+        initialize_values(table, range(hash_bucket_count), shape, training.seed)
+        log = create_undo_log(table, shape)
+        blocks = [_append_crosses(block, candidate.crosses) for block in self._blocks]
+        logits = []
+        row_index = 0
+        try:
+            for block in blocks[:-1] * candidate.epoch_count:
+                if row_index < summary.row_count:
+                    logits.append(compute_logits(table, shape, float(settings.bias), block))
+                train_batch(table, shape, block, settings, row_index, log)
+                row_index += block.row_count
+            logits.append(compute_logits(table, shape, float(settings.bias), blocks[-1]))
+        except ModelError:
+            return None
+        return np.concatenate(logits)
+
+    def measure_gain(
+        self, old: Floats | None, new: Floats | None, first_block: int = FIRST_SCORED_BLOCK
+    ) -> Gain:
+        """Compare two results of `compute_logits` on the blocks from `first_block`."""
+        if old is None or new is None:
+            return Gain(-math.inf if new is None else math.inf, 0)
+        start = self.offsets[first_block]
+        arrays = (self.rows.labels, self.weights, old, new)
+        return Gain(*_sum_differences(*(np.array(array[start:]) for array in arrays)))
+
+    def _summarize(self, candidate: Candidate) -> InputSummary:
+        field_count = self._summary.field_count + len(candidate.crosses)
+        return replace(self._summary, field_count=field_count, row_count=self.offsets[-2])
+
+
+def _append_crosses(batch: RowBatch, crosses: Sequence[Cross]) -> RowBatch:
+    if not crosses:
+        return batch
+    return dataclasses.replace(
+        batch, hashes=np.column_stack([batch.hashes, *hash_crosses(batch, crosses)])
+    )
+
+
+def hash_crosses(batch: RowBatch, crosses: Sequence[Cross]) -> list["np.ndarray"]:
+    """Return hashes that are equal for the same rows as those of the declared crosses."""
+    return [
+        cross_hashes(0, [np.ascontiguousarray(batch.hashes[:, index]) for index in cross])
+        for cross in crosses
+    ]
+
+
+@kernel
+def _sum_differences(
+    labels: Floats, weights: Floats, old_logits: Floats, new_logits: Floats
+) -> tuple[float, float]:
+    total = 0.0
+    square_sum = 0.0
+    for row in range(len(labels)):
+        old_loss = compute_loss(compute_probability(np.float64(old_logits[row])), labels[row])
+        new_loss = compute_loss(compute_probability(np.float64(new_logits[row])), labels[row])
+        difference = weights[row] * (old_loss - new_loss)
+        total += difference
+        square_sum += difference * difference
+    return total, math.sqrt(square_sum)
