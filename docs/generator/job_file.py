@@ -79,7 +79,8 @@ def format_section(title, section):
             "features",
             "is_holdout",
             "table_schemas",
-        ):  # Inspection sets them, and a job file must not.
+            "tuned",
+        ):  # Preparation sets them, and a job file must not.
             continue
         options = list_alternatives(field.type)
         item = getattr(options[0], "item_type", None)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, TunedSettings
 from scatterfit.config.model_types import check_type_keys, load_model_type
 from scatterfit.config.nightly import (
     RegistryConfig,
@@ -114,6 +114,13 @@ def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:
     """Return `job` with `count` workers of `memory_mb` each."""
     workers = extend_section(job.workers, ResolvedWorkers, count=count, memory_mb=memory_mb)
     return extend_section(job, PlannedJob, workers=workers)
+
+
+def apply_tuned_settings(job: Job, tuned: TunedSettings) -> Job:
+    """Return `job` with the values of `tuned`, which must be open in it."""
+    training = replace(job.training, tuned=tuned, **tuned.get_training_values())
+    data = replace(job.data, crosses=job.data.crosses or tuned.crosses)
+    return replace(job, data=data, training=training)
 
 
 def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
@@ -225,6 +232,8 @@ def load_job_template(source: JobSource) -> Job:
         job = convert_table(msgspec.to_builtins(source, enc_hook=_convert_to_text), Job, "job")
         directory = Path.cwd()
     check_type_keys(job.model, job.training)
+    if job.training.tuned is not None:
+        raise InvalidJobError("training.tuned is set by tuning: remove it from the job")
     for key in ("features", "is_holdout", "table_schemas"):
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")

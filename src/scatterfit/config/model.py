@@ -32,6 +32,29 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
             raise ValueError("arguments must be strings, finite numbers, Booleans, lists or tables")
 
 
+class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """What tuning has chosen. None stands for the default or for the job's own value."""
+
+    row_count: int
+    """The training rows that the trials ran on."""
+    crosses: tuple[tuple[str, ...], ...] = ()
+    linear_learning_rate: float | None = None
+    factor_learning_rate: float | None = None
+    epoch_count: int | None = None
+
+    def get_training_values(self) -> dict[str, Any]:
+        """Return the chosen keys of `[training]`."""
+        keys = ("linear_learning_rate", "factor_learning_rate", "epoch_count")
+        return {key: value for key in keys if (value := getattr(self, key)) is not None}
+
+    def describe(self) -> str:
+        """Return the choices in one line, with the keys of the job file."""
+        items = [f"{key} = {value}" for key, value in self.get_training_values().items()]
+        if self.crosses:
+            items.append(f"crosses = {msgspec.json.encode(self.crosses).decode()}")
+        return f"{', '.join(items) or 'no change'} (on {self.row_count:,} rows)"
+
+
 class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """The computation. Every key here changes the model's bits."""
 
@@ -43,8 +66,9 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """For types `fm` and `linear`: AdaGrad's step size for the linear weights."""
     factor_learning_rate: LearningRate | None = None
     """For type `fm`: AdaGrad's step size for the factors."""
-    epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
-    """The number of passes over the input. They share the `round_count` rounds."""
+    epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
+    """The number of passes over the input. They share the `round_count` rounds. The default is 1,
+    unless tuning finds that a small input gains from more."""
     l2_regularization: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     """For types `fm` and `linear`: each row's loss gains this times half its squared parameters."""
     negative_sampling_rate: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 1.0
@@ -68,6 +92,11 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """How updates are exchanged. `float32` is exact and moves about ten times the bytes."""
     seed: Seed = 0
     """The seed of the initial parameters."""
+    tune: bool = True
+    """Whether trials on a sample of the training rows choose the learning rates, the epoch count
+    and the crosses that the job leaves open. Only types `fm` and `linear` are tuned."""
+    tuned: TunedSettings | None = None
+    """Set by tuning, never by a job file. What it has chosen, here or in the warm start's base."""
 
 
 class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
@@ -75,6 +104,7 @@ class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
 
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=4096)]
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)]
+    epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
 
     @property
     def is_quantized(self) -> bool:
@@ -84,5 +114,6 @@ class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
 
 def resolve_training(training: TrainingConfig, **values: Any) -> ResolvedTraining:
     """Return `training` with `values` for the keys that it leaves open."""
+    values = {"epoch_count": 1} | values
     defaults = {key: value for key, value in values.items() if getattr(training, key) is None}
     return extend_section(training, ResolvedTraining, **defaults)

@@ -23,7 +23,10 @@ BUILT_IN_TYPES = {
     "torch": "scatterfit.models.pytorch.family:TORCH_FAMILY",
 }
 COMMON_MODEL_KEYS = ("type", "parameter_count")
-COMMON_TRAINING_KEYS = ("shard_count", "round_count", "epoch_count", "schedule", "encoding", "seed")
+COMMON_TRAINING_KEYS = (
+    *("shard_count", "round_count", "epoch_count", "schedule", "encoding", "seed"),
+    *("tune", "tuned"),
+)
 
 
 class TypeSettings(msgspec.Struct, frozen=True):

@@ -29,7 +29,7 @@ class ResidentRows:
 
     def __init__(self, rows: RowBatch, file_row_counts: Sequence[int], order: RowOrder) -> None:
         self._rows = rows
-        self._indices = _order_rows(rows, file_row_counts, order) if order.is_mixed else None
+        self._indices = order_rows(rows, file_row_counts, order) if order.is_mixed else None
 
     def read_rows(self, interval: Interval) -> Iterator[RowBatch]:
         """Yield the rows of `interval`. The one at position 0 reports the dropped rows."""
@@ -41,7 +41,7 @@ class ResidentRows:
             yield select_rows(self._rows, rows if self._indices is None else self._indices[rows])
 
 
-def _order_rows(
+def order_rows(
     rows: RowBatch, file_row_counts: Sequence[int], order: RowOrder
 ) -> NDArray[np.uint32]:
     """Return the index of each row in training order."""

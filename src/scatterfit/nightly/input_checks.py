@@ -26,7 +26,7 @@ class TrainingInput(NamedTuple):
 
 def describe_training_input(job: Job, history: Sequence[Statistics]) -> TrainingInput:
     return TrainingInput(
-        row_count=sum_statistics(history).row_count // job.training.epoch_count,
+        row_count=sum_statistics(history).row_count // (job.training.epoch_count or 1),
         path_count=len(list_patterns(job.data.train)),
         profiles=job.data.features.profiles if job.data.features else (),
     )

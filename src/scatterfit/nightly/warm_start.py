@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from scatterfit.config.features import Field
-from scatterfit.config.job import Job
+from scatterfit.config.job import Job, apply_tuned_settings
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
@@ -103,6 +103,25 @@ def order_fields_like_base(job: Job, base: Job) -> Job:
         if sorted(getattr(job.data, key)) == sorted(getattr(base.data, key))
     }
     return replace(job, data=replace(job.data, **changes))
+
+
+def inherit_tuned_settings(job: Job, base: Job) -> Job:
+    """Give `job` the learning rates and the crosses that tuning chose for `base`, if it can.
+
+    The epoch count was validated only for a model that starts from scratch.
+    """
+    tuned = base.training.tuned
+    if tuned is None or not job.training.tune:
+        return job
+    spellings = {fold_name(name): name for name in job.data.list_field_names()}
+    crosses = tuple(
+        tuple(spellings[fold_name(name)] for name in cross)
+        for cross in tuned.crosses
+        if not job.data.crosses and all(fold_name(name) in spellings for name in cross)
+    )
+    own_keys = [key for key in tuned.get_training_values() if getattr(job.training, key)]
+    tuned = replace(tuned, crosses=crosses, **dict.fromkeys([*own_keys, "epoch_count"]))
+    return apply_tuned_settings(job, tuned)
 
 
 def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:

@@ -5,6 +5,7 @@ import dataclasses
 import msgspec
 
 from scatterfit.config.job import PlannedJob
+from scatterfit.config.model import TunedSettings
 from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.models.family import load_family
 from scatterfit.planner.cluster import ClusterQuote, quote_cluster
@@ -29,6 +30,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Exact for a small input, otherwise estimated from a sample."""
     row_order: str
     """The order in which training reads the rows, and the reason."""
+    tuned: TunedSettings | None
+    """The `crosses` and the keys of `[training]` that tuning has chosen, if it applies."""
     wall_seconds: float
     """The time from submission to the evaluated model."""
     invocation_count: int
@@ -69,6 +72,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         lifetime_seconds=workers.lifetime_seconds,
         row_count=inputs.summary.row_count,
         row_order=inputs.order.describe(),
+        tuned=training.tuned,
         wall_seconds=round(prediction.wall_seconds, 2),
         invocation_count=prediction.usage.invocation_count,
         requests=prediction.usage.requests,

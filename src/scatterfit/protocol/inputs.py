@@ -2,6 +2,7 @@
 
 import msgspec
 
+from scatterfit.config.model import TunedSettings
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import InputFile
@@ -21,6 +22,8 @@ class Inputs(msgspec.Struct, frozen=True):
 
     train: Dataset
     holdout: Dataset | None
+    tuned: TunedSettings | None = None
+    """What inspection has tuned. The job of a stored run has it as `training.tuned`."""
 
     def list_datasets(self) -> list[Dataset]:
         return [self.train, *filter(None, [self.holdout])]

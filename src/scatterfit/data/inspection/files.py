@@ -1,6 +1,7 @@
 """The entry point of inspection."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -12,11 +13,22 @@ from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.inspection.features import inspect_features
 from scatterfit.data.inspection.order_choice import choose_order
-from scatterfit.data.inspection.sampling import Sampler
+from scatterfit.data.inspection.sampling import RowSample, Sampler
 from scatterfit.data.inspection.summary import measure_skew, summarize_samples
 from scatterfit.data.malformed_rows import check_skipped_row_count
 
 SKEW_ROW_COUNT = 50_000
+
+
+class Inspection(NamedTuple):
+    """What inspection has found and read."""
+
+    dataset: Dataset
+    rows: RowBatch
+    """All rows of a small input, or a sample."""
+    samples: list[RowSample]
+    """The same rows, by their position."""
+    sampler: Sampler
 
 
 def inspect_files(
@@ -35,7 +47,18 @@ def inspect_files(
     has one that follows from those rows and from `base`, the table of the warm-start base.
     Without `order_seed`, the order is file order.
     """
-    sampler = Sampler(files, source, effort)
+    return inspect_samples(Sampler(files, source, effort), config, options, order_seed, base)[:2]
+
+
+def inspect_samples(
+    sampler: Sampler,
+    config: DataConfig,
+    options: RowOptions,
+    order_seed: int | None,
+    base: DataConfig | None,
+) -> Inspection:
+    """Like `inspect_files`, for a caller that reads more rows from `sampler`."""
+    files = sampler.files
     config, samples = inspect_features(sampler, config, options, base)
     columns = get_columns(config, options)
     rows = collect_batches([sample.rows for sample in samples], columns)
@@ -55,4 +78,4 @@ def inspect_files(
         stride = 1 + rows.row_count // SKEW_ROW_COUNT
         skew = measure_skew(select_rows(rows, slice(None, None, stride)))
         dataset = choose_order(replace(dataset, skew=skew), samples, order_seed, sampler.source)
-    return dataset, rows
+    return Inspection(dataset, rows, samples, sampler)

@@ -17,18 +17,18 @@ MAX_PROFILE_ROW_COUNT = 16_384
 def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) -> Dataset:
     """Return `train` with `profiles` and `segments`, and note constant and shifted fields."""
     features = get_features(train.config)
-    profiles = profile_fields(features, _subsample_rows(rows))
+    profiles = profile_fields(features, subsample_rows(rows))
     if any(profile.distinct_count <= 1 for profile in profiles):
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
     segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
     features = replace(features, profiles=profiles, segments=segments)
     note_constant_fields(features, train.is_exact)
     if holdout_rows:
-        ShiftDetector(features).note_shifts(_subsample_rows(holdout_rows), "the holdout")
+        ShiftDetector(features).note_shifts(subsample_rows(holdout_rows), "the holdout")
     return replace(train, config=replace(train.config, features=features))
 
 
-def _subsample_rows(rows: RowBatch) -> RowBatch:
+def subsample_rows(rows: RowBatch) -> RowBatch:
     """Return about `MAX_PROFILE_ROW_COUNT` rows or fewer. They are random, to avoid aliasing."""
     draws = np.random.default_rng(0).random(rows.row_count)
     return select_rows(rows, draws * rows.row_count < MAX_PROFILE_ROW_COUNT)

@@ -98,12 +98,17 @@ class Sampler:
             except _SizeLimitError:
                 self.is_exact = False
         while True:
-            units = self._choose_units(self._efforts[0])
+            units = self._choose_units(self._efforts[0], SAMPLE_ROW_COUNT)
             samples = self._read_units(units, request, math.inf)
             row_count = sum(sample.rows.row_count for sample in samples)
             if row_count >= MIN_KEPT_ROW_COUNT * self._efforts[0] or len(self._efforts) == 1:
                 return samples
             del self._efforts[0]
+
+    def read_longer_samples(self, request: RowRequest, factor: float) -> list[RowSample]:
+        """Like a repeated `read_samples` of a large input, with `factor` times the rows."""
+        units = self._choose_units(self._efforts[0], factor * SAMPLE_ROW_COUNT)
+        return self._read_units(units, request, math.inf)
 
     def _describe_layout(self, request: RowRequest) -> Layout:
         """Check the columns of evenly spaced files, which include the first and the last."""
@@ -124,11 +129,11 @@ class Sampler:
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
         return replace(typical, expansion=statistics.median(expansions or [1]))
 
-    def _choose_units(self, effort: float) -> list[_Unit]:
+    def _choose_units(self, effort: float, sample_row_count: float) -> list[_Unit]:
         """Return units at jittered offsets, which no periodic input can alias with."""
         layout = self.layout
         sample_count = math.ceil(SAMPLE_COUNT * effort)
-        sample_size = math.ceil(SAMPLE_ROW_COUNT * layout.row_size)
+        sample_size = math.ceil(sample_row_count * layout.row_size)
         unit_size = max(layout.unit_size, sample_size)
         affordable_count = MAX_DOWNLOAD_SIZE * effort / (unit_size * layout.read_fraction)
         count = min(sample_count, max(MIN_UNIT_COUNT, int(affordable_count)))

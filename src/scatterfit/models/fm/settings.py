@@ -82,7 +82,7 @@ def resolve_hashed_defaults(
     return replace(model, parameter_count=parameter_count), resolve_training(
         training,
         shard_count=shard_count,
-        round_count=min(epoch_round_count * training.epoch_count, MAX_ROUND_COUNT),
+        round_count=min(epoch_round_count * (training.epoch_count or 1), MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
         schedule="equal" if shard_count == 1 else "strided",
@@ -98,7 +98,7 @@ def _choose_check_fraction(summary: InputSummary) -> float:
 
 
 def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count: int) -> float:
-    if shard_count == 1 or training.epoch_count > 1:
+    if shard_count == 1 or (training.epoch_count or 1) > 1:
         return 0.0
     if training.pilot_fraction is not None:
         return training.pilot_fraction

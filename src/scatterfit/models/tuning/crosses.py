@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.kernels.arithmetic import SPLITMIX_INCREMENT, compute_probability
-from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.tuning.trials import Cross, Trials
 
@@ -35,7 +35,7 @@ class _Residuals:
         start = trials.offsets[1]
         self._columns = np.ascontiguousarray(trials.rows.hashes[start:].T)
         arrays = (trials.rows.labels, trials.weights, logits)
-        self._terms = _compute_terms(*(np.array(array[start:]) for array in arrays))
+        self._terms = _compute_terms(*(view_read_only(array[start:]) for array in arrays))
         self.row_count = len(self._terms)
 
     def estimate_gain(self, pair: Cross, start: int = 0) -> float:
@@ -53,9 +53,14 @@ class _Residuals:
 
 
 def propose_crosses(
-    trials: Trials, logits: Floats, field_indices: Sequence[int], executor: Executor
-) -> list[tuple[Cross, float]]:
-    """Return pairs of `field_indices` in order of selection, each with its estimated gain."""
+    trials: Trials,
+    logits: Floats,
+    field_indices: Sequence[int],
+    min_gain: float,
+    executor: Executor,
+) -> tuple[Cross, ...]:
+    """Return pairs of `field_indices` that each gain `min_gain` or more, the best first."""
+    min_gain = max(min_gain, MIN_GAIN)
     residuals = _Residuals(trials, logits)
 
     def rank_pairs(pairs: Sequence[Cross], start: int = 0) -> list[tuple[float, Cross]]:
@@ -70,19 +75,19 @@ def propose_crosses(
     if start > 0 and len(pairs) > SHORTLIST_SIZE:
         pairs = [pair for _, pair in rank_pairs(pairs, start)[:SHORTLIST_SIZE]]
     heap = rank_pairs(pairs)[:SHORTLIST_SIZE]
-    selection: list[tuple[Cross, float]] = []
+    selection: list[Cross] = []
     # Gains rarely rise, so only the best pair is estimated again after a selection.
-    while heap and -heap[0][0] >= MIN_GAIN and len(selection) < MAX_CROSS_COUNT:
+    while heap and -heap[0][0] >= min_gain and len(selection) < MAX_CROSS_COUNT:
         _, pair = heapq.heappop(heap)
         gain = residuals.estimate_gain(pair)
-        if gain < MIN_GAIN:
+        if gain < min_gain:
             continue
         if heap and gain < -heap[0][0]:
             heapq.heappush(heap, (-gain, pair))
         else:
-            selection.append((pair, gain))
+            selection.append(pair)
             residuals.subtract_effect(pair)
-    return selection
+    return tuple(selection)
 
 
 @kernel
@@ -115,7 +120,7 @@ def _fit_weights(first: Indices, second: Indices, terms: Floats) -> tuple[float,
     for earlier_row in range(row_count - delay):
         sums[cells[earlier_row], 0] += terms[earlier_row, 0]
         sums[cells[earlier_row], 1] += terms[earlier_row, 1]
-        row = np.uint64(earlier_row + delay)
+        row = earlier_row + delay
         prediction = sums[cells[row], 0] / (sums[cells[row], 1] + np.float32(PRIOR_CURVATURE))
         predictions[row] = prediction
         slope += prediction * terms[row, 0]

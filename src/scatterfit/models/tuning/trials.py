@@ -4,9 +4,7 @@ The sample is divided into blocks in training order, and each block is scored be
 on. Unlike the progressive loss, that gives no credit for memorizing the current session or hour.
 """
 
-import dataclasses
 import math
-from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -16,13 +14,13 @@ from msgspec.structs import replace
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.batches import select_rows
-from scatterfit.data.features.lists import cross_hashes
+from scatterfit.data.inspection.added_crosses import append_crosses
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
-from scatterfit.kernels.arrays import Floats, allocate_rows
+from scatterfit.kernels.arrays import Floats, allocate_rows, view_read_only
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.defaults import resolve_model
-from scatterfit.models.fm.initialization import initialize_values
+from scatterfit.models.fm.initialization import compute_bias, initialize_values
 from scatterfit.models.fm.logits import compute_logits
 from scatterfit.models.fm.shape import ROW_SHAPES
 from scatterfit.models.fm.step_sizes import derive_step_settings
@@ -98,49 +96,36 @@ class Trials:
         table = allocate_rows(hash_bucket_count, shape.min_column_count)
         initialize_values(table, range(hash_bucket_count), shape, training.seed)
         log = create_undo_log(table, shape)
-        blocks = [_append_crosses(block, candidate.crosses) for block in self._blocks]
+        blocks = self._blocks[:-1] * candidate.epoch_count + self._blocks[-1:]
         logits = []
         row_index = 0
         try:
-            for block in blocks[:-1] * candidate.epoch_count:
-                if row_index < summary.row_count:
-                    logits.append(compute_logits(table, shape, float(settings.bias), block))
-                train_batch(table, shape, block, settings, row_index, log)
-                row_index += block.row_count
-            logits.append(compute_logits(table, shape, float(settings.bias), blocks[-1]))
+            for block in blocks:
+                rows = append_crosses(block, candidate.crosses)
+                is_last = block is blocks[-1]
+                if row_index < summary.row_count or is_last:
+                    logits.append(compute_logits(table, shape, float(settings.bias), rows))
+                if not is_last:
+                    train_batch(table, shape, rows, settings, row_index, log)
+                row_index += rows.row_count
         except ModelError:
             return None
         return np.concatenate(logits)
 
-    def measure_gain(
-        self, old: Floats | None, new: Floats | None, first_block: int = FIRST_SCORED_BLOCK
-    ) -> Gain:
+    def measure_gain(self, old: Floats, new: Floats, first_block: int) -> Gain:
         """Compare two results of `compute_logits` on the blocks from `first_block`."""
-        if old is None or new is None:
-            return Gain(-math.inf if new is None else math.inf, 0)
         start = self.offsets[first_block]
         arrays = (self.rows.labels, self.weights, old, new)
-        return Gain(*_sum_differences(*(np.array(array[start:]) for array in arrays)))
+        return Gain(*_sum_differences(*(view_read_only(array[start:]) for array in arrays)))
+
+    def measure_improvement(self, logits: Floats, first_block: int) -> float:
+        """Return the gain of `logits` over a constant, or 0 if they are worse."""
+        constant = np.full_like(logits, compute_bias(self._summary.positive_rate))
+        return max(self.measure_gain(constant, logits, first_block).total, 0.0)
 
     def _summarize(self, candidate: Candidate) -> InputSummary:
         field_count = self._summary.field_count + len(candidate.crosses)
         return replace(self._summary, field_count=field_count, row_count=self.offsets[-2])
-
-
-def _append_crosses(batch: RowBatch, crosses: Sequence[Cross]) -> RowBatch:
-    if not crosses:
-        return batch
-    return dataclasses.replace(
-        batch, hashes=np.column_stack([batch.hashes, *hash_crosses(batch, crosses)])
-    )
-
-
-def hash_crosses(batch: RowBatch, crosses: Sequence[Cross]) -> list["np.ndarray"]:
-    """Return hashes that are equal for the same rows as those of the declared crosses."""
-    return [
-        cross_hashes(0, [np.ascontiguousarray(batch.hashes[:, index]) for index in cross])
-        for cross in crosses
-    ]
 
 
 @kernel

@@ -4,13 +4,14 @@ import logging
 
 from msgspec.structs import replace
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import Job, apply_tuned_settings
 from scatterfit.core.input_files import InputFile
 from scatterfit.nightly.warm_start import (
     MAX_REPEATED_SHARE,
     adopt_base,
     compute_repeated_share,
     find_base_run,
+    inherit_tuned_settings,
     order_fields_like_base,
 )
 from scatterfit.protocol.inputs import Inputs
@@ -22,7 +23,7 @@ _logger = logging.getLogger(__name__)
 
 
 async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, Inputs]:
-    """Return `job` with its feature spec and its warm start resolved, and its inspected input.
+    """Return `job` with its feature spec, tuned settings and warm start, and its input.
 
     `connection` may be None unless `has_store_input(job)` or `may_warm_start(job)`.
     """
@@ -30,8 +31,9 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     selection = await select_inputs(job, client)
     base = await _choose_base(job, selection.train, connection) if connection else None
     if base is not None:
-        job = order_fields_like_base(job, base.spec.job)
+        job = inherit_tuned_settings(order_fields_like_base(job, base.spec.job), base.spec.job)
     inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
+    job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
     job = replace(job, data=replace(job.data, features=inputs.train.config.features))
     return adopt_base(job, inputs, base) if base else (job, inputs)
 

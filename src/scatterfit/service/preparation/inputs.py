@@ -76,6 +76,7 @@ async def inspect_inputs(
     """Freeze the job's input, which is listed now unless `selection` is given.
 
     The holdout gets the feature spec of the training input, which continues that of `base`.
+    Without `base`, the settings that `job` leaves open are tuned.
     """
     selection = selection or await select_inputs(job, client)
     with ThreadBridge() as bridge:
@@ -88,12 +89,16 @@ def _inspect_selection(
 ) -> Inputs:
     wait_for_imports()
     from scatterfit.data.holdout_split import choose_holdout_key
-    from scatterfit.data.inspection.files import inspect_files
+    from scatterfit.data.inspection.files import inspect_files, inspect_samples
     from scatterfit.data.inspection.profiling import add_profiles
+    from scatterfit.data.inspection.sampling import Sampler
+    from scatterfit.service.preparation.tuning import tune_inputs
 
     options = get_row_options(job.model)
     config = replace(job.data, table_schemas=selection.table_schemas)
-    train, rows = inspect_files(selection.train, config, source, options, job.training.seed, base)
+    sampler = Sampler(selection.train, source)
+    inspection = inspect_samples(sampler, config, options, job.training.seed, base)
+    train, rows = inspection[:2]
     if train.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
@@ -117,7 +122,8 @@ def _inspect_selection(
         holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
     if job.data.shuffle is None and train.order.is_mixed:
         _logger.warning("note: the training order is: %s", train.order.describe())
-    return Inputs(add_profiles(train, rows, holdout_rows), holdout)
+    inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
+    return inputs if base else tune_inputs(job, inputs, inspection)
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:

@@ -7,7 +7,7 @@ from typing import Any, Literal
 import msgspec
 
 from scatterfit.config.job import Job
-from scatterfit.config.model import ResolvedTraining
+from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.config.model_types import BUILT_IN_TYPES, list_unused_keys
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.intercept import InterceptFit
@@ -59,6 +59,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The same for the 20 most frequent values of each column of `data.segments`, and the rest."""
     intercept: InterceptFit | None = None
     """The `offset` that the last step added to every logit, and the calibration before it."""
+    tuned: TunedSettings | None = None
+    """The `crosses` and the keys of `[training]` that tuning has chosen, if it applies."""
     progressive_losses: tuple[float | None, ...] = ()
     """For each round, the mean loss of its rows before they were trained on."""
     wall_seconds: float | None = None
@@ -101,6 +103,7 @@ def summarize_history(
         positive_count=totals.positive_count,
         skipped_row_count=totals.skipped_row_count,
         filtered_row_count=totals.filtered_row_count,
+        tuned=training.tuned,
         progressive_losses=tuple(
             part.scaled_loss_sum / LOSS_SCALE / part.weight_sum if part.weight_sum else None
             for part in history

@@ -1,0 +1,134 @@
+"""Chooses learning rates, crosses and the epoch count. journal/tuning.md has the evidence.
+
+The defaults stay unless a candidate is clearly better. Every comparison is a function of the rows,
+so the choice depends neither on the CPU nor on the number of threads.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Executor
+from typing import NamedTuple
+
+from scatterfit.kernels.arrays import Floats
+from scatterfit.models.tuning.crosses import propose_crosses
+from scatterfit.models.tuning.trials import BLOCK_COUNT, FIRST_SCORED_BLOCK, Candidate, Trials
+
+MIN_STANDARD_ERROR_COUNT = 2.5
+MIN_RATE_SHARE = 0.002
+MIN_EPOCH_SHARE = 0.01
+"""A share is a gain divided by that of the model over a constant. This one pays for doubling."""
+
+
+class SearchSpace(NamedTuple):
+    """A scale of 1 is the default. A setting that is not tuned has only that value."""
+
+    linear_scales: Sequence[float]
+    factor_scales: Sequence[float]
+    crossed_indices: Sequence[int]
+    """The scalar fields that may be members of a cross."""
+    min_cross_share: float
+    """The share that pays for the cost per row of one cross."""
+    epoch_counts: Sequence[int]
+    """Ascending, each twice the one before."""
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the defaults are the only candidate."""
+        settings = self.linear_scales, self.factor_scales, self.crossed_indices, self.epoch_counts
+        return max(map(len, settings)) == 1
+
+
+def search_settings(trials: Trials, space: SearchSpace, executor: Executor) -> Candidate:
+    """Return the best candidate that a local search from the defaults finds."""
+    search = _Search(trials, space, executor)
+    best = search.adjust_rates(Candidate(epoch_count=space.epoch_counts[0]))
+    return search.add_epochs(search.add_crosses(best))
+
+
+class _Search:
+    def __init__(self, trials: Trials, space: SearchSpace, executor: Executor) -> None:
+        self._trials = trials
+        self._space = space
+        self._executor = executor
+        self._logits: dict[Candidate, Floats | None] = {}
+
+    def adjust_rates(self, current: Candidate) -> Candidate:
+        """Change one rate at a time, for as long as that gains."""
+        while True:
+            # Small factors can stay near 0 at twice their rate, and grow at four times.
+            scales = [(0.5, 1), (2, 1), (1, 0.5), (1, 2), (1, 4)]
+            neighbors = self._scale_rates(current, scales)
+            best = self._select_best(current, neighbors, lambda _: MIN_RATE_SHARE)
+            if best == current:
+                return current
+            current = best
+
+    def add_crosses(self, current: Candidate) -> Candidate:
+        """Return `current`, or a candidate with crosses and learning rates that suit them."""
+        logits = self._logits[current]
+        space = self._space
+        if logits is None or len(space.crossed_indices) < 2:
+            return current
+        min_gain = space.min_cross_share * self._trials.measure_improvement(logits, 1)
+        crosses = propose_crosses(
+            self._trials, logits, space.crossed_indices, min_gain, self._executor
+        )
+        if not crosses:
+            return current
+
+        def compute_price(candidate: Candidate) -> float:
+            return space.min_cross_share * len(candidate.crosses)
+
+        counts = sorted({(len(crosses) + 1) // 2, len(crosses)})
+        # With crosses, the factors may need less than the rate that had to replace them.
+        starts = dict.fromkeys([current, current._replace(factor_scale=1.0)])
+        options = [start._replace(crosses=crosses[:count]) for start in starts for count in counts]
+        best = self._select_best(current, options, compute_price)
+        return current if best == current else self.adjust_rates(best)
+
+    def add_epochs(self, current: Candidate) -> Candidate:
+        """Double the epochs for as long as that gains on unseen rows."""
+        for epoch_count in self._space.epoch_counts[1:]:
+            doubled = current._replace(epoch_count=epoch_count)
+            options = self._scale_rates(doubled, [(1, 1), (1, 0.5)])
+            best = self._select_best(current, options, lambda _: MIN_EPOCH_SHARE)
+            if best == current:
+                break
+            current = best
+        return current
+
+    def _scale_rates(
+        self, origin: Candidate, scales: Iterable[tuple[float, float]]
+    ) -> list[Candidate]:
+        """Return `origin` with each pair of a linear and a factor multiple within the space."""
+        pairs = ((origin.linear_scale * a, origin.factor_scale * b) for a, b in scales)
+        return [
+            origin._replace(linear_scale=linear_scale, factor_scale=factor_scale)
+            for linear_scale, factor_scale in pairs
+            if linear_scale in self._space.linear_scales
+            and factor_scale in self._space.factor_scales
+        ]
+
+    def _select_best(
+        self,
+        current: Candidate,
+        options: Sequence[Candidate],
+        compute_price: Callable[[Candidate], float],
+    ) -> Candidate:
+        """Return the option whose clear gain exceeds its price, a share, by most, or `current`."""
+        trials = self._trials
+        missing = [option for option in (current, *options) if option not in self._logits]
+        results = self._executor.map(trials.compute_logits, missing)
+        self._logits.update(zip(missing, results, strict=True))
+        old = self._logits[current]
+        if old is None:
+            return current
+        has_one_epoch = all(option.epoch_count == 1 for option in options)
+        first_block = FIRST_SCORED_BLOCK if has_one_epoch else BLOCK_COUNT - 1
+        improvement = trials.measure_improvement(old, first_block)
+        surpluses = {current: 0.0}
+        for option in options:
+            if (new := self._logits[option]) is not None:
+                gain = trials.measure_gain(old, new, first_block)
+                if gain.total > MIN_STANDARD_ERROR_COUNT * gain.standard_error:
+                    surpluses[option] = gain.total - compute_price(option) * improvement
+        return max(surpluses, key=surpluses.__getitem__)
