@@ -109,7 +109,7 @@ def report_crosses(seeds, shard_counts):
                     "sequential": train_model(data, shard_count=1, epoch_count=1),
                     "tuned": train_model(data, shard_count=shard_count),
                 }
-            constant_loss = get_constant_loss(results["tuned"])
+            bounds = get_constant_loss(results["tuned"]), informed_loss
             found = set(map(frozenset, results["tuned"].tuned.crosses))
             yield {
                 "seed": seed,
@@ -118,9 +118,7 @@ def report_crosses(seeds, shard_counts):
                 "found_crosses": len(found & set(map(frozenset, workload.cross_names))),
                 "selected_crosses": len(found),
             } | {
-                f"{name}_share": compute_share(
-                    result.metrics.log_loss, constant_loss, informed_loss
-                )
+                f"{name}_share": compute_share(result.metrics.log_loss, *bounds)
                 for name, result in results.items()
             }
 

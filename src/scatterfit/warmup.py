@@ -7,6 +7,7 @@ from scatterfit.config.job import Job
 from scatterfit.config.model import ModelConfig
 from scatterfit.data import warmup
 from scatterfit.models import factory
+from scatterfit.models.tuning import search
 
 
 def compile_kernels(job: Job) -> None:
@@ -17,6 +18,7 @@ def compile_kernels(job: Job) -> None:
 
 if __name__ == "__main__":
     warmup.compile_other_kernels()
+    search.compile_kernels()
     optional_models = [ModelConfig(type="dcn")] if find_spec("torch") else []
     for model in (ModelConfig(type="fm"), ModelConfig(type="linear"), *optional_models):
         compile_kernels(Job(data=DataConfig(train=()), model=model))

@@ -27,9 +27,8 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
         for sample in samples:
             file_row_counts[sample.file_index] += sample.rows.row_count
         rows = select_rows(rows, order_rows(rows, file_row_counts, train.order))
-    is_selected = (
-        np.random.RandomState(0).random_sample(rows.row_count) * rows.row_count < row_count
-    )
+    draws = np.random.RandomState(0).random_sample(rows.row_count)
+    is_selected = draws * rows.row_count < row_count
     if train.config.holdout_fraction:
         hashes = SplitHasher(get_features(train.config)).hash_rows(rows)
         is_selected &= ~select_lowest(hashes, train.config.holdout_fraction)

@@ -5,9 +5,13 @@ so the choice depends neither on the CPU nor on the number of threads.
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import NamedTuple
 
+import numpy as np
+
+from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.tuning.crosses import propose_crosses
 from scatterfit.models.tuning.trials import BLOCK_COUNT, FIRST_SCORED_BLOCK, Candidate, Trials
@@ -29,6 +33,8 @@ class SearchSpace(NamedTuple):
     """The share that pays for the cost per row of one cross."""
     epoch_counts: Sequence[int]
     """Ascending, each twice the one before."""
+    is_sharded: bool
+    """Shards converge more slowly than a trial, so they take any epochs that do it no harm."""
 
     @property
     def is_empty(self) -> bool:
@@ -42,6 +48,14 @@ def search_settings(trials: Trials, space: SearchSpace, executor: Executor) -> C
     search = _Search(trials, space, executor)
     best = search.adjust_rates(Candidate(epoch_count=space.epoch_counts[0]))
     return search.add_epochs(search.add_crosses(best))
+
+
+def compile_kernels() -> None:
+    """Compile what the function that submits a scheduled job needs for tuning."""
+    rows = RowBatch(np.zeros(BLOCK_COUNT, np.float32), np.zeros((BLOCK_COUNT, 2), np.uint32))
+    trials = Trials(ModelConfig(), TrainingConfig(), InputSummary(2, 0, BLOCK_COUNT, 0.5), rows)
+    with ThreadPoolExecutor(1) as executor:
+        search_settings(trials, SearchSpace([1], [1], [0, 1], 0, [1], False), executor)
 
 
 class _Search:
@@ -64,7 +78,8 @@ class _Search:
 
     def add_crosses(self, current: Candidate) -> Candidate:
         """Return `current`, or a candidate with crosses and learning rates that suit them."""
-        logits = self._logits[current]
+        # Raised rates hide what a cross would learn better, and add noise to the errors.
+        logits = self._logits[Candidate(epoch_count=current.epoch_count)]
         space = self._space
         if logits is None or len(space.crossed_indices) < 2:
             return current
@@ -90,7 +105,10 @@ class _Search:
         for epoch_count in self._space.epoch_counts[1:]:
             doubled = current._replace(epoch_count=epoch_count)
             options = self._scale_rates(doubled, [(1, 1), (1, 0.5)])
-            best = self._select_best(current, options, lambda _: MIN_EPOCH_SHARE)
+            if self._space.is_sharded:
+                best = self._select_best(current, options, lambda _: 0, min_error_count=0)
+            else:
+                best = self._select_best(current, options, lambda _: MIN_EPOCH_SHARE)
             if best == current:
                 break
             current = best
@@ -113,6 +131,7 @@ class _Search:
         current: Candidate,
         options: Sequence[Candidate],
         compute_price: Callable[[Candidate], float],
+        min_error_count: float = MIN_STANDARD_ERROR_COUNT,
     ) -> Candidate:
         """Return the option whose clear gain exceeds its price, a share, by most, or `current`."""
         trials = self._trials
@@ -129,6 +148,6 @@ class _Search:
         for option in options:
             if (new := self._logits[option]) is not None:
                 gain = trials.measure_gain(old, new, first_block)
-                if gain.total > MIN_STANDARD_ERROR_COUNT * gain.standard_error:
+                if gain.total > min_error_count * gain.standard_error:
                     surpluses[option] = gain.total - compute_price(option) * improvement
         return max(surpluses, key=surpluses.__getitem__)

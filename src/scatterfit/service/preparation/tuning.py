@@ -23,7 +23,7 @@ ROW_OVERHEAD = 4
 """The work of a row is its number of values plus this."""
 MIN_SAMPLE_WORK = 10_000_000
 MAX_SAMPLE_WORK = 24_000_000
-SAMPLE_FRACTION = 1 / 20
+SAMPLE_FRACTION = 1 / 40
 """Between those limits, the sample has this fraction of the rows."""
 MIN_SAMPLE_FRACTION = 1 / 500
 """A smaller sample says too little about the whole input, which then keeps the defaults."""
@@ -36,7 +36,8 @@ MIN_EXTRAPOLATED_CROSS_SHARE = 0.01
 EPOCH_COUNTS = (1, 2, 4, 8)
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
-MAX_THREAD_COUNT = 6
+MAX_THREAD_COUNT = 4
+"""Each has a table of up to 100 MB, also in the function that submits a scheduled job."""
 
 
 def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
@@ -94,6 +95,7 @@ def _define_space(job: Job, train: Dataset, fraction: float) -> SearchSpace:
         crossed_indices=_list_crossed_indices(train) if has_factors else (),
         min_cross_share=MIN_CROSS_SHARE if is_representative else MIN_EXTRAPOLATED_CROSS_SHARE,
         epoch_counts=epoch_counts,
+        is_sharded=(training.shard_count or 1) > 1,
     )
 
 
