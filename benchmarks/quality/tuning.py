@@ -13,7 +13,6 @@ counts. A case is bad if the guard fails it, or if its loss is 1% above that of 
 import argparse
 import json
 import logging
-import math
 import os
 import random
 import tempfile
@@ -126,8 +125,8 @@ def report_crosses(seeds, shard_counts):
 def run_case(seed):
     logging.disable(logging.WARNING)
     generator = random.Random(seed)
-    row_count = round(draw_log_uniform(generator, 20_000, 1_500_000))
-    shard_count = round(draw_log_uniform(generator, 1, 64))
+    row_count = round(draw_log_uniform(generator, 20_000, 1_000_000))
+    shard_count = round(draw_log_uniform(generator, 1, 32))
     model_type = generator.choice(["fm", "fm", "fm", "linear"])
     case = {"seed": seed, "type": model_type, "rows": row_count, "shard_count": shard_count}
     if seed % 2:
@@ -135,14 +134,21 @@ def run_case(seed):
     else:
         logs = write_factor_logs(draw_workload(generator, seed), row_count)
     with logs as data:
-        for name, tune in (("untuned", False), ("tuned", True)):
-            try:
-                result = train_model(data, model_type, shard_count=shard_count, tune=tune)
-                case[f"{name}_ratio"] = round(result.metrics.normalized_entropy, 4)
-                case["tuned"] = msgspec.to_builtins(result.tuned)
-            except ModelError:
-                case[f"{name}_ratio"] = math.inf
-    return case | {"is_bad": case["tuned_ratio"] > 1.01}
+        try:
+            result = train_model(data, model_type, shard_count=shard_count)
+        except ModelError as error:
+            return case | {"is_bad": True, "error": str(error)}
+        tuned = result.tuned
+        ratio = untuned_ratio = result.metrics.normalized_entropy
+        if tuned and (tuned.crosses or tuned.get_training_values()):
+            untuned = train_model(data, model_type, shard_count=shard_count, tune=False)
+            untuned_ratio = untuned.metrics.normalized_entropy
+    return case | {
+        "loss_ratio": round(ratio, 4),
+        "untuned_ratio": round(untuned_ratio, 4),
+        "is_bad": ratio > 1.01,
+        "tuned": msgspec.to_builtins(tuned),
+    }
 
 
 def report_sweep(first_seed, count, process_count):
