@@ -21,6 +21,8 @@ EXCLUDED_KEYS = {
     "emulator.faults": "it is always `chaos`",
     "emulator.rules": "they are faults, not settings",
     "emulator.record_history": "the checker needs the history",
+    "training.tune": "it applies only to larger inputs, and before a run starts",
+    "training.tuned": "tuning sets it",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
     "data.table_schemas": "inspection sets it",

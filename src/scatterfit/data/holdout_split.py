@@ -36,10 +36,10 @@ def choose_holdout_key(
         return base.holdout_key
     fingerprints = np.concatenate([compute_fingerprints(batch, features) for batch in sample])
     labels = np.concatenate([batch.labels for batch in sample])
-    return HoldoutKey(hash_keys, has_context=_has_independent_repeats(fingerprints, labels))
+    return HoldoutKey(hash_keys, has_context=has_independent_repeats(fingerprints, labels))
 
 
-def _has_independent_repeats(fingerprints: Fingerprints, labels: NDArray[np.float32]) -> bool:
+def has_independent_repeats(fingerprints: Fingerprints, labels: NDArray[np.float32]) -> bool:
     """Copies of a row have the same label. Independent rows differ about as often as any two."""
     if len(np.unique(fingerprints)) <= min(MAX_FEW_VALUE_COUNT, len(labels) / MIN_ROWS_PER_VALUE):
         return True

@@ -105,9 +105,9 @@ class Sampler:
                 return samples
             del self._efforts[0]
 
-    def read_longer_samples(self, request: RowRequest, factor: float) -> list[RowSample]:
-        """Like a repeated `read_samples` of a large input, with `factor` times the rows."""
-        units = self._choose_units(self._efforts[0], factor * SAMPLE_ROW_COUNT)
+    def read_longer_samples(self, request: RowRequest, row_count: float) -> list[RowSample]:
+        """After `read_samples`, decode about `row_count` rows, if `MAX_DOWNLOAD_SIZE` has them."""
+        units = self._choose_units(1, row_count / SAMPLE_COUNT)
         return self._read_units(units, request, math.inf)
 
     def _describe_layout(self, request: RowRequest) -> Layout:

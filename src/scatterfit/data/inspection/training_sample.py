@@ -1,15 +1,23 @@
-"""A uniform sample of the rows that a job trains on, in training order."""
+"""A uniform sample of the rows that a job trains on, in training order.
+
+`RandomState` is the generator whose output NumPy guarantees never to change.
+"""
 
 import numpy as np
 
+from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.fingerprints import select_lowest
-from scatterfit.data.holdout_split import SplitHasher
+from scatterfit.data.fingerprints import compute_fingerprints, select_lowest
+from scatterfit.data.holdout_split import SplitHasher, has_independent_repeats
 from scatterfit.data.inspection.files import Inspection
+from scatterfit.data.inspection.sampling import RowSample
 from scatterfit.data.mixing import order_rows
+
+MIN_KEPT_FRACTION = 1 / 4
+"""A filter that keeps less gives a smaller sample, instead of a longer wait."""
 
 
 def read_training_sample(train: Dataset, inspection: Inspection, row_count: int) -> RowBatch:
@@ -17,19 +25,47 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
 
     For a small input, the result depends only on its rows, and not on their format.
     """
-    samples = inspection.samples
-    rows = inspection.rows
-    if not train.is_exact and rows.row_count < row_count:
-        samples = inspection.sampler.read_longer_samples(train.request, row_count / rows.row_count)
-        rows = collect_batches([sample.rows for sample in samples], train.columns)
+    features = get_features(train.config)
+    generator = np.random.RandomState(0)
+    rows, samples = _extend_samples(train, inspection, row_count)
     if train.order.is_mixed:
         file_row_counts = [0] * len(train.files)
         for sample in samples:
             file_row_counts[sample.file_index] += sample.rows.row_count
         rows = select_rows(rows, order_rows(rows, file_row_counts, train.order))
-    draws = np.random.RandomState(0).random_sample(rows.row_count)
-    is_selected = draws * rows.row_count < row_count
+    is_selected = generator.random_sample(rows.row_count) * rows.row_count < row_count
     if train.config.holdout_fraction:
-        hashes = SplitHasher(get_features(train.config)).hash_rows(rows)
+        hashes = SplitHasher(features).hash_rows(rows)
         is_selected &= ~select_lowest(hashes, train.config.holdout_fraction)
-    return rows if is_selected.all() else select_rows(rows, np.flatnonzero(is_selected))
+    if not is_selected.all():
+        rows = select_rows(rows, np.flatnonzero(is_selected))
+    return _gather_copies(rows, features, generator)
+
+
+def _extend_samples(
+    train: Dataset, inspection: Inspection, row_count: int
+) -> tuple[RowBatch, list[RowSample]]:
+    rows = inspection.rows
+    if train.is_exact or rows.row_count >= row_count:
+        return rows, inspection.samples
+    kept_fraction = rows.row_count / (rows.row_count + rows.excluded_row_count)
+    decoded_count = row_count / max(kept_fraction, MIN_KEPT_FRACTION)
+    samples = inspection.sampler.read_longer_samples(train.request, decoded_count)
+    return collect_batches([sample.rows for sample in samples], train.columns), samples
+
+
+def _gather_copies(
+    rows: RowBatch, features: FeatureSpec, generator: np.random.RandomState
+) -> RowBatch:
+    """Move all copies of a row to the position of a random one.
+
+    Otherwise a learner would be rewarded on later rows for memorizing earlier ones.
+    """
+    fingerprints = compute_fingerprints(rows, features)
+    if np.diff(np.sort(fingerprints)).all() or has_independent_repeats(fingerprints, rows.labels):
+        return rows
+    order = generator.permutation(rows.row_count)
+    _, firsts, groups = np.unique(fingerprints[order], return_index=True, return_inverse=True)
+    positions = np.empty_like(order)
+    positions[order] = order[firsts][groups]
+    return select_rows(rows, np.argsort(positions, kind="stable"))

@@ -44,14 +44,11 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
     train = inputs.train
     row_count = _choose_sample_size(train.summary)
-    fraction = row_count / train.summary.row_count
-    is_enabled = job.training.tune and job.model.type in TUNED_TYPES
-    if not is_enabled or row_count < MIN_ROW_COUNT or fraction < MIN_SAMPLE_FRACTION:
-        return inputs
-    space = _define_space(job, train, fraction)
-    if space.is_empty:
+    if not job.training.tune or _define_space(job, train, row_count) is None:
         return inputs
     rows = read_training_sample(train, inspection, row_count)
+    if (space := _define_space(job, train, rows.row_count)) is None:
+        return inputs
     wait_for_compilation(job.model)
     trials = Trials(job.model, job.training, train.summary, rows)
     with ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) as executor:
@@ -76,8 +73,12 @@ def _choose_sample_size(summary: InputSummary) -> int:
     return min(summary.row_count, int(work / row_work))
 
 
-def _define_space(job: Job, train: Dataset, fraction: float) -> SearchSpace:
-    """`fraction` is the share of the input in the sample."""
+def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | None:
+    """Return what a sample of `row_count` rows can decide, or None if that is nothing."""
+    fraction = row_count / train.summary.row_count / (1 - (job.data.holdout_fraction or 0))
+    is_informative = row_count >= MIN_ROW_COUNT and fraction >= MIN_SAMPLE_FRACTION
+    if job.model.type not in TUNED_TYPES or not is_informative:
+        return None
     training = job.training
     has_factors = job.model.type == "fm"
     is_representative = fraction >= MIN_REPRESENTATIVE_FRACTION
@@ -86,10 +87,11 @@ def _define_space(job: Job, train: Dataset, fraction: float) -> SearchSpace:
     if has_factors and training.factor_learning_rate is None and is_representative:
         factor_scales = (0.25, 0.5, 1, 2, 4, 8) if is_complete else (1, 2, 4)
     epoch_counts: tuple[int, ...] = (min(training.epoch_count or 1, MAX_IMITATED_EPOCH_COUNT),)
-    # A round count of the job's own may be too low for more epochs.
-    if training.epoch_count is None and training.round_count is None and is_complete:
+    # More epochs need more rounds, and exclude a pilot round.
+    fixes_epochs = training.epoch_count or training.round_count or training.pilot_fraction
+    if is_complete and not fixes_epochs:
         epoch_counts = EPOCH_COUNTS
-    return SearchSpace(
+    space = SearchSpace(
         linear_scales=(0.5, 1, 2, 4, 8, 16) if training.linear_learning_rate is None else (1,),
         factor_scales=factor_scales,
         crossed_indices=_list_crossed_indices(train) if has_factors else (),
@@ -97,6 +99,7 @@ def _define_space(job: Job, train: Dataset, fraction: float) -> SearchSpace:
         epoch_counts=epoch_counts,
         is_sharded=(training.shard_count or 1) > 1,
     )
+    return None if space.is_empty else space
 
 
 def _list_crossed_indices(train: Dataset) -> list[int]:
