@@ -20,6 +20,7 @@ MIN_STANDARD_ERROR_COUNT = 2.5
 MIN_RATE_SHARE = 0.002
 MIN_EPOCH_SHARE = 0.01
 """A share is a gain divided by that of the model over a constant. This one pays for doubling."""
+MAX_RISKED_SHARE = 0.02
 
 
 class SearchSpace(NamedTuple):
@@ -34,7 +35,8 @@ class SearchSpace(NamedTuple):
     epoch_counts: Sequence[int]
     """Ascending, each twice the one before."""
     is_sharded: bool
-    """Shards converge more slowly than a trial, so they take any epochs that do it no harm."""
+    """Shards converge more slowly than a trial, so they take epochs for any gain, unless its
+    noise could hide a loss of `MAX_RISKED_SHARE`."""
 
     @property
     def is_empty(self) -> bool:
@@ -106,7 +108,7 @@ class _Search:
             doubled = current._replace(epoch_count=epoch_count)
             options = self._scale_rates(doubled, [(1, 1), (1, 0.5)])
             if self._space.is_sharded:
-                best = self._select_best(current, options, lambda _: 0, min_error_count=0)
+                best = self._select_best(current, options, lambda _: 0, MAX_RISKED_SHARE)
             else:
                 best = self._select_best(current, options, lambda _: MIN_EPOCH_SHARE)
             if best == current:
@@ -131,7 +133,7 @@ class _Search:
         current: Candidate,
         options: Sequence[Candidate],
         compute_price: Callable[[Candidate], float],
-        min_error_count: float = MIN_STANDARD_ERROR_COUNT,
+        risked_share: float = 0,
     ) -> Candidate:
         """Return the option whose clear gain exceeds its price, a share, by most, or `current`."""
         trials = self._trials
@@ -148,6 +150,7 @@ class _Search:
         for option in options:
             if (new := self._logits[option]) is not None:
                 gain = trials.measure_gain(old, new, first_block)
-                if gain.total > min_error_count * gain.standard_error:
+                lower_bound = gain.total - MIN_STANDARD_ERROR_COUNT * gain.standard_error
+                if lower_bound > -risked_share * improvement:
                     surpluses[option] = gain.total - compute_price(option) * improvement
         return max(surpluses, key=surpluses.__getitem__)
