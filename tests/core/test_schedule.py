@@ -3,7 +3,7 @@ from fractions import Fraction
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import (
     get_holdout_interval,
@@ -33,7 +33,7 @@ def list_round_intervals(training, round_index):
 def test_each_epoch_covers_the_input_once(
     shard_count, extra_count, epoch_count, schedule, pilot_fraction
 ):
-    training = TrainingConfig(
+    training = ResolvedTraining(
         shard_count=shard_count,
         round_count=epoch_count + extra_count,
         epoch_count=epoch_count,
@@ -54,7 +54,7 @@ def test_each_epoch_covers_the_input_once(
 
 
 def test_strided_rounds_sample_the_start_and_end_with_the_latest_rows():
-    training = TrainingConfig(shard_count=10, round_count=12, schedule="strided")
+    training = ResolvedTraining(shard_count=10, round_count=12, schedule="strided")
     first, last = (list_round_intervals(training, index) for index in (1, 12))
     assert first[0][0] == 0
     assert first[-1][0] > Fraction(1, 2)
@@ -63,7 +63,7 @@ def test_strided_rounds_sample_the_start_and_end_with_the_latest_rows():
 
 
 def test_only_the_first_shard_has_rows_in_the_pilot_round():
-    training = TrainingConfig(shard_count=3, round_count=4, pilot_fraction=0.25)
+    training = ResolvedTraining(shard_count=3, round_count=4, pilot_fraction=0.25)
     assert list_round_intervals(training, 1) == [(0, 0.25), (0.25, 0.25), (0.25, 0.25)]
 
 

@@ -79,7 +79,8 @@ async def commit_result(run, log_loss=0.4):
 async def start_idle_run(store=None, run_id="run", **tables):
     """Return a run of 4 shards and 1 round, launched at time 0, whose workers never start."""
     workers = {"count": 4, "memory_mb": 1024}
-    tables = {"workers": workers, "training": {"shard_count": 4, "round_count": 1}, **tables}
+    training = {"shard_count": 4, "round_count": 1, "epoch_count": 1}
+    tables = {"workers": workers, "training": training, **tables}
     job = load_job({"data": {"train": "a", "holdout": "b"}, **tables})
     spec = RunSpec(
         run_id=run_id,

@@ -142,6 +142,7 @@ def test_the_tuned_settings_give_the_same_model_when_a_job_declares_them():
     data["crosses"] = result.tuned.crosses
     declared = create_job(rows, data, tune=False, **result.tuned.get_training_values())
     assert scatterfit.train_reference(declared).model_digest == result.model_digest
+    assert scatterfit.plan(declared | {"training": result.settings["training"]}).tuned is None
 
 
 @pytest.mark.parametrize("data", [{}, {"shuffle": True}])

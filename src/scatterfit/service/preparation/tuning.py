@@ -31,7 +31,7 @@ MIN_REPRESENTATIVE_FRACTION = 1 / 8
 MIN_COMPLETE_FRACTION = 3 / 4
 """Factors and epochs depend on the amount of data, so these fractions limit what is tuned."""
 MIN_CROSS_SHARE = 0.002
-MIN_EXTRAPOLATED_CROSS_SHARE = 0.01
+MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
 EPOCH_COUNTS = (1, 2, 4, 8)
 MAX_IMITATED_EPOCH_COUNT = 4

@@ -118,6 +118,8 @@ def describe_settings(job: Job) -> dict[str, Any]:
     settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
     settings["data"].pop("features", None)
     settings["data"].pop("table_schemas", None)
+    if settings["training"].pop("tuned"):  # As a job, these settings must give the same model.
+        settings["training"]["tune"] = False
     if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
         for name in ("model", "training"):
             for key in list_unused_keys(getattr(job, name), job.model.type):
