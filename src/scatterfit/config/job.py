@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, TunedSettings
 from scatterfit.config.model_types import (
     BUILT_IN_TYPES,
     check_type_keys,
@@ -122,6 +122,13 @@ def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:
     return extend_section(job, PlannedJob, workers=workers)
 
 
+def apply_tuned_settings(job: Job, tuned: TunedSettings) -> Job:
+    """Return `job` with the values of `tuned`, which must be open in it."""
+    training = replace(job.training, tuned=tuned, **tuned.get_training_values())
+    data = replace(job.data, crosses=job.data.crosses or tuned.crosses)
+    return replace(job, data=data, training=training)
+
+
 def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
     """Return the value of `data.train` or `data.holdout` as a tuple."""
     return (patterns,) if isinstance(patterns, str) else patterns
@@ -133,6 +140,8 @@ def describe_settings(job: Job) -> dict[str, Any]:
     settings = msgspec.json.decode(msgspec.json.encode(job), type=dict[str, Any])
     settings["data"].pop("features", None)
     settings["data"].pop("table_schemas", None)
+    if settings["training"].pop("tuned"):  # As a job, these settings must give the same model.
+        settings["training"]["tune"] = False
     if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
         for name in ("model", "training"):
             for key in list_unused_keys(getattr(job, name), job.model.type):
@@ -262,6 +271,8 @@ def load_job_template(source: JobSource, overrides: Overrides | None = None) -> 
         _check_nesting_depth(tables, name)
     job = convert_table(tables, Job, name)
     check_type_keys(job.model, job.training)
+    if job.training.tuned is not None:
+        raise InvalidJobError("training.tuned is set by tuning: remove it from the job")
     for key in ("features", "is_holdout", "table_schemas"):
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
