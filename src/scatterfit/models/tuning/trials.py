@@ -22,7 +22,7 @@ from scatterfit.kernels.decorators import kernel
 from scatterfit.models.defaults import resolve_model
 from scatterfit.models.fm.initialization import compute_bias, initialize_values
 from scatterfit.models.fm.logits import compute_logits
-from scatterfit.models.fm.shape import ROW_SHAPES
+from scatterfit.models.fm.shape import LINEAR_SHAPE, create_fm_shape
 from scatterfit.models.fm.step_sizes import derive_step_settings
 from scatterfit.models.fm.training import train_batch
 from scatterfit.models.fm.undo_log import create_undo_log
@@ -87,7 +87,7 @@ class Trials:
         summary = self._summarize(candidate)
         training = self.resolve_training(candidate)
         settings = derive_step_settings(training, summary)
-        shape = ROW_SHAPES[self._model.type]
+        shape = create_fm_shape(self._model.rank) if self._model.type == "fm" else LINEAR_SHAPE
         default_model, _ = resolve_model(
             replace(self._model, parameter_count=None), self._training, summary
         )
