@@ -134,7 +134,7 @@ Wrong guesses and failures:
 | 0.25 | 101.9, 97.9 | 99.0, 93.5 |
 | Every round strided | 102.0, 96.6 | 87.1, 45.0 |
 
-Two of ten random workloads at 300 shards, both sorted by campaign with little skew, retained 93.1 and 94.0 (*product*). The constants of 100,000 clicks gained only 0.3 and 0.7 there, and −0.1 to 0.8 on six other workloads of 30M rows. I blamed the single step that a small campaign gets, but at 128 shards a larger trust region or learning rate lost 0.4 to 1.7. The cause is the amplification, which assumes that other shards see the same feature. Lowering it trades unsorted logs for sorted ones, so it stays; amplifying each feature by how widely it is shared is untried.
+Two of ten random workloads at 300 shards, both sorted by campaign with little skew, retained 93.1 and 94.0 (*product*). The constants of 100,000 clicks gained only 0.3 and 0.7 there, and −0.1 to 0.8 on six other workloads of 30M rows. I blamed the single step that a small campaign gets, but at 128 shards a larger trust region or learning rate lost 0.4 to 1.7. The cause is the amplification, which assumes that other shards see the same feature. Lowering it trades unsorted logs for sorted ones, so it stays; the next section amplifies each feature by itself.
 
 | Amplification at 128 shards (*product*) | Two sorted workloads | `base` | `few` | `rare` | `drift` | `correlated` | `flat` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -144,6 +144,30 @@ Two of ten random workloads at 300 shards, both sorted by campaign with little s
 The constants at 20 million clicks are the earlier ones, which the 400 GB job was measured with. The search had no input of that size. At 8 million clicks, the result went from 99.3 to 99.4 against the same three sequential settings (*product*). `rare-clicks` went from 99.0, 94.8, 95.1 and 95.5 to 100.0, 96.6, 96.1 and 95.9, and the real Criteo pair from 0.4692 to 0.4696.
 
 A smaller default table would make small jobs faster, and was rejected. With a quarter of the hash buckets, the sequential learner lost 0.5 to 5.6 points on three workloads, and with an eighth, 1.2 to 12.
+
+## Amplification per feature
+
+In time order, a user of MovieLens-1M has most rows in one shard and one round. Their steps were amplified as if all shards saw them, and the owner's only step was limited by the trust region. Now the amplification is 1 plus 0.05 times the rows that a round is expected to have, judged by the accumulator, up to the earlier value. The radius of a linear weight grows by twice the round's share of its curvature. No column is added to a payload.
+
+Measured holdout log loss on a copy of the product's code, at the default learning rates, one run each. One shard has 0.5443 in time order.
+
+| Change | Time order, 8 shards | 32 | Shuffled, 32 |
+| --- | --- | --- | --- |
+| None | 0.5542 | 0.5554 | 0.5449 |
+| A fifth of the amplification for all features; Frappe loses 0.015 | 0.5519 | 0.5516 | 0.5434 |
+| Amplification per feature, 0.1 per row | 0.5519 | 0.5499 | 0.5432 |
+| Ten times the linear radius | 0.5516 | 0.5535 | 0.5449 |
+| **Per feature, and a growing radius** (0.05 and 1.5) | 0.5489 | 0.5478 | 0.5430 |
+| The same with 0.03 and 3, in 100 rounds | 0.5452 | 0.5424 | 0.5393 |
+
+From 0.01 to 0.3 per row, and with a growth of 1.5 or 3, the first two columns move by at most 0.0004. So the rest of the gap comes from the number of merges. On generated sessions of 60 rows, 16 shards went from 84% to 101%.
+
+On generated workloads (*product*), the expected improvement rose by 0.1% to 0.4% for `full-drift`, `by-campaign` and `criteo-like`, and by about 1% for `rare-clicks`, at 8 or 32 shards. Updates grew by 0% to 3.3%, and deltas by up to 1.3%. The main job in one process has 0.131055, against 0.131053 and 0.131055 before, and 0.6% more bytes in its first two rounds. `benchmarks.quality.campaigns` retains 98.6% to 99.5% at 32 and 128 shards without tuning.
+
+Wrong guesses and rejected options:
+
+- The retail workload has another cause: 97.4% and 97.1% at 8 and 32 shards, against 97.4% and 97.2% before. One shard in time order has only 98.0%.
+- With a tuned factor rate, the factors' trust region limits Frappe. Multiplying that radius by the square root of the rate over its default takes one epoch from 93.7% and 92.2% to 99.5% and 96.6% at 8 and 32 shards. But MovieLens-1M falls from 101% to 96%, and without the root, Frappe diverges at 32 shards. The radius stays.
 
 ## The sequential learner
 
