@@ -148,6 +148,8 @@ def _draw_model(random: Random) -> Table:
             "arguments": {"task": task, "width": random.choice([1, 4])},
         }
     model = {"type": model_type, **draw_optional_keys(random, parameter_count=[2000, 40_000])}
+    if model_type == "fm":  # A generator of its own keeps the other draws of recorded seeds.
+        model |= draw_optional_keys(Random(hash(random.getstate()[1])), rank=[2, 16])
     if model_type == "dcn":
         model["arguments"] = draw_optional_keys(
             random, embedding_width=[2], cross_layer_count=[2], cross_rank=[4], hidden_widths=[[8]]
