@@ -30,7 +30,7 @@ What is left at this size: the fleet waits 5 to 7 s for its first rows (cold sta
 
 Predictions exclude the inspection. I had trusted peaks from tasks of 6M rows, and [the margin was too small](worker-memory.md#the-margin-was-too-small-at-full-size). Text therefore misses its target by 7%. About a quarter of its bill is requests, and the rest is proportional to the memory, so the next step is to find the 120 MB that the model lacks.
 
-A rehearsal with a tenth of the rows on 6 workers had shown bills 25 to 35% above the prediction. Heartbeats, polls and the wait for the pilot round were missing from the model, and were added or reduced before these runs.
+A rehearsal with a tenth of the rows on 6 workers had shown bills 25 to 35% above the prediction. The model lacked the heartbeats and the reads of supervision, which were added to it and made rarer before these runs.
 
 ## Against release 0.1.0 on one machine
 
