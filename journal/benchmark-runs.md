@@ -1,8 +1,8 @@
 # The runs behind the results page
 
-docs/results.md gives ranges and medians. This file keeps the individual runs, the commits and the
-machines. The commands are on that page. Figures are measured on the emulator unless they are marked,
-and dollars are computed at list prices.
+docs/results.md states each current figure once. This file keeps individual runs and earlier figures. The sections
+up to [Tables of release 0.1.0](#tables-of-release-010) describe that release, and the last one describes the code
+that followed it. Figures are measured on the emulator unless they are marked, and dollars are computed at list prices.
 
 ## The main job
 
@@ -244,3 +244,308 @@ The lowest and highest bills of three simulated runs each, as a multiple of the 
 | 12 workers, quota of 2 | 0.91 to 0.94 | 0.88 to 0.94 | 0.85 to 0.86 | 0.91 to 1.50 | 1.09 to 1.20 | 0.96 to 1.08 |
 | long staging | 0.97 to 0.99 | 0.92 to 1.00 | 0.92 to 1.01 | 0.98 to 1.00 | 0.99 to 1.04 | 0.97 to 0.99 |
 | 64 workers, one run | 0.97 | 0.96 | 0.93 | 1.05 | 1.01 | 0.97 |
+
+## Tables of release 0.1.0
+
+These were on the results page. They predate the one reader, the pilot round, the fitted intercept and the overlapped commit.
+
+### Fault sweeps
+
+`python -m benchmarks.chaos_sweep ARGUMENTS` runs the [sweeps on real
+processes](../docs/design/fault-testing.md#real-processes). Each was measured once on a busy machine.
+
+| Arguments | Faults | Passed |
+| --- | --- | --- |
+| `seeds --first-seed 600 --parallel-job-count 5` | Random jobs and faults, which take up to 503 s each | 20 of 20 |
+| `kills --shard-count 4 --worker-count 4` | A kill before and after each of a round's 9 outputs | 18 of 18 |
+| `kills --shard-count 49 --worker-count 7` | The same for the 155 outputs of a two-level round | 310 of 310 |
+
+`python -m benchmarks.simulate_faults --first-seed 1000000` simulates 10,000 histories, in about 5 minutes on
+30 cores. None gives a wrong model, but 5 break the promise of progress. One reports a stall late, 3 stall under
+faults that they should outlast and need `resume`, and one ends as stalled.
+
+### Scaling
+
+Each worker reads 1.34 GB, and the model has 50M parameters. The measurements come from the machines
+of the main job, with one run per row and the median of three at 300 workers.
+
+| Workers | Logs | Measured | Simulated |
+| --- | --- | --- | --- |
+| 8 | 11 GB | 38.4 s, $0.023 | |
+| 32 | 43 GB | 30.8 s, $0.074 | 25.4 s, $0.065 |
+| 100 | 134 GB | 39.3 s, $0.25 | 30.1 s, $0.20 |
+| 300 | 401 GB | 47.1 s, $0.85 | 32.3 s, $0.67 |
+| 1,000 of 1,769 MB, with 4 GB each | 4 TB | | 83 s, $3.65 |
+
+The [simulator](../docs/design/fault-testing.md#the-timing-model) assumes equal rounds, identical CPUs and
+unlimited store bandwidth, so it falls short by more as the fleet grows. With the gap at 300 workers,
+the 4 TB job is projected to take 120 s and cost $4.70.
+
+```sh
+python -m benchmarks.simulate_job --buckets 32 --input-buckets 100 --create-replica-seconds 1.2
+python -m benchmarks.simulate_job --shards 1000 --input-gb 4000 --memory-mb 1769 --buckets 32 \
+    --input-buckets 4 --quota 1100 --contribution-mb 14 --partial-sum-mb 4 --slice-mb 0.5 \
+    --parse-seconds 1.2 --train-seconds 1.8 --encode-seconds 0.25 --byte-scale 1024
+```
+
+### Quality
+
+These figures are measured with default settings, including quantization, in one deterministic run
+each. The benchmarks need `pip install -e '.[quality]'`.
+
+#### By workload and shard count
+
+`python -m benchmarks.quality.retained` gives each shard 100,000 rows, which makes 24 rounds, and
+evaluates on 2M rows. The sequential learner uses the best of eight pairs of learning rates, and its
+defaults reach 97% to 100% of that. A cell shows the retained percentage and, in parentheses, the
+calibration: the mean prediction divided by the true click rate.
+
+| Workload | Fields | Click rate | 8 shards | 32 | 128 | 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `criteo-like` | 39 | 3.4% | 99.1 (1.010) | 99.6 (1.016) | 99.1 (1.006) | 98.9 (0.998) |
+| `five-fields` | 5 | 25% | 99.0 (0.995) | 98.6 (0.996) | 98.7 (1.001) | 98.9 (1.000) |
+| `rare-clicks` | 30 | 0.1% | 100.0 (1.025) | 96.4 (1.005) | 95.8 (0.981) | 95.9 (1.003) |
+| `full-drift` | 14 | 8% | 102.0 (0.958) | 100.0 (0.996) | 99.1 (0.989) | 98.9 (0.990) |
+| `by-campaign` | 32 | 1.5% | 99.2 (1.023) | 100.1 (1.030) | 98.8 (1.010) | 97.8 (1.024) |
+| `forty-fields` | 40 | 12% | 99.8 (0.994) | 100.0 (0.988) | 99.3 (0.997) | 99.0 (1.006) |
+| `low-skew` | 12 | 4% | 100.4 (0.986) | 99.3 (1.001) | 99.5 (1.003) | 98.7 (0.997) |
+
+With `--rows-per-shard 800000`, 300 shards retain 99.3% on `criteo-like` in 16 rounds. At a click
+rate of 0.1%, each figure has a standard error of about 2 points.
+
+#### Random workloads
+
+`python -m benchmarks.quality.retained SEED... --shard-counts N` draws a workload from the
+generator's whole range for each seed. Half of them drift, and a third are sorted by campaign and
+were read in file order. None of them influenced the defaults.
+
+| Seeds | Click rate | Shards | Mean retained | Minimum | At least 95% | At least 98% |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5000 to 5039 | Random | 8 | 100.5 | 93.0 | 39 of 40 | 34 |
+| 5040 to 5059 | Random | 32 | 99.2 | 93.8 | 19 of 20 | 16 |
+| 5060 to 5069 | Random | 128 | 99.1 | 97.0 | 10 of 10 | 8 |
+| 5070 to 5079 | Random | 300 | 98.3 | 93.1 | 8 of 10 | 7 |
+| 5100 to 5115 | `--click-rate 0.001` | 8 | 101.7 | 92.3 | 14 of 16 | 13 |
+| 5100 to 5115 | `--click-rate 0.001` | 32 | 100.6 | 95.8 | 16 of 16 | 13 |
+
+Four of the six cases below 95% are sorted by campaign, and the other two have only 800 clicks.
+On stationary, unsorted workloads, the calibration is 0.984 to 1.022 with at least 10,000 clicks,
+and 0.92 to 1.07 with fewer. On sorted ones in file order it is 0.78 to 1.18, and the sequential
+learner's is 0.74 to 1.21. [The merge rule](../docs/design/merge-rule.md#where-it-is-weak) explains these cases.
+
+`python -m benchmarks.quality.stability` draws 200 jobs with 2 to 300 shards, 1 to 48 rounds and
+20,000 to 3M rows. None diverged, and the worst holdout loss was 1.005 times that of the base rate.
+
+#### Against Vowpal Wabbit
+
+`python -m benchmarks.quality.vowpal_wabbit` gives the log loss on 400,000 holdout rows after one
+pass over 3.2M. Vowpal Wabbit gets the best of 22 settings, which include FTRL and interactions
+between the true groups of fields.
+
+| Workload | Base rate | Vowpal Wabbit, linear | With interactions | scatterfit, 1 shard | With tuned rates |
+| --- | --- | --- | --- | --- | --- |
+| `criteo-like` | 0.14899 | 0.14075 | 0.13840 (`--rank`) | 0.13687 | 0.13687 |
+| `five-fields` | 0.56245 | 0.52517 | 0.51926 (`--rank`) | 0.50880 | 0.50845 |
+| `rare-clicks` | 0.00801 | 0.00798 | 0.00792 (`-q`) | 0.00784 | 0.00783 |
+| `full-drift` | 0.30816 | 0.29100 | 0.27886 (`--rank`) | 0.27944 | 0.27854 |
+| `by-campaign` | 0.07978 | 0.07623 | 0.07612 (`-q`) | 0.07396 | 0.07396 |
+| `forty-fields` | 0.36749 | 0.34141 | 0.33368 (`--rank`) | 0.32930 | 0.32927 |
+| `low-skew` | 0.16819 | 0.16060 | 0.15971 (`--rank`) | 0.15840 | 0.15840 |
+
+On 60,532 real Criteo rows with 15,133 more held out, scatterfit scores 0.4690 with one shard and
+0.4696 with eight. Vowpal Wabbit scores 0.4738 with its defaults and 0.4702 with `-l 0.3`. These
+rows influenced the default round count of small inputs.
+
+### Retail logs
+
+`python -m benchmarks.retail_quality` trains on the raw files of the retail workload with the default settings. It
+compares the same rows flattened beforehand, with the better of the first 1 or 3 elements of each list, and Vowpal
+Wabbit with the same features and crosses, 32 quantile bins and the best of 10 settings. These are measured log
+losses on 500,000 holdout rows, after 2M rows of seed 11:
+
+| Order | Shards | Raw files | Flattened | Vowpal Wabbit |
+| --- | --- | --- | --- | --- |
+| Time, the default | 1 | 0.15497 | 0.15529 | 0.15578 |
+| | 8 | 0.15523 | 0.15586 | |
+| | 32 | 0.15550 | 0.15603 | |
+| `shuffle = true` | 1 | 0.15433 | 0.15462 | 0.15424 |
+| | 8 | 0.15435 | 0.15471 | |
+| | 32 | 0.15435 | 0.15469 | |
+
+After 10M rows of seed 12 in time order, the raw files give 0.14522 on one shard and 0.14571 on eight. The flattened
+ones give 0.14559 and 0.14612, and Vowpal Wabbit 0.14592.
+
+On the 2M shuffled rows, Vowpal Wabbit's tuned FTRL is 0.0001 better. Relative to the true probabilities, the calibration is
+1.00 with shuffling and 1.06 to 1.13 in time order, because training ends on a weekend and the holdout is a Monday.
+
+#### Downsampled logs
+
+These calibrations are measured on full logs, relative to the true probabilities. Training kept a tenth of the
+negative rows, with the weight 10. Each range covers seeds 11 to 13 with 8M rows before downsampling.
+
+| Workload | 1 shard | 8 shards | 64 shards |
+| --- | --- | --- | --- |
+| Default (`python -m benchmarks.quality.downsampling`) | 1.00 to 1.01 | 1.00 to 1.01 | 0.99 to 1.01 |
+| Retail, shuffled in memory, 8M parameters | 0.99 to 1.02 | 1.01 to 1.02 | 1.01 to 1.02 |
+| The same in time order | 0.92 to 1.19 | 1.01 to 1.07 | Not run |
+
+One run from shuffled files (`benchmarks.retail_quality --negative-rate 0.1 --row-count 10000000`) gave 1.04 on one
+shard and 1.03 on eight.
+
+### Deep model
+
+These jobs have 10M generated rows, 8M parameters and 32 shards on 4 workers of 3,008 MB. Each was
+measured once on an overloaded machine, so the times are pessimistic. The base rate scores 0.148961.
+
+```sh
+python benchmarks/deep_model.py --row-count 10000000 --parameter-count 8000000 --worker-count 4 \
+    --dense-rates 0.002 --embedding-rates 0.03 0.05
+```
+
+| Model | Log loss | Rounds | Time | Bill | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| `dcn`, sequential | 0.137072 | | | | |
+| `dcn` | 0.137489, which retains 96.5% | 48 | 154 s | $0.089 | 635 MB |
+| `fm` | 0.137538 | 24 | 33 s | $0.030 | 674 MB |
+
+With 24 rounds, 16M rows and 50M parameters, `dcn` retains 93.8%, and a worker with 50M parameters
+peaks at 1,832 MB. More than 32 shards are not measured here. On the real Criteo rows, 4 shards score
+0.4715. Training takes 11 to 16 µs per row of 39 fields, and importing PyTorch takes 2 s.
+
+### Encoding
+
+`python benchmarks/codec_round.py [--variant float32]` measures what one worker of the 300-shard job
+moves in a round of 460,000 rows.
+
+| Payload | `quantized`, MB | `float32`, MB | CPU time, `quantized` |
+| --- | --- | --- | --- |
+| Contribution up | 6.0 | 40.5 | 48 ms to restore the table and encode |
+| Sections down | 6.1 | 41.3 | 21 ms to sum |
+| Partial sums up and down | 3.9 | 22.2 | |
+| Slice up | 1.2 | 2.2 | 6 ms to merge |
+| Deltas down | 11.3 | At least 202 | 23 ms to apply |
+| Total | 28.4 | At least 308 | |
+
+`python benchmarks/codec_quality.py DIRECTORY default --shard-count N` measures the retained
+improvement on 60M rows with 8M parameters in 12 rounds.
+
+| Encoding | 8 shards | 64 | 300 |
+| --- | --- | --- | --- |
+| `quantized` | 99.87% | 99.62% | 97.82% |
+| `float32` | 99.96% | 99.73% | 97.98% |
+
+### Reading features and awkward inputs
+
+`python benchmarks/feature_throughput.py` measures reading and hashing retail Parquet files, in CPU nanoseconds per
+hashed value. These are medians of five on a busy machine; the [journal](nested-columns.md) has the ranges.
+
+| Job | One file of 2 million rows | 24 files of 8,333 rows |
+| --- | --- | --- |
+| 10 flat columns | 19 | 48 |
+| With two lists, weights and a cross | 29 | 60 |
+| Also with a filter and a derived column | 42 | 94 |
+
+The last job costs 2.2 and 2.0 times as much per value as the first, which misses the aim of 1.5. A later measurement
+gave 2.7 on a file of 1 million rows (13.5 and 35.9 ns), and 2.0 on the small files (48.8 and 99.8 ns).
+
+`python benchmarks/input_jobs.py` measures awkward inputs, once each. The total includes starting the
+emulator, inspecting the files and uploading them.
+
+| Job | Total | After submission | Invocations | GETs |
+| --- | --- | --- | --- | --- |
+| 10,000 plain files of 100 rows, 4 workers | 39.2 s | 11.5 s | 4 | 10,989 |
+| The same files as gzip | 45.2 s | 13.3 s | 4 | 11,103 |
+| One gzip member of 600 MB, 2 workers with a lifetime of 5 s | 73.7 s | 69.5 s | 41 | 4,292 |
+
+### The textbook exchange
+
+The textbook exchange, `benchmarks/textbook_exchange.py`, writes one dense float32 object for each
+pair of workers and polls with LIST. It gets concurrent requests, hedging and 8 buckets, and it does
+not train. Even on an unlimited machine, its round would take 5.1 s to move 400 MB down each worker's
+link. At 300 shards, its 90,300 PUTs and 180,000 GETs cost $0.52 a round before any poll or hedge.
+
+### Emulator fidelity
+
+`python benchmarks/emulator_fidelity.py` compares the [store emulator](../docs/reference/store-emulator.md)
+with its settings. It was measured once, with 4 server processes on a shared machine. The times
+include the client.
+
+| Latency, ms | p5 | p25 | p50 | p75 | p90 | p95 | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| GET, setting | 15.1 | 18.1 | 27.0 | 40.8 | 57.9 | 72.5 | 103 |
+| GET, 7,254 requests | 16.5 | 20.1 | 28.6 | 42.3 | 59.2 | 73.4 | 105.5 |
+| PUT, setting | 24.0 | 28.3 | 41.4 | 57.1 | 77.3 | 91.8 | 125 |
+| PUT, 2,499 requests | 26.7 | 32.1 | 44.7 | 60.6 | 81.9 | 95.6 | 132.6 |
+
+| Quantity | Expected | Measured |
+| --- | --- | --- |
+| GETs admitted in 3 s at a limit of 550 a second | 2,203 | 2,191 |
+| PUTs admitted in 3 s at a limit of 350 a second | 1,402 | 1,398 |
+| One download of 64 MB at a time | 78 MB/s | 75.4 MB/s |
+| 32 concurrent downloads of 200 kB from two buckets | 78 MB/s | 77.2 MB/s |
+| 8 downloads and 8 uploads of 8 MB at once | 78 MB/s each way | 77.3 MB/s each way |
+| A download of 100 kB beside 8 large ones, without latency | 11.5 ms | 16.0 ms |
+| Billed GETs, PUTs and throttled requests | 2,191, 1,398 and 17,561 | The same |
+
+The server starts in 0.2 to 0.3 s. In one CPU second it serves 4,900 GETs of 1 kB, 320 PUTs of 1 kB
+or 1.35 GB of downloads. A projected 40,000 GETs a second therefore need 8 processes, which is the
+default on 32 cores.
+
+## After the one reader
+
+These runs are from commits d6bb4ec and 3d7a12f, before tuning existed and before the planner's memory margin rose to 50%.
+They had two to five reserved cores of a machine with a load average of 15 to 65.
+
+### Against release 0.1.0
+
+Three alternating runs on an idle 32-core machine. The first three rows have the bill of functions and requests, for 16M
+rows on 2 shards with 4M parameters. The planner's choice of memory for text was changed afterwards.
+
+| Job | Commit f01f175 | After |
+| --- | --- | --- |
+| Gzip | $0.00472 to $0.00478 | $0.00292 to $0.00318 |
+| Parquet | $0.00521 to $0.00534 | $0.00242 to $0.00254 |
+| Text | $0.00224 to $0.00233 | $0.00294 to $0.00295 |
+| A default job on 400,000 rows | 13.3 to 14.1 s | 9.3 to 11.5 s |
+
+### The planner's ten validation jobs
+
+Predicted / measured, one run each. No constant was changed for them. The peak memory is always overpredicted.
+
+| Job | Fleet | Seconds | Dollars | Peak MB |
+| --- | --- | --- | --- | --- |
+| `v1` | 7 shards, 7 × 832 MB | 22.32/20.93 (+7%) | 0.005658/0.005541 (+2%) | 562/553.5 (+2%) |
+| `v2` | 2 shards, 2 × 2048 MB | 31.54/29.37 (+7%) | 0.004698/0.004558 (+3%) | 923/887.4 (+4%) |
+| `v3` | 3 shards, 3 × 2048 MB | 16.22/15.3 (+6%) | 0.003396/0.003315 (+2%) | 935/738.6 (+27%) |
+| `v4` | 10 shards, 5 × 1280 MB | 13.23/11.77 (+12%) | 0.003958/0.003787 (+5%) | 740/524.2 (+41%) |
+| `v5` | 4 shards, 4 × 1280 MB | 13.69/13.87 (-1%) | 0.003088/0.003117 (-1%) | 658/557.4 (+18%) |
+| `v6` | 20 shards, 4 × 2048 MB | 14.45/17.06 (-15%) | 0.006845/0.007308 (-6%) | 836/519.8 (+61%) |
+| `v7` | 2 shards, 2 × 2304 MB | 12.17/11.91 (+2%) | 0.002133/0.002126 (+0%) | 773/619.9 (+25%) |
+| `v8` | 3 shards, 3 × 1536 MB | 11.56/11.59 (-0%) | 0.002553/0.002536 (+1%) | 641/527 (+22%) |
+| `v9` | 2 shards, 2 × 2560 MB | 13.03/16.18 (-19%) | 0.002258/0.002567 (-12%) | 1267/960.8 (+32%) |
+| `v10` | 1 shard, 1 × 1769 MB | 8.94/9.559 (-6%) | 0.000726/0.000819 (-11%) | 1170/670.2 (+75%) |
+@PLAN2@
+### One worker
+
+| Logs | CPU µs per row | Billed µs per row | Link use | Peak MB |
+| --- | --- | --- | --- | --- |
+| Text | 1.014, 1.044, 1.003 | 3.22 | 95% | 474 to 497 |
+| Gzip | 1.339, 1.319, 1.260 | 1.49 to 1.56 | 79% to 83% | 673 to 680 |
+| Parquet | 0.951, 0.959, 0.974 | 1.30 to 1.34 | 73% to 75% | 672 to 686 |
+| Text, gzip and Parquet in files of 7,000 rows | 1.256; 1.851; 2.365 | 3.22; 1.92; 2.45 | 95%; 64%; 52% | 506; 619; 616 |
+| Gzip JSON lines in files of 7,000 rows | 4.096 | 4.23 | 52% | 643 |
+| Retail Parquet: 10 flat columns; all features, with 17.2 values per row | 0.416; 1.135 | 0.57; 1.21 | 101%; 48% | 670; 835 |
+
+Text just misses the aim of 1.0 µs. Small files cost 1.2, 1.4 and 2.5 times as much per row as large ones, against an aim
+of 1.3, and the retail features 1.6 times as much per value, against 1.5.
+
+The first trained batch took 1.7 s, against 0.8 s in the table of release 0.1.0, of which 0.4 s are
+[removed optimizations](removed-optimizations.md). The rest was not separated from the machine's load. With 3,008 MB, an
+`fm` worker of 8 peaks at 685 MB on 4M rows and at 1,005 MB on 40M, against 640 and 740, probably because its
+[buffers are larger](worker-row-cost.md#memory).
+
+### Quality
+
+On the retail logs, files that were flattened beforehand score 0.15532 in time order and 0.15471 to 0.15477 when shuffled,
+which is 0.0002 to 0.0004 worse than the raw files. With tuning, at commit 5449cad, the raw files have the same six losses.
+On one shard, the sorted logs retain 99.5% to 100.2%. `dcn` scores 0.134938, `fm` 0.134802, and a sequential `dcn` 0.134450.

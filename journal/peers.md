@@ -70,3 +70,32 @@ setting exists that is stable on all rows; I found none. For
 scatterfit's kernels, CPU time is $0.03 of the bill: a c7a core has 49 MB/s of baseline bandwidth,
 so reading 400 GB costs $0.12 on any size, against $0.15 on functions of 1,769 MB. The planner's
 choice can therefore approach one machine, but not halve it.
+
+## The projection
+
+A job takes 60 s to boot, plus the longest of three terms: the CPU time divided by the cores, the
+busiest thread, and the download. Each machine is the fastest size that costs at most about a cent
+more than the cheapest.
+
+| Assumption | Value |
+| --- | --- |
+| Price per core-hour | c7a $0.051, r7a $0.076 (unverified), and a third of that for spot |
+| Download | 0.39 Gbit/s per core and 750 MB per CPU second, overlapped with training. GETs cost $0.02 |
+| Conversion | scatterfit starts from raw text. The others get its hashed features, for 0.5 µs per row |
+| Scaling | `reference` and Spark scale perfectly. Spark keeps 770 GB in memory and needs no more iterations at full size |
+| Textbook exchange | 12 rounds of 7 s at the link's full rate, with $0.52 of requests each |
+| Not counted | Disks, evaluation, a managed service's surcharge, and writing the code that streams from S3 |
+
+```sh
+pip install vowpalwabbit pyspark    # Spark needs Java 17 and 14 GB of memory.
+python -m benchmarks.peers.sample
+python -m benchmarks.peers.one_machine --shard-count 8
+python -m benchmarks.peers.vowpal_wabbit --options='-b 24 --ftrl --ftrl_alpha 0.05 --ftrl_beta 1'
+python -m benchmarks.peers.vowpal_wabbit --namespaces "$(printf 'f%.0s' {1..39})" \
+    --options='-b 22 -l 0.3 --power_t 0.25 --l2 3e-4 --rank 4 -q ff'
+python -m benchmarks.peers.spark --fit linear:1.5e-6:60
+python -m benchmarks.peers.projection
+```
+
+The crosses use `-b 26 --ftrl --ftrl_alpha 0.015 --ftrl_beta 3 -q ua -q up -q ap`, where the
+namespaces tell Vowpal Wabbit which fields describe the user, the ad and the page.
