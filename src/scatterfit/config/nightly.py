@@ -25,6 +25,9 @@ class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
 
     time: Annotated[str, msgspec.Meta(pattern=r"\A([01][0-9]|2[0-3]):[0-5][0-9]\Z")]
     """The time of day in UTC, as `"HH:MM"`."""
+    max_delay_seconds: Annotated[float, msgspec.Meta(gt=0, le=86_400)] = 3600.0
+    """A date that has no outcome this long after `time` is reported as `missing`. This stops
+    neither its run nor the retries of its submission."""
 
     def get_due_date(self, now: float) -> datetime.date:
         """Return the last date whose start time is not after `now`, in Unix seconds."""
@@ -41,6 +44,9 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     require_comparison: bool = True
     """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
     such a model only has to meet the other bounds. A comparison that is possible always counts."""
+    require_approval: bool = False
+    """Whether a model that passes the gate waits for `scatterfit registry promote`. It is off so
+    that nights need nobody. Turn it on if a person or another test must check each model."""
     max_normalized_entropy: PositiveFloat = 0.99
     """The bound on the holdout, and on the last third of the training rows. A constant has 1."""
     max_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.25
