@@ -524,7 +524,10 @@ Predicted / measured, one run each. No constant was changed for them. The peak m
 | `v8` | 3 shards, 3 × 1536 MB | 11.56/11.59 (-0%) | 0.002553/0.002536 (+1%) | 641/527 (+22%) |
 | `v9` | 2 shards, 2 × 2560 MB | 13.03/16.18 (-19%) | 0.002258/0.002567 (-12%) | 1267/960.8 (+32%) |
 | `v10` | 1 shard, 1 × 1769 MB | 8.94/9.559 (-6%) | 0.000726/0.000819 (-11%) | 1170/670.2 (+75%) |
-@PLAN2@
+
+The planner chooses the fleets of `v2` and `v10`, so they ran again with its changed rule, at commit 5449cad. `v2` got one
+worker of 2,048 MB, with errors of −7% in time, −9% in the bill and +11% in memory. `v10` got 1,728 MB, with −10%, −13% and +75%.
+
 ### One worker
 
 | Logs | CPU µs per row | Billed µs per row | Link use | Peak MB |
