@@ -100,6 +100,14 @@ def list_damage(directory, run_id):
     ]
 
 
+def repair_damage(directory, run_id, platform):
+    """Call `resume` once after each new damage, which may follow a request of `resume` itself."""
+    repaired_count = 0
+    while (damage_count := len(list_damage(directory, run_id))) > repaired_count:
+        scatterfit.resume(run_id, platform=platform)
+        repaired_count = damage_count
+
+
 def run_checked_job(job_path):
     job = load_job(job_path)
     directory = job_path.parent / ".scatterfit"
@@ -108,8 +116,8 @@ def run_checked_job(job_path):
     with open_local_emulator(directory, config) as platform:
         result, history = train_with_reader(job, platform)
         usage = get_run_usage(platform, result.run_id)
-        if result.state == "succeeded" and list_damage(directory, result.run_id):
-            scatterfit.resume(result.run_id, platform=platform)  # It restores damaged records.
+        if result.state == "succeeded":
+            repair_damage(directory, result.run_id, platform)
         history.verify_problems = scatterfit.verify(result.run_id, platform=platform).problems
     history.damage = list_damage(directory, result.run_id)
     history.reference_digest = reference_digest

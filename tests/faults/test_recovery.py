@@ -54,3 +54,17 @@ def test_run_survives_chaos(tmp_path, seed):
     run = run_checked_job(write_job(tmp_path, training={"round_count": 6}, emulator=emulator))
     assert run.problems == []
     assert len(run.usage.fault_counts) >= 3
+
+
+def test_resume_restores_a_manifest_that_was_deleted_during_the_previous_resume(tmp_path):
+    """Only `resume` and `verify` read this first copy, and a deletion follows its request."""
+    deletion = {"fault": "deleted_object", "method": "GET"}
+    rules = [
+        deletion | {"key": "backups/epoch-0000", "after": "backups/epoch-0000"},
+        deletion | {"key": "manifests/0002.json", "after": "result.json"},
+    ]
+    run = run_checked_job(write_job(tmp_path, emulator={"rules": rules}))
+    assert run.problems == []
+    assert len(run.history.damage) == len(rules)
+    writes = [write for write in run.history.requests if write.key.endswith("manifests/0002.json")]
+    assert [write.method for write in writes] == ["create", "create"]
