@@ -42,3 +42,7 @@ A rehearsal with a tenth of the rows on 6 workers had shown bills 25 to 35% abov
 | Gzip | $0.00472, 0.00478, 0.00478 | $0.00293, 0.00318, 0.00298 | 0.62 |
 | Text | $0.00224, 0.00233, 0.00228 | $0.00295, 0.00294, 0.00295 | 1.29, which led to [a fix](planner.md#no-floor-under-the-bill) |
 | A default job on 400,000 rows, before tuning was added | 13.3, 14.1, 13.5 s | 10.0, 11.5, 9.3 s | 0.74 |
+
+## The measured code
+
+The runs used commit 3d7a12f. The memory margin, `model.rank` and the amplification per feature came after it. The last one changes the digests, and in one process it left the full-size log loss at 0.131055 (seed 20270107). Tuning skips an input of this size.
