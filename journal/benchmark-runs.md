@@ -552,3 +552,17 @@ The first trained batch took 1.7 s, against 0.8 s in the table of release 0.1.0,
 On the retail logs, files that were flattened beforehand score 0.15532 in time order and 0.15471 to 0.15477 when shuffled,
 which is 0.0002 to 0.0004 worse than the raw files. With tuning, at commit 5449cad, the raw files have the same six losses.
 On one shard, the sorted logs retain 99.5% to 100.2%. `dcn` scores 0.134938, `fm` 0.134802, and a sequential `dcn` 0.134450.
+
+### Quality with amplification per feature
+
+The sharded figures of docs/quality.md and docs/results.md were measured again at commit e9b0be7, one run each. The
+flights, the 300-shard column, the plot, the deep model and Vowpal Wabbit were not repeated. These figures got worse:
+
+| Figure | One amplification | Per feature |
+| --- | --- | --- |
+| MovieLens-1M, retained interaction gain on 8 and 32 shards | 337%, 328% | 325%, 317% |
+| goodbooks-10k, the same | 123%, 124% | 118%, 114% |
+| Sweep: the worst loss above a constant; jobs that tuning cost 1% of their gain | 1.3%; 3 | 1.4%; 4 |
+
+No other retained improvement fell by more than 0.1 points, and no untuned share of the crosses by more than 1.
+The sorted logs rose by 0.1 to 1.3 points, but their earlier figures had no tuning, so the two changes are not separated.
