@@ -182,3 +182,21 @@ def test_a_worker_whose_copy_of_a_bundle_is_lost_reads_the_slices(kind):
     world = simulate_and_check(TWO_LEVELS, Fault(kind, "0001/0/bundle-0003"), **changes)
     assert world.faults.counts[kind]
     assert world.history.final_state == "succeeded"
+
+
+@pytest.mark.parametrize("kill_seconds", [20, 30, 40])
+def test_a_restarted_fleet_that_trains_ahead_of_a_refused_commit_makes_no_progress(kill_seconds):
+    refusal = Fault("internal_error", "manifests/0002.json", max_count=math.inf)
+    scenario = replace(
+        WITHOUT_RESUME,
+        faults=(refusal, Fault("kill_all", at_seconds=kill_seconds)),
+        fault_end_seconds=math.inf,
+        limits=LimitsConfig(stall_timeout_seconds=60),
+    )
+    world = simulate(scenario)
+    writes = [r for r in world.history.requests if r.method == "create" and r.status == 200]
+    output_time = max(write.time for write in writes if "/versions/0002/" in write.key)
+    records = [write for write in writes if "/control/" in write.key]
+    assert b"all workers died" in records[1].body
+    assert b'"stalled"' in records[-1].body
+    assert records[-1].time - output_time < 60 + 30

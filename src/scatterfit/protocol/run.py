@@ -120,6 +120,12 @@ class Run:
         """Return the first round that is not known to be committed."""
         return 0 if self.latest is None else self.latest.round_index + 1
 
+    def get_unconfirmed_round_index(self) -> int:
+        """Like `get_open_round_index`, but an assumed commit does not count."""
+        round_index = self.get_open_round_index()
+        is_assumed = round_index > 0 and round_index - 1 not in self._commits
+        return round_index - is_assumed
+
     def get_open_round_kind(self) -> RoundKind:
         return self.topology.get_round_kind(self.get_open_round_index())
 

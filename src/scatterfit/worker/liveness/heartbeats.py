@@ -84,7 +84,9 @@ class HeartbeatWriter:
         claim_manager = self._claim_manager
         progress = self._progress
         round_index = self._run.get_open_round_index()
-        restart_count = self._supervisor.control.get_restart_count(round_index)
+        # A restarted fleet also repeats the tasks that run ahead of the commit.
+        control = self._supervisor.control
+        restart_count = control.get_restart_count(self._run.get_unconfirmed_round_index())
         attempt_count = max(
             map(claim_manager.get_attempt_count, claim_manager.held.values()), default=0
         )
