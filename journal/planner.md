@@ -166,3 +166,6 @@ Counting all bills below $0.005 as equal made a small job pay anything for a sec
 got 1,769 MB although its link bounds it, and cost $0.00295 against release 0.1.0's $0.00228 in the same time (measured,
 medians of three alternating runs). Without the floor it gets 832 MB, and the price of the wait alone still gives a job of
 400,000 rows a whole vCPU.
+
+Measured afterwards in three alternating runs each, the text job costs $0.00226 to $0.00238 against $0.00226 to $0.00229 with
+16M rows on a busy machine, and $0.00424 to $0.00428 against $0.00493 to $0.00494 with 48M rows on an idle one.
