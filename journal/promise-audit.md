@@ -376,3 +376,16 @@ bill lacks the requests of killed workers. With the proxy's count, a repetition 
 - A heartbeat that states a past time is trusted. With clock errors of 45 to 105 s, a live worker lost and reclaimed
   its index about every 3 s, which cost invocations and changed no bit. The cause is from reading `_read_write_time`.
 - `verify` does not report a damaged backup while the first copy is intact. `resume` restores it.
+
+## Repetition with tuning, ranks and rollbacks (e9b0be7)
+
+Measured once each. No check found a wrong model. 4 tuned jobs under `chaos` had the reference digest and exports with the
+evaluation's log loss, and 180 racing registry commands with 87 kills never reused or lowered a number. Of the 54 checks above
+(150,000 requests, 6,300 faults), 51 passed, and one passed after an update of its script. The other two:
+
+- A manifest that could not be written was reported after 64 s, against a bound of 45 s. A restarted fleet's tasks ahead of
+  that commit counted as first attempts. They are now retries, and 6 repetitions took 32 to 44 s.
+- One invocation raised a `StoreError` under random faults, in a run with the right result. The cause is unknown.
+
+Of 9,000 simulated histories from seed 3,000,000 (6,000 before that fix), seed 3006815 has a violation, which is open: under a quota of 1,
+the only worker exits as starved, and the run counts as running for 161 s without progress. It then succeeds.
