@@ -387,5 +387,5 @@ evaluation's log loss, and 180 racing registry commands with 87 kills never reus
   that commit counted as first attempts. They are now retries, and 6 repetitions took 32 to 44 s.
 - One invocation raised a `StoreError` under random faults, in a run with the right result. The cause is unknown.
 
-Of 9,000 simulated histories from seed 3,000,000 (6,000 before that fix), seed 3006815 has a violation, which is open: under a quota of 1,
+Of 10,000 simulated histories from seed 3,000,000 (6,000 before that fix), seed 3006815 has a violation, which is open: under a quota of 1,
 the only worker exits as starved, and the run counts as running for 161 s without progress. It then succeeds.
