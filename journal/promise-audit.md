@@ -389,3 +389,11 @@ evaluation's log loss, and 180 racing registry commands with 87 kills never reus
 
 Of 10,000 simulated histories from seed 3,000,000 (6,000 before that fix), seed 3006815 has a violation, which is open: under a quota of 1,
 the only worker exits as starved, and the run counts as running for 161 s without progress. It then succeeds.
+
+## The repeat after that fix
+
+Commit 57eb216 passed 53 of 54 checks, with 6,058 faults and no wrong model. The other one reported a stall after 46 s instead of 45 on an overloaded machine, and after 31 to 32 s in four runs on an idle one.
+
+The fix is incomplete (simulated). If a manifest's PUT fails for good, a successor's training ahead of that commit still counts as a first attempt. With `lifetime_seconds` at or below `stall_timeout_seconds`, no stall was recorded in 1,500 s. With the defaults it is on time, and up to 16 s late after a kill.
+
+Using `get_unconfirmed_round_index` in the two remaining places of `worker/liveness/claims.py` and the one of `heartbeats.py` corrects all 14 scenarios that were tried. That is not applied yet, because it also lowers the round of a claim, which the eviction checks read, and that effect is untested.
