@@ -40,7 +40,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def request(self) -> RowRequest:
         """What the reader decodes from each file."""
-        return RowRequest(self.config, self.columns, self.layout.expansion)
+        return RowRequest(self.config, self.columns)
 
     @property
     def size(self) -> int:

@@ -4,7 +4,8 @@
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from operator import itemgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,14 +13,58 @@ from numpy.typing import NDArray
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.core.schedule import Interval
 from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
+from scatterfit.data.plan import WINDOW_SIZE
 from scatterfit.data.row_order import RowOrder
 
 BATCH_ROW_COUNT = 1 << 15
+MAX_WINDOW_SIZE = 2 * WINDOW_SIZE
+
+StreamBatch = tuple[int, RowBatch]
+"""Rows and the index of their stream."""
 
 
-def shuffle_window(batches: Sequence[RowBatch], columns: Columns, seeds: list[int]) -> RowBatch:
-    """Return the rows of `batches` in an order that depends only on `seeds` and the row count."""
-    rows = collect_batches(batches, columns)
+def shuffle_window(
+    steps: Iterable[Iterable[StreamBatch]], columns: Columns, seeds: list[int]
+) -> Iterator[RowBatch]:
+    """Yield the rows of a window in an order that does not depend on their division into batches.
+
+    The size of a window is an estimate. So rows are permuted as soon as whole steps have
+    `WINDOW_SIZE` bytes, and within a step at the row that exceeds `MAX_WINDOW_SIZE`.
+    """
+    pending: list[StreamBatch] = []
+    size = 0
+    for step in steps:
+        for stream_index, batch in step:
+            while size + batch.size > MAX_WINDOW_SIZE:
+                count = 1 + _count_fitting_rows(batch, MAX_WINDOW_SIZE - size)
+                head = count_dropped_rows(select_rows(batch, slice(count)), batch)
+                pending.append((stream_index, head))
+                yield _drain_shuffled(pending, columns, seeds)
+                batch = select_rows(batch, slice(count, None))
+                size = 0
+            if batch.row_count:
+                pending.append((stream_index, batch))
+                size += batch.size
+            else:
+                yield batch
+        if size >= WINDOW_SIZE:
+            yield _drain_shuffled(pending, columns, seeds)
+            size = 0
+    yield _drain_shuffled(pending, columns, seeds)
+
+
+def _count_fitting_rows(batch: RowBatch, max_size: int) -> int:
+    """Return how many of the first rows have at most `max_size` bytes together."""
+    sizes = np.full(batch.row_count, (batch.size - 4 * batch.list_value_count) // batch.row_count)
+    if batch.list_lengths is not None:
+        sizes += 4 * batch.list_lengths.sum(axis=1)
+    return int(np.searchsorted(sizes.cumsum(), max_size, side="right"))
+
+
+def _drain_shuffled(pending: list[StreamBatch], columns: Columns, seeds: list[int]) -> RowBatch:
+    """Empty `pending`, and return its rows in the order of `seeds`."""
+    rows = collect_batches([batch for _, batch in sorted(pending, key=itemgetter(0))], columns)
+    pending.clear()
     shuffled = select_rows(rows, _create_generator(seeds).permutation(rows.row_count))
     return count_dropped_rows(shuffled, rows)
 

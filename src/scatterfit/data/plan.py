@@ -16,6 +16,9 @@ STREAM_COUNT = 8
 """The blocks of a shuffled input that a task reads side by side."""
 WINDOW_SIZE = 16 << 20
 """The parsed bytes whose rows a mixed order permutes at a time."""
+WINDOW_PART_COUNT = 32
+"""The streams of a window are read in turn, in this many parts together."""
+MIN_WINDOW_STEP_COUNT = 4
 BLOCK_SIZE = 12 << 20
 """A shuffled block has this size, or that of `BLOCK_UNIT_COUNT` units, and so adds no request."""
 BLOCK_UNIT_COUNT = 4
@@ -84,7 +87,7 @@ class ReadPlan:
         first_index = bisect_right(self._positions, interval[0]) - 1
         for index in range(first_index, len(self._periods)):
             period = (self._positions[index], self._positions[index + 1])
-            if period[0] >= interval[1]:
+            if max(period[0], interval[0]) >= interval[1]:
                 break
             # Only whole ranges have durations.
             is_whole = self._durations and not self._order.shuffles_blocks
@@ -138,6 +141,16 @@ class ReadPlan:
         affordable_size = self._size * self._unit_size / MAX_SKIPPED_SIZE
         stream_size = min(group_size, self._size / self._shard_count) / STREAM_COUNT
         return min(free_size, stream_size, max(affordable_size, self._size / MIN_BLOCK_COUNT))
+
+
+def split_window(window: Window) -> list[Window]:
+    """Return the steps in which `window` is read. Each has the same share of every stream."""
+    count = max(MIN_WINDOW_STEP_COUNT, WINDOW_PART_COUNT // len(window.streams))
+    streams = [Stream(ranges, {}) for ranges in window.streams]
+    return [
+        window._replace(streams=[stream.list_ranges(*step) for stream in streams])
+        for step in pairwise(Fraction(index, count) for index in range(count + 1))
+    ]
 
 
 def split_range(file_range: FileRange, count: int) -> list[FileRange]:

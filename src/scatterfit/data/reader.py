@@ -2,7 +2,7 @@
 
 import threading
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from functools import lru_cache, partial
 from itertools import chain
@@ -17,7 +17,7 @@ from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
 from scatterfit.data.files.reading import ReadAhead
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
-from scatterfit.data.plan import ReadPlan, Window
+from scatterfit.data.plan import ReadPlan, Window, split_window
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -178,11 +178,13 @@ class RowReader:
         span = span or interval
         windows = self._plan.list_windows(interval, span)
         next_windows = self._plan.list_windows(*next_task) if next_task else []
+        is_mixed = self.dataset.order.is_mixed
+        steps = list(map(split_window, windows)) if is_mixed else [windows]
         cursors = self._cursors.pop(shard_index, {})
         count = max((len(window.streams) for window in windows), default=1)
         readers = [
             self._ranges.iterate_ranges(
-                _list_stream_ranges(windows, index),
+                _list_stream_ranges(chain.from_iterable(steps), index),
                 cursors,
                 _list_stream_ranges(next_windows, index),
                 OPEN_AHEAD_SIZE / count,
@@ -190,8 +192,8 @@ class RowReader:
             for index in range(count)
         ]
         cursors.clear()
-        if self.dataset.order.is_mixed:
-            yield from self._mix_windows(windows, readers)
+        if is_mixed:
+            yield from self._mix_windows(steps, readers)
         else:
             yield from chain.from_iterable(readers[0])
         cached_count = sum(map(len, list(self._cursors.values())))
@@ -199,19 +201,14 @@ class RowReader:
             self._cursors[shard_index] = cursors
 
     def _mix_windows(
-        self, windows: list[Window], readers: list[Iterator[Iterator[RowBatch]]]
+        self, windows: list[list[Window]], readers: list[Iterator[Iterator[RowBatch]]]
     ) -> Iterator[RowBatch]:
         from scatterfit.data.mixing import shuffle_window
 
-        for window in windows:
-            batches = []
-            for reader, ranges in zip(readers, window.streams, strict=False):
-                for batch in chain.from_iterable(next(reader) for _ in ranges):
-                    if batch.row_count:
-                        batches.append(batch)
-                    else:
-                        yield batch
-            yield shuffle_window(batches, self._columns, [self.dataset.order.seed, window.seed])
+        for steps in windows:
+            seeds = [self.dataset.order.seed, steps[0].seed]
+            batches = (_read_step(step, readers) for step in steps)
+            yield from shuffle_window(batches, self._columns, seeds)
 
     def _load_resident_rows(self) -> "ResidentRows":
         from scatterfit.data.batches import collect_batches
@@ -240,7 +237,16 @@ def list_whole_ranges(files: Sequence[InputFile]) -> list[FileRange]:
     return [FileRange(index, 0, file.size) for index, file in enumerate(files)]
 
 
-def _list_stream_ranges(windows: list[Window], index: int) -> list[FileRange]:
+def _read_step(
+    step: Window, readers: list[Iterator[Iterator[RowBatch]]]
+) -> Iterator[tuple[int, RowBatch]]:
+    for index, ranges in enumerate(step.streams):
+        for _ in ranges:
+            for batch in next(readers[index]):
+                yield index, batch
+
+
+def _list_stream_ranges(windows: Iterable[Window], index: int) -> list[FileRange]:
     return [part for window in windows for part in chain(*window.streams[index : index + 1])]
 
 

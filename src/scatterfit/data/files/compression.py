@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.errors import InvalidInputError
@@ -26,13 +26,21 @@ _WORKBOOK_MEMBER = re.compile(rb"\[Content_Types\]|_rels/|docProps/|xl/")
 """The name of a zip file's first member, which starts at byte 30."""
 
 
+class Piece(NamedTuple):
+    """Uncompressed bytes, which are never empty."""
+
+    data: Buffer
+    stored_end: int
+    """The stored bytes that had been consumed when `data` was complete."""
+
+
 def detect_compression(prefix: Buffer) -> str | None:
     """Return the name of the compression that the first bytes of a file indicate."""
     return next((name for name, magic in _MAGIC_PATTERNS.items() if magic.match(prefix)), None)
 
 
-def decompress_blocks(blocks: Iterable[Buffer], name: str) -> Iterator[Buffer]:
-    """Yield the content of a file with the stored `blocks`, in pieces of any size but 0.
+def decompress_blocks(blocks: Iterable[Buffer], name: str) -> Iterator[Piece]:
+    """Yield the content of a file. If it is compressed, the division into `blocks` has no effect.
 
     The first block has at least `MAGIC_SIZE` bytes, or the whole file. Checksums are verified
     only at the end of a gzip member or a zstd frame.
@@ -42,9 +50,9 @@ def decompress_blocks(blocks: Iterable[Buffer], name: str) -> Iterator[Buffer]:
     compression = detect_compression(first_block)
     blocks = filter(len, chain([first_block], remaining_blocks))
     if compression is None:
-        return iter(blocks)
+        return _pass_blocks(blocks)
     if compression in _INPUT_SIZES:
-        return filter(len, _decompress_members(blocks, name, compression))
+        return (piece for piece in _decompress_members(blocks, name, compression) if piece.data)
     if compression == "zip" and _WORKBOOK_MEMBER.match(first_block, 30):
         raise InvalidInputError(
             f"{name}: Excel workbooks (xlsx) are not supported; save the sheet as CSV"
@@ -52,24 +60,45 @@ def decompress_blocks(blocks: Iterable[Buffer], name: str) -> Iterator[Buffer]:
     raise InvalidInputError(f"{name}: {compression} data is not supported; use gzip or zstd")
 
 
-def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -> Iterator[bytes]:
+def _pass_blocks(blocks: Iterable[Buffer]) -> Iterator[Piece]:
+    end = 0
+    for block in blocks:
+        end += len(block)
+        yield Piece(block, end)
+
+
+def _split_evenly(blocks: Iterable[Buffer], size: int) -> Iterator[Buffer]:
+    """Yield the bytes of `blocks` in chunks of `size`, of which only the last may be shorter."""
+    remainder = b""
+    for data in blocks:
+        block = memoryview(data)
+        start = -len(remainder) % size
+        remainder += block[:start]
+        if len(remainder) == size:
+            yield remainder
+            remainder = b""
+        end = start + max(0, len(block) - start) // size * size
+        yield from (block[offset : offset + size] for offset in range(start, end, size))
+        remainder += block[end:]
+    if remainder:
+        yield remainder
+
+
+def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -> Iterator[Piece]:
     create_decompressor, error_type = _load_codec(compression)
     decompressor = create_decompressor()
-    size = _INPUT_SIZES[compression]
-    for block in blocks:
-        for offset in range(0, len(block), size):
-            data: Buffer = memoryview(block)[offset : offset + size]
-            while data:
-                if decompressor.eof:
-                    if not (data := bytes(data).lstrip(_PADDING)):
-                        break
-                    decompressor = create_decompressor()
-                try:
-                    yield decompressor.decompress(data)
-                except error_type as error:
-                    message = f"{name}: corrupt {compression} data: {error}"
-                    raise InvalidInputError(message) from error
-                data = decompressor.unused_data
+    for data, end in _pass_blocks(_split_evenly(blocks, _INPUT_SIZES[compression])):
+        while data:
+            if decompressor.eof:
+                if not (data := bytes(data).lstrip(_PADDING)):
+                    break
+                decompressor = create_decompressor()
+            try:
+                content = decompressor.decompress(data)
+            except error_type as error:
+                raise InvalidInputError(f"{name}: corrupt {compression} data: {error}") from error
+            data = decompressor.unused_data
+            yield Piece(content, end - len(data))
     if not decompressor.eof:
         raise InvalidInputError(f"{name}: truncated {compression} data: the file ends too early")
 

@@ -1,20 +1,19 @@
 """The uncompressed bytes of a file or a pipe, which every format decodes."""
 
 import math
+import sys
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from itertools import chain, pairwise, starmap
 from typing import ClassVar, NamedTuple
 from weakref import WeakKeyDictionary
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.files.compression import decompress_blocks, detect_compression
+from scatterfit.data.files.compression import Piece, decompress_blocks, detect_compression
 from scatterfit.data.files.reading import CONCURRENCY, FileReader
-from scatterfit.errors import InvalidInputError
 
 FIRST_READ_SIZE = 128 << 10
 """The first request for a file, from which its format follows."""
@@ -29,8 +28,6 @@ READ_AHEAD_SIZE = 2 * READ_SIZE + 1
 OVERLAP_SIZE = 4096
 """Consecutive blocks share this many bytes, so that a row seldom has to be joined from two."""
 DECOMPRESSED_BLOCK_SIZE = 4 << 20
-EXPANSION_SAMPLE_SIZE = 1 << 20
-MAX_EXPANSION = 256
 
 
 class Block(NamedTuple):
@@ -149,7 +146,9 @@ class SequentialContent:
         self.name = file.name
         self._stored = stored
         self._head_pieces: deque[Buffer] = deque()
-        self._pieces = decompress_blocks(blocks, file.name)
+        self._checkpoints = deque([(0, 0)])
+        """The stored and the uncompressed offset of the end of each recent piece."""
+        self._pieces = _record_checkpoints(decompress_blocks(blocks, file.name), self._checkpoints)
 
     def read_head(self, size: int) -> bytes:
         """Return the first `size` bytes, or all. Call this before `iterate_blocks`."""
@@ -158,10 +157,32 @@ class SequentialContent:
             pieces.append(piece)
         return b"".join(piece[:size] for piece in pieces)[:size]
 
+    def estimate_expansion(self) -> float:
+        """Return the head's uncompressed bytes per stored byte. Call this like `read_head`."""
+        self.read_head(HEAD_SIZE)
+        stored_end, end = self._checkpoints[-1]
+        return end / stored_end if end else 1
+
     def prefetch_until(self, end: int) -> None:
-        """Download ahead somewhat past the stored offset `end`, which only estimates a position."""
+        """Download ahead somewhat past the stored offset `end`, because whole blocks are decoded."""
         if self._stored is not None:
-            self._stored.prefetch_until(end + end // 64)
+            self._stored.prefetch_until(end + min(end // 4, DECOMPRESSED_BLOCK_SIZE))
+
+    def locate_offset(self, stored_offset: int) -> int:
+        """Return the uncompressed offset that decoding has at `stored_offset`, which must ascend.
+
+        The result is `sys.maxsize` while that is beyond all content that has been decoded.
+        """
+        checkpoints = self._checkpoints
+        while len(checkpoints) > 1 and checkpoints[1][0] < stored_offset:
+            checkpoints.popleft()
+        stored_start, start = checkpoints[0]
+        if stored_offset <= stored_start:
+            return start
+        if len(checkpoints) == 1:
+            return sys.maxsize
+        stored_end, end = checkpoints[1]
+        return end - (stored_end - stored_offset) * (end - start) // (stored_end - stored_start)
 
     def iterate_blocks(self, overlap_size: int = 0) -> Iterator[Block]:
         """Yield all content, once. A block repeats up to `overlap_size` bytes of the previous."""
@@ -179,6 +200,14 @@ class SequentialContent:
                 yield block
         if size:
             yield Block(offset - len(pieces[0]), b"".join(pieces), is_final=True)
+
+
+def _record_checkpoints(
+    pieces: Iterable[Piece], checkpoints: deque[tuple[int, int]]
+) -> Iterator[Buffer]:
+    for data, stored_end in pieces:
+        checkpoints.append((stored_end, checkpoints[-1][1] + len(data)))
+        yield data
 
 
 Content = PlainContent | SequentialContent
@@ -209,15 +238,3 @@ def stream_content(file: InputFile, source: FileSource, end: int) -> Content:
     if detect_compression(data) is None:
         return PlainContent(FileReader(file, source, bytes(data[:HEAD_SIZE])), stored)
     return SequentialContent(file, stored.iterate_data(0), stored)
-
-
-def estimate_expansion(reader: FileReader) -> float:
-    """Return the uncompressed bytes per stored byte at the start of a compressed file."""
-    prefix = reader.read_range(0, EXPANSION_SAMPLE_SIZE)
-    size = 0
-    with suppress(InvalidInputError):  # The prefix is a truncated file.
-        for piece in decompress_blocks([prefix], reader.file.name):
-            size += len(piece)
-            if size > MAX_EXPANSION * len(prefix):
-                break
-    return max(size, 1) / len(prefix)

@@ -46,10 +46,10 @@ class RowRequest(NamedTuple):
 
     config: DataConfig
     columns: Columns
-    expansion: float = 1
-    """Maps the offsets of a compressed file to its text. Equal for all ranges of a file."""
     is_prediction: bool = False
     """Whether the rows need no label and pass no filter."""
+    reads_heads: bool = False
+    """Whether only the first rows of a unit will be read. It affects only the downloads."""
 
 
 class Cursor(Protocol):

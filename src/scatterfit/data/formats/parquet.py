@@ -83,6 +83,7 @@ class ParquetCursor:
             field_count=request.columns.field_count,
         )
         self._config = config
+        self._reads_heads = request.reads_heads
         self._allowed_skip_count = config.max_skipped_row_count
         self._scheduled_count = bisect_right(self._offsets, self._locate_row(start)) - 1
         """The row groups that have been skipped or added to `_spans`."""
@@ -166,6 +167,8 @@ class ParquetCursor:
         return [get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
 
     def _download_span(self, group_indices: list[int], size: int) -> Span:
+        if self._reads_heads and size > READ_SIZE:
+            return Span(group_indices, self._reader, _MIN_BUFFER_SIZE)
         if size > MAX_SPAN_SIZE + READ_SIZE:
             buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))
             return Span(group_indices, self._reader, buffer_size)

@@ -1,6 +1,5 @@
 """Delimited text and JSON lines. A row belongs to the range that has its first byte."""
 
-import math
 import re
 import sys
 from collections.abc import Iterator
@@ -49,11 +48,9 @@ class TextCursor:
         if isinstance(content, SequentialContent):
             self._stored = content
             self._size = content.file.size
-            self._expansion = request.expansion
             self._blocks = content.iterate_blocks(OVERLAP_SIZE)
         else:
             self._size = content.reader.file.size
-            self._expansion = 1
             self._enter_plain_file(content, start, end)
         self.prefetch_until(end)
 
@@ -65,12 +62,11 @@ class TextCursor:
         """See `Cursor`. Skipping yields empty batches, which show that the reader is alive."""
         while self._offset < self._schema.header_size and self._has_text():
             self._consume_text(min(len(self._text), self._schema.header_size - self._offset))
-        first = self._locate_offset(start)
-        if self._offset < first:
-            for _ in self._skip_lines(first) if self._is_line_based else self._skip_rows(first):
+        if self._offset < self._locate_offset(start):
+            for _ in self._skip_lines(start) if self._is_line_based else self._skip_rows(start):
                 yield create_empty_batch(self._request.columns)
         limit = self._request.config.max_skipped_row_count
-        for batch in self._parse_until(self._locate_offset(end), self._parser, limit):
+        for batch in self._parse_until(end, self._parser, limit):
             self._skipped_count += batch.skipped_row_count
             yield batch
 
@@ -79,17 +75,20 @@ class TextCursor:
         content = self._content
         head = content.read_head(FIRST_READ_SIZE)[self._schema.header_size :]
         is_seekable = isinstance(content, PlainContent) and not self._schema.is_sequential
+        expansion = content.estimate_expansion() if isinstance(content, SequentialContent) else 1
         return Layout(
             format=self._schema.format,
-            row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / self._expansion,
+            row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / expansion,
             unit_size=0 if is_seekable else self._size,
-            expansion=self._expansion,
+            expansion=expansion,
             is_streamed=True,
         )
 
     def _locate_offset(self, offset: int) -> int:
         """The last range of a file extends to its true end, where the checksum is verified."""
-        return sys.maxsize if offset >= self._size else math.ceil(offset * self._expansion)
+        offset = sys.maxsize if offset >= self._size else offset
+        content = self._content
+        return content.locate_offset(offset) if isinstance(content, SequentialContent) else offset
 
     def _enter_plain_file(self, content: PlainContent, start: int, end: int) -> None:
         """Begin at or shortly before the first row of the range."""
@@ -110,9 +109,9 @@ class TextCursor:
         self._blocks = chain(blocks, self._stored.iterate_blocks())
 
     def _skip_lines(self, offset: int) -> Iterator[None]:
-        """Advance to the first line that starts at or after `offset`."""
+        """Advance to the first line that starts at or after the stored `offset`."""
         while self._has_text():
-            start = min(max(offset - 1 - self._offset, 0), len(self._text))
+            start = min(max(self._locate_offset(offset) - 1 - self._offset, 0), len(self._text))
             line_feed = _LINE_FEED.search(self._text, start)
             self._consume_text(line_feed.end() if line_feed else len(self._text))
             if line_feed:
@@ -125,8 +124,8 @@ class TextCursor:
         return self._parse_until(offset, parser, sys.maxsize)
 
     def _parse_until(self, end: int, parser: Parser, max_skipped_count: int) -> Iterator[RowBatch]:
-        while self._offset < end and self._has_text():
-            stop = min(end - self._offset, len(self._text))
+        while self._offset < self._locate_offset(end) and self._has_text():
+            stop = min(self._locate_offset(end) - self._offset, len(self._text))
             allowed_count = max_skipped_count - self._skipped_count
             try:
                 batch, size = parser.parse_text(self._text, stop, self._is_final, allowed_count)

@@ -25,8 +25,6 @@ from scatterfit.errors import InvalidInputError
 MAX_LAG = 0.05
 """The mean distance between the labels that is harmless, in the mean length of a value."""
 MIN_MATCHED_FRACTION = 0.9
-EXPANSION_MARGIN = 1.25
-"""The text beyond the assumed size of a compressed file would all be at its last offset."""
 
 
 def align_labels(
@@ -36,9 +34,6 @@ def align_labels(
 
     Raises `InvalidInputError` if that is impossible.
     """
-    expansion = dataset.layout.expansion
-    layout = replace(dataset.layout, expansion=expansion * EXPANSION_MARGIN ** (expansion != 1))
-    scanned = replace(dataset, layout=layout)
     periods = np.array(dataset.order.file_periods or [0] * len(dataset.files))
     largest = np.bincount(periods, [file.size for file in dataset.files]).argmax()
     first_indices = tuple(np.flatnonzero(periods == largest).tolist())
@@ -51,7 +46,7 @@ def align_labels(
         if sum(dataset.files[index].size for index in indices) > MAX_SCANNED_SIZE:
             cause = f"they can be aligned only for up to {MAX_SCANNED_SIZE >> 20:,} MiB"
             raise _create_error(dataset, time_indices, cause)
-        ranges = scan_files(scanned, indices, source, time_indices)
+        ranges = scan_files(dataset, indices, source, time_indices)
         streams = defaultdict[tuple[int, int], list[list[ScannedRange]]](lambda: [[], []])
         for r in ranges:
             if r.label is not None:
@@ -67,7 +62,7 @@ def align_labels(
         if lag <= MAX_LAG * value_count and indices == first_indices:
             return dataset
     parts = ((r.file_range, r.label, durations.get(r.file_range, r.row_count or 1)) for r in ranges)
-    return replace(scanned, order=replace(dataset.order, ranges=tuple(parts)))
+    return replace(dataset, order=replace(dataset.order, ranges=tuple(parts)))
 
 
 def _match_values(

@@ -20,12 +20,7 @@ from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.files.caching import CachingSource
-from scatterfit.data.files.content import (
-    SequentialContent,
-    estimate_expansion,
-    open_content,
-    read_head,
-)
+from scatterfit.data.files.content import open_content, read_head
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.plan import split_range
@@ -90,7 +85,6 @@ class Sampler:
             self.layout = self._describe_layout(request)
             # The estimate of the expansion must not exclude an input near the limit.
             self.is_exact &= self.size * self.layout.expansion <= 1.5 * SMALL_INPUT_SIZE
-        request = request._replace(expansion=self.layout.expansion)
         if self.is_exact:
             units = [_Unit([r], r.size) for r in list_whole_ranges(self.files) if r.size]
             try:
@@ -114,12 +108,8 @@ class Sampler:
         """Check the columns of evenly spaced files, which include the first and the last."""
 
         def describe_file(file_index: int) -> Layout:
-            reader = read_head(self.files[file_index], self.source)
-            content = open_content(reader)
-            is_compressed = isinstance(content, SequentialContent)
-            expansion = estimate_expansion(reader) if is_compressed else 1
-            cursor = open_cursor(content, request._replace(expansion=expansion), 0, 0)
-            return cursor.describe_layout()
+            content = open_content(read_head(self.files[file_index], self.source))
+            return open_cursor(content, request, 0, 0).describe_layout()
 
         offsets = select_evenly(self.size, DESCRIBED_FILE_COUNT)
         counts = Counter(bisect_right(self._offsets, offset) - 1 for offset in offsets)
