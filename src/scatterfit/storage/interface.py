@@ -61,7 +61,11 @@ class Store(Protocol):
         """Write unconditionally, in one request."""
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        """Return all objects under `prefix.key`, which is empty or ends in `/`, sorted by key."""
+        """Return all objects under `prefix.key`, which is empty or ends in `/`, sorted by key.
+
+        The marker `DIRECTORY/` of an empty directory may appear as the empty object `DIRECTORY`,
+        for which `head` finds nothing. The markers of other directories are omitted.
+        """
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         """Delete `keys`. A missing key is not an error."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from itertools import chain
@@ -115,6 +116,12 @@ def _convert_metadata(metadata: "ObjectMeta") -> ObjectInfo:
     return ObjectInfo(metadata["path"], metadata["size"], metadata["e_tag"] or "", modified_time)
 
 
+def _has_children(key: str, sorted_objects: Sequence[ObjectInfo]) -> bool:
+    """Return whether `key` is also a directory, which makes an empty object its marker."""
+    index = bisect_left(sorted_objects, f"{key}/", key=lambda info: info.key)
+    return index < len(sorted_objects) and sorted_objects[index].key.startswith(f"{key}/")
+
+
 async def _list_tree(
     client: obstore.store.S3Store, path: str | None, concurrency: int
 ) -> list["ObjectMeta"]:
@@ -191,7 +198,8 @@ class S3Store:
             path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
             listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
         # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
-        return sorted(_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key))
+        objects = sorted(_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key))
+        return [info for info in objects if info.size or not _has_children(info.key, objects)]
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         if keys:
