@@ -25,16 +25,21 @@ Values = NDArray[np.float64]
 Counts = NDArray[np.intp]
 
 
-def choose_bins(features: FeatureSpec, numeric_values: NDArray[np.float32]) -> FeatureSpec:
-    """Return `features` with bins for its numeric fields, which are the columns of the sample."""
+def choose_bins(
+    features: FeatureSpec, numeric_values: NDArray[np.float32], part_count: int = 1
+) -> FeatureSpec:
+    """Return `features` with bins for its numeric fields, which are the columns of the sample.
+
+    The sample pools `part_count` equal parts, of which only one may cover a field's range.
+    """
     fields = list(features.fields)
     sample = numeric_values[:: 1 + len(numeric_values) // MAX_SAMPLE_ROW_COUNT]
     for index, column in enumerate(sample.T):
-        fields[index] = _choose_field_bins(fields[index], column)
+        fields[index] = _choose_field_bins(fields[index], column, part_count)
     return replace(features, fields=tuple(fields))
 
 
-def _choose_field_bins(field: Field, column: NDArray[np.float32]) -> Field:
+def _choose_field_bins(field: Field, column: NDArray[np.float32], part_count: int) -> Field:
     """Keep inherited bins, unless they are logarithmic and make the field a constant."""
     distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
     if field.boundaries or len(distinct) < 2:
@@ -44,42 +49,43 @@ def _choose_field_bins(field: Field, column: NDArray[np.float32]) -> Field:
     bin_starts = np.flatnonzero(np.append(True, hashes[1:] != hashes[:-1]))
     is_open = field.has_provisional_bins or len(bin_starts) == 1
     field = replace(field, has_provisional_bins=False)
-    if not is_open or _are_values_resolved(counts, bin_starts):
+    if not is_open or _are_values_resolved(counts, bin_starts, part_count):
         return field
-    return replace(field, boundaries=_compute_boundaries(values, counts))
+    boundaries = _compute_boundaries(values, counts, part_count * QUANTILE_COUNT)
+    return replace(field, boundaries=boundaries)
 
 
-def _are_values_resolved(counts: Counts, bin_starts: Counts) -> bool:
+def _are_values_resolved(counts: Counts, bin_starts: Counts, part_count: int) -> bool:
     """Return whether the logarithmic bins, which are faster, distinguish the values well.
 
     A row is merged if its bin has a more frequent value. The field's most frequent value is not
     part of the total, since a default such as 0 would otherwise hide all others.
     """
     merged_counts = np.add.reduceat(counts, bin_starts) - np.maximum.reduceat(counts, bin_starts)
-    fractions = merged_counts / (counts.sum() - counts.max())
+    fractions = part_count * merged_counts / (counts.sum() - counts.max())
     has_many_bins = len(bin_starts) >= MIN_LOGARITHMIC_BIN_COUNT
     is_fine = has_many_bins and fractions.max() <= MAX_MERGED_FRACTION_PER_BIN
     return bool(is_fine or fractions.sum() <= NEGLIGIBLE_MERGED_FRACTION)
 
 
-def _compute_boundaries(values: Values, counts: Counts) -> tuple[float, ...]:
+def _compute_boundaries(values: Values, counts: Counts, quantile_count: int) -> tuple[float, ...]:
     """Return midpoints of adjacent `values`, so that no rounding moves a value to another bin."""
     midpoints = (values[:-1] + values[1:]) / 2
     if len(values) > MAX_EXACT_VALUE_COUNT:
-        midpoints = midpoints[_select_gaps(counts)]
+        midpoints = midpoints[_select_gaps(counts, quantile_count)]
     return tuple(midpoints.tolist())
 
 
-def _select_gaps(counts: Counts) -> NDArray[np.bool_]:
+def _select_gaps(counts: Counts, quantile_count: int) -> NDArray[np.bool_]:
     """Return for each pair of adjacent values whether a quantile lies between them."""
     # A value that would fill several bins gets one, and the other values share the remaining ones.
     weights = counts
-    while weights.max() > (limit := -(-weights.sum() // QUANTILE_COUNT)):
+    while weights.max() > (limit := -(-weights.sum() // quantile_count)):
         weights = np.minimum(weights, limit)
     ranks = np.cumsum(weights) - weights
     total = weights.sum()
     tails = [fraction for fraction in TAIL_FRACTIONS if fraction * total >= MIN_TAIL_ROW_COUNT]
-    levels = [*(np.arange(1, QUANTILE_COUNT) / QUANTILE_COUNT), *tails, *(1 - np.array(tails))]
+    levels = [*(np.arange(1, quantile_count) / quantile_count), *tails, *(1 - np.array(tails))]
     bin_indices = np.searchsorted(np.sort(levels) * total, ranks, side="right")
     is_frequent = weights < counts
     return np.asarray((np.diff(bin_indices) > 0) | is_frequent[:-1] | is_frequent[1:])

@@ -158,13 +158,12 @@ class SequentialContent:
         return b"".join(piece[:size] for piece in pieces)[:size]
 
     def estimate_expansion(self) -> float:
-        """Return the head's uncompressed bytes per stored byte. Call this like `read_head`."""
-        self.read_head(HEAD_SIZE)
+        """Return the uncompressed bytes per stored byte of what has been decoded."""
         stored_end, end = self._checkpoints[-1]
         return end / stored_end if end else 1
 
     def prefetch_until(self, end: int) -> None:
-        """Download ahead somewhat past the stored offset `end`, because whole blocks are decoded."""
+        """Download ahead somewhat past the stored offset `end`, to complete its block."""
         if self._stored is not None:
             self._stored.prefetch_until(end + min(end // 4, DECOMPRESSED_BLOCK_SIZE))
 
@@ -184,15 +183,18 @@ class SequentialContent:
         stored_end, end = checkpoints[1]
         return end - (stored_end - stored_offset) * (end - start) // (stored_end - stored_start)
 
-    def iterate_blocks(self, overlap_size: int = 0) -> Iterator[Block]:
-        """Yield all content, once. A block repeats up to `overlap_size` bytes of the previous."""
+    def iterate_blocks(self, overlap_size: int = 0, starts_small: bool = False) -> Iterator[Block]:
+        """Yield all content, once. A block repeats up to `overlap_size` bytes of the previous.
+
+        With `starts_small`, the first blocks double in size, which suits a short read.
+        """
         offset = size = 0
         pieces: list[Buffer] = [b""]
         head_pieces = (self._head_pieces.popleft() for _ in range(len(self._head_pieces)))
         for piece in chain(head_pieces, self._pieces):
             pieces.append(piece)
             size += len(piece)
-            if size >= DECOMPRESSED_BLOCK_SIZE:
+            if size >= DECOMPRESSED_BLOCK_SIZE or (starts_small and size >= offset):
                 block = Block(offset - len(pieces[0]), b"".join(pieces))
                 pieces = [block.data[max(0, len(block.data) - overlap_size) :]]
                 offset += size

@@ -48,7 +48,7 @@ class TextCursor:
         if isinstance(content, SequentialContent):
             self._stored = content
             self._size = content.file.size
-            self._blocks = content.iterate_blocks(OVERLAP_SIZE)
+            self._blocks = content.iterate_blocks(OVERLAP_SIZE, request.reads_heads)
         else:
             self._size = content.reader.file.size
             self._enter_plain_file(content, start, end)

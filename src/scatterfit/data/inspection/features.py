@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
@@ -20,7 +21,8 @@ from scatterfit.data.features.columns import (
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.features.rule_choice import choose_value_rules
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.inspection.sampling import RowSample, Sampler
+from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
+from scatterfit.data.inspection.sampling import Sampler
 
 
 def inspect_features(
@@ -32,12 +34,11 @@ def inspect_features(
     numeric_options = replace(options, has_numeric_values=True)
     config, samples = _sample_with_lists(sampler, config, numeric_options, base)
     provisional = get_features(config)
-    arrays = [s.rows.numeric_values for s in samples if s.rows.numeric_values is not None]
-    empty = np.empty((0, config.get_field_counts()[0]), np.float32)
-    numeric_values = np.concatenate([empty, *arrays])
     batches = [sample.rows for sample in samples]
-    features, is_affected = choose_value_rules(provisional, batches, numeric_values)
-    features = choose_bins(features, numeric_values)
+    features, is_affected = choose_value_rules(provisional, batches, _join_values(samples, config))
+    features = choose_bins(
+        features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
+    )
     config = replace(config, features=features)
     pairs = enumerate(zip(provisional.fields, features.fields, strict=True))
     rebinned = {index: new for index, (old, new) in pairs if new.boundaries != old.boundaries}
@@ -49,6 +50,11 @@ def inspect_features(
             values = rows.numeric_values[:, index].astype(np.float64)
             rows.hashes[:, index] = hash_numeric_field(field, values)
     return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
+
+
+def _join_values(samples: list[RowSample], config: DataConfig) -> NDArray[np.float32]:
+    arrays = [s.rows.numeric_values for s in samples if s.rows.numeric_values is not None]
+    return np.concatenate([np.empty((0, config.get_field_counts()[0]), np.float32), *arrays])
 
 
 def _read_samples(sampler: Sampler, config: DataConfig, options: RowOptions) -> list[RowSample]:

@@ -11,9 +11,11 @@ from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.inspection.counting import count_rows, is_countable
 from scatterfit.data.inspection.features import inspect_features
 from scatterfit.data.inspection.order_choice import choose_order
-from scatterfit.data.inspection.sampling import RowSample, Sampler
+from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
+from scatterfit.data.inspection.sampling import Sampler
 from scatterfit.data.inspection.summary import measure_skew, summarize_samples
 from scatterfit.data.malformed_rows import check_skipped_row_count
 
@@ -61,7 +63,7 @@ def inspect_samples(
     files = sampler.files
     config, samples = inspect_features(sampler, config, options, base)
     columns = get_columns(config, options)
-    rows = collect_batches([sample.rows for sample in samples], columns)
+    rows = collect_batches([sample.rows for sample in exclude_probes(samples)], columns)
     check_skipped_row_count(rows.skipped_row_count, config)
     if not rows.row_count:
         raise create_empty_input_error(files, config, is_sampled=not sampler.is_exact)
@@ -77,5 +79,9 @@ def inspect_samples(
     if order_seed is not None:
         stride = 1 + rows.row_count // SKEW_ROW_COUNT
         skew = measure_skew(select_rows(rows, slice(None, None, stride)))
-        dataset = choose_order(replace(dataset, skew=skew), samples, order_seed, sampler.source)
+        dataset = replace(dataset, skew=skew)
+        concentrated_share = 0.0
+        if is_countable(dataset):
+            dataset, concentrated_share = count_rows(dataset, sampler.source)
+        dataset = choose_order(dataset, samples, concentrated_share, order_seed, sampler.source)
     return Inspection(dataset, rows, samples, sampler)

@@ -13,7 +13,8 @@ from scatterfit.config.features import Field
 from scatterfit.data.batches import compute_field_hashes, concatenate_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.inspection.paths import is_time_name
-from scatterfit.data.inspection.sampling import RowSample, select_evenly
+from scatterfit.data.inspection.sample_scales import RowSample
+from scatterfit.data.inspection.sampling import select_evenly
 from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, MIN_PAIR_COUNT, Agreements, Mask
 
 MIN_BLOCK_COUNT = 8

@@ -13,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, compute_field_hashes
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.reading import map_ahead
+from scatterfit.data.inspection.sortedness import is_concentrated
 from scatterfit.data.plan import split_range
 from scatterfit.data.reader import RangeReader
 
@@ -29,7 +30,7 @@ class ScannedRange(NamedTuple):
 
     file_range: FileRange
     label: int | None
-    """That of all rows."""
+    """That of all rows, or the rarer label if it is concentrated here."""
     time_hash: int
     row_count: int
     positive_count: int
@@ -52,7 +53,7 @@ def scan_files(
                 hashes = hash_times(rows, time_indices)
                 ranges += _split_part(part._replace(start=start), rows.labels != 0, hashes)
                 start = part.end
-        end = whole._replace(start=start)  # The text of a compressed file may end early.
+        end = whole._replace(start=start)  # The last parts may have no rows.
         return ranges + [
             r._replace(file_range=end, row_count=0, positive_count=0) for r in ranges[-1:]
         ]
@@ -61,7 +62,7 @@ def scan_files(
     ranges = [r for ranges in map_ahead(scan_file, wholes, SCANNER_COUNT) for r in ranges]
     rate = sum(r.positive_count for r in ranges) / max(1, sum(r.row_count for r in ranges))
     result = []
-    for label, group in groupby(ranges, lambda r: r.label):
+    for label, group in groupby(ranges, lambda r: _choose_label(r, rate)):
         members = list(group)
         log_odds = -sum(r.row_count for r in members) * math.log((rate if label else 1 - rate) or 1)
         for _, equal in groupby(members, lambda r: (r.file_range[0], r.time_hash, not r.row_count)):
@@ -71,6 +72,13 @@ def scan_files(
             kept_label = label if log_odds >= MIN_LOG_ODDS else None
             result.append(ScannedRange(file_range, kept_label, hashes[0], *counts))
     return result
+
+
+def _choose_label(scanned: ScannedRange, positive_rate: float) -> int | None:
+    label = int(positive_rate < 0.5)
+    count = scanned.positive_count if label else scanned.row_count - scanned.positive_count
+    rate = min(positive_rate, 1 - positive_rate)
+    return label if is_concentrated(count, scanned.row_count, rate) else scanned.label
 
 
 def hash_times(rows: RowBatch, time_indices: Sequence[int]) -> NDArray[np.uint32]:

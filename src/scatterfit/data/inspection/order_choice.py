@@ -4,6 +4,7 @@ File order is kept unless something other than time groups the rows. They are th
 each period that the evidence for time order leaves.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from fractions import Fraction
 from itertools import groupby, pairwise
@@ -19,8 +20,13 @@ from scatterfit.data.inspection.grouping import detect_grouping
 from scatterfit.data.inspection.label_alignment import align_labels
 from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_files
 from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
-from scatterfit.data.inspection.sampling import RowSample
-from scatterfit.data.inspection.sortedness import are_labels_sorted, has_label_gap
+from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
+from scatterfit.data.inspection.sortedness import (
+    BLOCK_ROW_COUNT,
+    are_labels_sorted,
+    has_label_gap,
+    is_concentrated,
+)
 from scatterfit.data.plan import Stream
 from scatterfit.data.reader import list_whole_ranges
 from scatterfit.data.row_order import RowOrder
@@ -33,12 +39,21 @@ MAX_RESIDENT_SIZE = 256 << 20
 """Up to this stored and parsed size, grouped rows are mixed one by one in each worker's memory."""
 MIN_GAP_FRACTION = 1 / 8
 MIN_EXCLUDED_FRACTION = 1 / 2
+MIN_CONCENTRATED_SHARE = 0.01
+"""The model forgets a smaller share of the rarer label in one place, except at the input's end."""
 
 
 def choose_order(
-    dataset: Dataset, samples: Sequence[RowSample], seed: int, source: FileSource
+    dataset: Dataset,
+    samples: Sequence[RowSample],
+    concentrated_share: float,
+    seed: int,
+    source: FileSource,
 ) -> Dataset:
-    """Return `dataset` with its order. Raises `InvalidInputError` if none would train well."""
+    """Return `dataset` with its order. Raises `InvalidInputError` if none would train well.
+
+    `concentrated_share` is the result of `count_rows`, or 0 if the rows were not counted.
+    """
     config = dataset.config
     if config.shuffle is False:
         return replace(dataset, order=RowOrder(reason="data.shuffle = false"))
@@ -54,7 +69,7 @@ def choose_order(
     other_keys = [key for key in partitions if key not in label_keys]
     is_label_sorted = bool(label_keys)
     if is_binary and not label_keys:
-        dataset, is_label_sorted = _detect_label_order(dataset, samples, source)
+        dataset, is_label_sorted = _detect_label_order(dataset, samples, concentrated_share, source)
     is_sorted_in_files = is_label_sorted and not label_keys
     periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
     groups = number_partitions(partitions)
@@ -62,7 +77,11 @@ def choose_order(
     is_shuffled = bool(config.shuffle or np.bincount(cells[1]).max() > MAX_GROUP_COUNT)
     label_groups = number_partitions(label_keys)
     grouping = detect_grouping(
-        dataset, samples, periods, label_groups if is_shuffled else groups, is_label_sorted
+        dataset,
+        exclude_probes(samples),
+        periods,
+        label_groups if is_shuffled else groups,
+        is_label_sorted,
     )
     is_shuffled |= grouping.is_grouped
     time_indices = grouping.time_indices if is_label_sorted else ()
@@ -76,13 +95,14 @@ def choose_order(
     if grouping.are_files_periods and not config.shuffle:
         periods = np.arange(len(groups))
     groups = label_groups if is_shuffled else groups
-    reasons = ["rows are grouped by the label"] * is_label_sorted
+    interleaves_labels = is_label_sorted or bool(dataset.order.ranges)
+    reasons = ["rows are grouped by the label"] * interleaves_labels
     reasons += [f"files are partitioned by {', '.join(map(repr, other_keys))}"] * bool(other_keys)
     reasons.append("data.shuffle = true" if config.shuffle else grouping.reason)
     order = replace(
         dataset.order,
         file_groups=tuple(groups.tolist()) if groups.any() else (),
-        interleaves_labels=is_label_sorted,
+        interleaves_labels=interleaves_labels,
         shuffles_blocks=is_shuffled,
         seed=seed,
         reason="; ".join(filter(None, reasons)),
@@ -118,12 +138,13 @@ def _fits_in_memory(dataset: Dataset) -> bool:
 
 
 def _detect_label_order(
-    dataset: Dataset, samples: Sequence[RowSample], source: FileSource
+    dataset: Dataset, samples: Sequence[RowSample], concentrated_share: float, source: FileSource
 ) -> tuple[Dataset, bool]:
     """Return whether the labels are grouped. Samples of such an input misstate its click rate,
     and may miss one label altogether, so a doubt is settled by counting all rows."""
-    labels = np.concatenate([sample.rows.labels for sample in samples])
-    is_sorted = are_labels_sorted(labels)
+    labels = np.concatenate([sample.rows.labels for sample in exclude_probes(samples)])
+    is_sorted = are_labels_sorted(labels) or concentrated_share >= MIN_CONCENTRATED_SHARE
+    is_sorted = is_sorted or (not dataset.is_exact and _has_concentrated_samples(samples))
     is_constant = np.count_nonzero(labels) in (0, len(labels))
     if dataset.is_exact or not (is_sorted or is_constant or has_label_gap(labels)):
         return dataset, is_sorted
@@ -142,7 +163,28 @@ def _detect_label_order(
     if any(r.label == (2 * positive_count < row_count) for r in ranges):  # The rarer label.
         order = RowOrder(ranges=tuple((r.file_range, r.label, r.file_range.size) for r in ranges))
         return replace(dataset, order=order), True
-    return dataset, is_sorted and _fits_in_memory(dataset)
+    if not is_sorted or _fits_in_memory(dataset):
+        return dataset, is_sorted
+    # Each run of a label is shorter than a scanned part, so permuting the windows dissolves it.
+    wholes = tuple((whole, None, whole.size) for whole in list_whole_ranges(dataset.files))
+    return replace(dataset, order=RowOrder(ranges=wholes)), False
+
+
+def _has_concentrated_samples(samples: Sequence[RowSample]) -> bool:
+    """Return whether the rarer label fills the last rows, or rows with a relevant share of it."""
+    row_count = math.fsum(s.scale * s.rows.row_count for s in samples)
+    positive_count = math.fsum(s.scale * np.count_nonzero(s.rows.labels) for s in samples)
+    rarer_count = min(positive_count, row_count - positive_count)
+    concentrated_counts = []
+    for sample in samples:
+        is_rarer = (sample.rows.labels != 0) == (rarer_count == positive_count)
+        blocks = is_rarer[len(is_rarer) % BLOCK_ROW_COUNT :].reshape(-1, BLOCK_ROW_COUNT)
+        concentrated_counts += [
+            sample.scale * count * is_concentrated(count, BLOCK_ROW_COUNT, rarer_count / row_count)
+            for count in blocks.sum(axis=1).tolist()
+        ]
+    is_relevant = math.fsum(concentrated_counts) > MIN_CONCENTRATED_SHARE * rarer_count
+    return is_relevant or any(concentrated_counts[-1:])
 
 
 def _find_periods(

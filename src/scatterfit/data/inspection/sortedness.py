@@ -20,6 +20,7 @@ MIN_GAP_FRACTION = 1 / 20
 """Of the sampled rows."""
 MIN_EXPECTED_GAP_COUNT = 20
 """The rows of the rarer label that a gap would have at the average rate."""
+MIN_CONCENTRATION_ODDS_RATIO = 32
 LAG = BLOCK_ROW_COUNT // 2
 """Rows this far apart count as neighbors. Most requests and sessions have fewer rows."""
 NEAR_DISTANCE = 1 / 8
@@ -48,6 +49,13 @@ def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
     change_count = np.count_nonzero(labels[1:] != labels[:-1])
     is_measurable = expected_count >= MIN_EXPECTED_CHANGE_COUNT
     return bool(is_measurable and change_count < MAX_LABEL_CHANGE_RATIO * expected_count)
+
+
+def is_concentrated(rarer_count: int, row_count: int, rarer_rate: float) -> bool:
+    """Return whether the rarer label is the majority of some rows, far above its overall rate."""
+    other_count = row_count - rarer_count
+    min_count = MIN_CONCENTRATION_ODDS_RATIO * other_count * rarer_rate / (1 - rarer_rate)
+    return row_count >= BLOCK_ROW_COUNT and rarer_count > max(other_count, min_count)
 
 
 def has_label_gap(labels: NDArray[np.float32]) -> bool:

@@ -8,15 +8,13 @@ from numpy.typing import NDArray
 
 from scatterfit.core.rows import Columns, InputSummary, RowBatch
 from scatterfit.data.features.profiles import list_field_hashes
-from scatterfit.data.inspection.sampling import RowSample
+from scatterfit.data.inspection.sample_scales import RowSample
 from scatterfit.data.inspection.weights import WeightProfile, profile_weights
 from scatterfit.data.skew import FieldSkew, Skew
 
 
 def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSummary:
     """Extrapolate from `samples`, of which one has a row. A whole input gives exact sums."""
-    if not any(sample.scale * sample.rows.row_count for sample in samples):
-        samples = [sample._replace(scale=1) for sample in samples]
     row_counts = [sample.rows.row_count for sample in samples]
     scales = np.repeat([float(sample.scale) for sample in samples], row_counts)
     labels = np.concatenate([sample.rows.labels for sample in samples])
@@ -24,7 +22,7 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
     profile = WeightProfile()
     if arrays := [sample.rows.weights for sample in samples if sample.rows.weights is not None]:
         weights = np.concatenate(arrays)
-        profile = profile_weights(labels, weights)
+        profile = profile_weights(labels, weights, scales)
         scales *= weights
         weight_sum = math.fsum(scales.tolist())
     list_value_count = math.fsum(s.scale * s.rows.list_value_count for s in samples)

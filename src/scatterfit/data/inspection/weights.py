@@ -19,8 +19,10 @@ class WeightProfile(NamedTuple):
     class_weight_ratio: float = 1.0
 
 
-def profile_weights(labels: Floats, weights: Floats) -> WeightProfile:
-    """Return the profile of a sample of rows.
+def profile_weights(
+    labels: Floats, weights: Floats, scales: NDArray[np.float64] | float = 1.0
+) -> WeightProfile:
+    """Return the profile of a sample of rows, each of which stands for `scales` rows.
 
     A gradient has the variance `weight**2 * error**2` and the curvature `weight * error**2`.
     These are equal for unweighted rows, and `unit_weight` makes their sums equal. If the
@@ -28,24 +30,27 @@ def profile_weights(labels: Floats, weights: Floats) -> WeightProfile:
     """
     order = np.argsort(weights, kind="stable")
     values = weights[order].astype(np.float64)
-    totals = np.cumsum(values)
+    counts = np.broadcast_to(scales, len(order))[order]
+    masses = counts * values
+    totals = np.cumsum(masses)
     if not values.any():
         return WeightProfile()
-    errors = labels[order].astype(np.float64) - math.fsum(values * labels[order]) / totals[-1]
-    curvatures = values * errors * errors
+    errors = labels[order].astype(np.float64) - math.fsum(masses * labels[order]) / totals[-1]
+    curvatures = masses * errors * errors
     if not curvatures.any():  # All labels of the sample are equal.
-        curvatures = values
+        curvatures = masses
     return WeightProfile(
         unit_weight=math.fsum(values * curvatures) / math.fsum(curvatures),
         high_weight=float(values[np.searchsorted(totals, HIGH_WEIGHT_QUANTILE * totals[-1])]),
-        class_weight_ratio=_compute_class_weight_ratio(labels[order] > 0, values),
+        class_weight_ratio=_compute_class_weight_ratio(labels[order] > 0, values, counts),
     )
 
 
 def _compute_class_weight_ratio(
-    is_positive: NDArray[np.bool_], weights: NDArray[np.float64]
+    is_positive: NDArray[np.bool_], weights: NDArray[np.float64], counts: NDArray[np.float64]
 ) -> float:
-    positives, negatives = (weights[rows & (weights > 0)] for rows in (is_positive, ~is_positive))
-    if not len(positives) or not len(negatives):
+    classes = [rows & (weights > 0) for rows in (is_positive, ~is_positive)]
+    if not all(rows.any() for rows in classes):
         return 1.0
-    return (math.fsum(positives) / len(positives)) / (math.fsum(negatives) / len(negatives))
+    means = [math.fsum((counts * weights)[rows]) / math.fsum(counts[rows]) for rows in classes]
+    return means[0] / means[1]

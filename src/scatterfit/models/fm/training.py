@@ -238,9 +238,10 @@ def _train_rows(
         stiffness = step_curvature + max(row_weight, high_weight) * l2
         if row_weight > high_weight and not settings.is_linearized:
             stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
-        decay = (settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
+        # If the row count was underestimated, the steps grow again after the expected end.
+        decay = abs(settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
-        weight = np.float32(min(max(FINAL_DECAY + decay, FINAL_DECAY), 1.0))
+        weight = np.float32(min(FINAL_DECAY + decay, 1.0))
         weight = row_weight * weight / (ONE + weight * stiffness * response)
         terms = weight * error, weight * curvature, weight * l2
         if not is_specialized:
