@@ -78,6 +78,7 @@ def format_section(title, section):
         if field.name in (
             "features",
             "is_holdout",
+            "pinned",
             "table_schemas",
             "tuned",
         ):  # Preparation sets them, and a job file must not.

@@ -23,6 +23,7 @@ EXCLUDED_KEYS = {
     "emulator.record_history": "the checker needs the history",
     "training.tune": "it applies only to larger inputs, and before a run starts",
     "training.tuned": "tuning sets it",
+    "model.pinned": "the submission sets it",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
     "data.table_schemas": "inspection sets it",

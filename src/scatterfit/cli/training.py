@@ -138,10 +138,15 @@ def train_reference(
 def predict_rows(
     model_directory: Annotated[Path, typer.Argument(metavar="DIR", help="An exported model.")],
     paths: Annotated[list[Path], typer.Argument(metavar="FILE...", help="The rows to score.")],
+    trust_code: Annotated[
+        bool,
+        typer.Option("--trust-code", help="Import and call the builder of a `torch` model."),
+    ] = False,
 ) -> None:
     """Print one prediction per row, in input order. For clicks, it is the probability."""
+    model = scatterfit.load_model(model_directory, trust_code=trust_code)
     with allow_closed_output():
-        for predictions in scatterfit.load_model(model_directory).iterate_predictions(paths):
+        for predictions in model.iterate_predictions(paths):
             column_count = predictions.shape[1] if predictions.ndim == 2 else 1
             line = "\t".join(["%.9g"] * column_count) + "\n"
             sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))

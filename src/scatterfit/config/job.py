@@ -146,6 +146,7 @@ def describe_settings(job: Job) -> dict[str, Any]:
         for name in ("model", "training"):
             for key in list_unused_keys(getattr(job, name), job.model.type):
                 del settings[name][key]
+    settings["model"].pop("pinned", None)
     return settings
 
 
@@ -271,6 +272,8 @@ def load_job_template(source: JobSource, overrides: Overrides | None = None) -> 
         _check_nesting_depth(tables, name)
     job = convert_table(tables, Job, name)
     check_type_keys(job.model, job.training)
+    if job.model.pinned is not None:
+        raise InvalidJobError("model.pinned is set at submission: remove it from the job")
     if job.training.tuned is not None:
         raise InvalidJobError("training.tuned is set by tuning: remove it from the job")
     for key in ("features", "is_holdout", "table_schemas"):

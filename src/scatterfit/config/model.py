@@ -11,6 +11,20 @@ LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
 
 
+class PinnedModule(msgspec.Struct, frozen=True, kw_only=True):
+    """What the submission of a `torch` job fixes. The defaults describe a run without a pin."""
+
+    source_digests: dict[str, str] = {}
+    """By name, the digest of the builder's Python module and of the local ones that it imports."""
+    has_sorted_tensors: bool = False
+    """Whether slices hold tensors in the order of their names instead of their registration. It
+    stays along a warm-start chain."""
+    chain_index: int = 0
+    """Higher than that of the warm start's base, so that a run recognizes its own slices."""
+    probe_outputs: tuple[float, ...] = ()
+    """Only in an export: the result of `compute_probe_outputs` on the workers."""
+
+
 class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """The model's type and size."""
 
@@ -29,6 +43,8 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """For type `torch`: what the labels and the module's outputs mean."""
     import_directory: str | None = None
     """Searched for `builder` after `sys.path`. The default is the job file's directory."""
+    pinned: PinnedModule | None = None
+    """For type `torch`: set at submission, never by a job file. It identifies the source code."""
 
     def __post_init__(self) -> None:
         if msgspec.json.decode(msgspec.json.encode(self.arguments)) != self.arguments:
@@ -83,8 +99,8 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     round 1. 0 disables this pilot round, and a job of one shard, one round or several epochs has
     none."""
     divergence_check_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    """For types `fm` and `linear`: the last part of the input, which the final model must fit at
-    least as well as a constant. 0 disables the divergence guard."""
+    """The last part of the input, which the final model must fit at least as well as a constant.
+    0 disables the divergence guard."""
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)] | None = None
     """For types `dcn` and `torch`: the rows of one local step."""
     dense_learning_rate: LearningRate | None = None

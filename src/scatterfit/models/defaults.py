@@ -6,6 +6,9 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import load_family
 
 MAX_HASH_BUCKET_COUNT = 2**31
+MIN_CHECK_ROW_COUNT = 20_000
+MAX_CHECK_ROW_COUNT = 100_000
+CHECK_POSITIVE_COUNT = 200
 
 
 def resolve_model(
@@ -35,3 +38,10 @@ def resolve_parameter_count(model: ModelConfig, width: int, default_count: int) 
             f"{width} to {width * MAX_HASH_BUCKET_COUNT}"
         )
     return model.parameter_count
+
+
+def choose_check_fraction(summary: InputSummary) -> float:
+    """Return the default of `training.divergence_check_fraction`."""
+    row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
+    row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)
+    return min(1.0, row_count / max(summary.row_count, 1))

@@ -10,13 +10,14 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any, Protocol, cast, runtime_checkable
 
 import msgspec
 import numpy as np
 import safetensors.numpy
+import xxhash
 from numpy.typing import NDArray
-from safetensors import SafetensorError
+from safetensors import SafetensorError, safe_open
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
@@ -34,9 +35,9 @@ from scatterfit.models.export_files import (
     TENSOR_FILE_NAME,
     ExportHeader,
     check_export_directory,
-    read_description,
+    get_description,
 )
-from scatterfit.models.family import Predictor, get_row_options, load_family
+from scatterfit.models.family import Predictor, Tensors, get_row_options, load_family
 from scatterfit.models.serving_input import PathLike, PredictionInput, iterate_input_batches
 
 if TYPE_CHECKING:
@@ -44,6 +45,7 @@ if TYPE_CHECKING:
 
 FORMAT_VERSION = 3
 """A model is written with its feature version, so that a reader without those rules refuses it."""
+BLANK_CHECKSUM = "0" * 32
 
 
 class ModelDescription(ExportHeader, frozen=True):
@@ -54,6 +56,18 @@ class ModelDescription(ExportHeader, frozen=True):
     data: DataConfig
     """The input format, without paths."""
     metadata: dict[str, Any]
+    extra_tensor_names: tuple[str, ...] = ()
+    """The tensors that `model_digest` does not cover."""
+    checksum: str | None = None
+    """Covers this text and what `model_digest` omits. None in the exports of earlier releases."""
+
+
+@runtime_checkable
+class ExportCompleter(Protocol):
+    """A replica whose export needs more than the job and the result of `export_tensors`."""
+
+    def complete_export(self, model: ModelConfig) -> tuple[ModelConfig, Tensors]:
+        """Return the exported `[model]` table, and the extra tensors."""
 
 
 @dataclass(frozen=True)
@@ -121,14 +135,17 @@ def export_model(
     data = msgspec.structs.replace(
         data_config, train=(), holdout=(), holdout_fraction=None, table_schemas={}
     )
+    assert isinstance(replica, CompositeReplica)
+    extras: Tensors = {}
+    if isinstance(replica, ExportCompleter):
+        model, extras = replica.complete_export(model)
     version = get_features(data).version
     description = ModelDescription(
-        version, replica.compute_digest(), model, training, summary, data, metadata
+        version, replica.compute_digest(), model, training, summary, data, metadata, tuple(extras)
     )
-    text = msgspec.json.format(msgspec.json.encode(description)) + b"\n"
-    assert isinstance(replica, CompositeReplica)
-    tensors = replica.export_tensors()
+    tensors = replica.export_tensors() | extras
     tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
+    text = _encode_description(description, tensors)
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     try:
         Path(directory).mkdir(parents=True, exist_ok=True)
@@ -138,21 +155,60 @@ def export_model(
         raise InvalidJobError(f"cannot export to {directory}: {error}") from error
 
 
-def load_model(path: PathLike) -> TrainedModel:
-    """Load the export in directory `path`. Raises `InvalidInputError` if missing or damaged."""
+def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
+    """Load the export in directory `path`. Raises `InvalidInputError` if missing or damaged.
+
+    A model of type `torch` imports and calls the builder that its file names, so it is refused
+    unless `trust_code` is true.
+    """
     file = Path(path) if Path(path).is_file() else Path(path, TENSOR_FILE_NAME)
     try:
-        description = _decode_description(read_description(file))
-        check_expressions(description.data)
-        trained = TrainedModel(description, safetensors.numpy.load_file(file))
-        _check_parameters(trained)
+        trained = _read_export(file)
     except FileNotFoundError as error:
         raise InvalidInputError(f"{path} is not an exported model: {file} is missing") from error
     except InvalidJobError as error:
         raise InvalidInputError(f"cannot load {file}: {error}") from error
     except (OSError, KeyError, ValueError, SafetensorError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{file} is not a valid exported model: {error}") from error
+    model = trained.description.model
+    if model.type == "torch" and not trust_code:
+        raise InvalidInputError(
+            f"{file} imports and calls model.builder {model.builder!r}, with "
+            f"model.import_directory {model.import_directory!r}. If you trust this code, use "
+            "`predict --trust-code` or `load_model(..., trust_code=True)`"
+        )
     return trained
+
+
+def _read_export(file: Path) -> TrainedModel:
+    """Open `file` once, because an export may replace it at any time."""
+    with safe_open(file, framework="numpy") as content:
+        text = get_description(content)
+        names = content.keys()
+        tensors = {name: content.get_tensor(name) for name in names}
+    description = _decode_description(text)
+    check_expressions(description.data)
+    if checksum := description.checksum:
+        blank_text = text.replace(checksum.encode(), BLANK_CHECKSUM.encode())
+        if checksum != _compute_checksum(blank_text, tensors, description.extra_tensor_names):
+            raise ValueError("the description does not match its checksum")
+    _check_parameters(description, tensors)
+    return TrainedModel(description, tensors)
+
+
+def _encode_description(description: ModelDescription, tensors: Tensors) -> bytes:
+    def encode_with(checksum: str) -> bytes:
+        text = msgspec.json.encode(msgspec.structs.replace(description, checksum=checksum))
+        return msgspec.json.format(text) + b"\n"
+
+    extra_names = description.extra_tensor_names
+    return encode_with(_compute_checksum(encode_with(BLANK_CHECKSUM), tensors, extra_names))
+
+
+def _compute_checksum(blank_text: bytes, tensors: Tensors, extra_names: Iterable[str]) -> str:
+    layout = sorted((name, array.dtype.name, array.shape) for name, array in tensors.items())
+    extra_digest = compute_tensor_digest({name: tensors[name] for name in extra_names})
+    return xxhash.xxh3_128_hexdigest(blank_text + msgspec.json.encode((layout, extra_digest)))
 
 
 def _decode_description(text: bytes) -> ModelDescription:
@@ -162,11 +218,11 @@ def _decode_description(text: bytes) -> ModelDescription:
     return msgspec.json.decode(text, type=ModelDescription)
 
 
-def _check_parameters(trained: TrainedModel) -> None:
-    model = trained.description.model
-    if compute_tensor_digest(trained.tensors) != trained.description.model_digest:
+def _check_parameters(description: ModelDescription, tensors: Tensors) -> None:
+    names = tensors.keys() - description.extra_tensor_names
+    if compute_tensor_digest({name: tensors[name] for name in names}) != description.model_digest:
         raise ValueError("the parameters do not match model_digest")
-    load_family(model).check_tensors(model, trained.tensors)
+    load_family(description.model).check_tensors(description.model, tensors)
 
 
 def _replace_file(path: Path, content: bytes) -> None:

@@ -3,6 +3,7 @@
 import os
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from safetensors import SafetensorError, safe_open
@@ -30,7 +31,7 @@ def check_export_directory(directory: str | os.PathLike[str]) -> None:
         raise InvalidJobError(
             f"cannot export to {directory}: {parent} is not a directory that can be written to"
         ) from error
-    readers = {TENSOR_FILE_NAME: read_description, DESCRIPTION_FILE_NAME: Path.read_bytes}
+    readers = {TENSOR_FILE_NAME: _read_description, DESCRIPTION_FILE_NAME: Path.read_bytes}
     for name, read_file in readers.items():
         try:
             msgspec.json.decode(read_file(directory / name), type=ExportHeader)
@@ -42,7 +43,11 @@ def check_export_directory(directory: str | os.PathLike[str]) -> None:
             ) from error
 
 
-def read_description(file: Path) -> bytes:
-    """Return the JSON text in the metadata of a tensor file."""
-    with safe_open(file, framework="numpy") as tensors:
-        return str((tensors.metadata() or {}).get(METADATA_KEY, "{}")).encode()
+def get_description(content: Any) -> bytes:
+    """Return the JSON text in the metadata of an open tensor file."""
+    return str((content.metadata() or {}).get(METADATA_KEY, "{}")).encode()
+
+
+def _read_description(file: Path) -> bytes:
+    with safe_open(file, framework="numpy") as content:
+        return get_description(content)

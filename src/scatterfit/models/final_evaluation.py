@@ -39,7 +39,7 @@ from scatterfit.errors import InvalidInputError
 from scatterfit.models.composite import get_intercept_learner
 from scatterfit.models.fm.divergence import (
     SampleLoss,
-    check_final_loss,
+    check_final_model,
     find_first_checked_round,
     measure_sample_loss,
 )
@@ -117,7 +117,8 @@ class Evaluator:
         """Raises `ModelError` if the model has diverged, or `InvalidInputError` for the holdout."""
         shards = [msgspec.msgpack.decode(payload, type=ShardEvaluation) for payload in payloads]
         totals = sum_first_epoch(self.history, self.training)
-        check_final_loss([shard.sample_loss for shard in shards if shard.sample_loss], totals)
+        losses = [shard.sample_loss for shard in shards if shard.sample_loss]
+        check_final_model(losses, self.history, self.training)
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
         if self.data.holdout_fraction and not holdout_row_count:
             raise InvalidInputError("data.holdout_fraction selects no row: raise it")

@@ -191,7 +191,7 @@ async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | 
 
 def _adopt_layout(job: Job, base: Run) -> Job:
     base_job = base.spec.job
-    model_keys = [key for key in asdict(job.model) if key != "import_directory"]
+    model_keys = [key for key in asdict(job.model) if key not in ("import_directory", "pinned")]
     remedy = "remove warm_start_run" if job.warm_start_run else "set registry.warm_start = false"
     model = _fill_open_settings(job.model, base_job.model, model_keys)
     if model.type == base_job.model.type:

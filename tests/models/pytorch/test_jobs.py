@@ -40,7 +40,7 @@ def test_regression_example_matches_the_reference_and_exports_a_state_dict(tmp_p
     result = run_json_command(tmp_path, "train", directory / "job.toml", "--output", "model")
     assert result["model_digest"] == scatterfit.train_reference(job).model_digest
     assert result["metrics"]["r2"] > 0.6
-    trained = scatterfit.load_model(tmp_path / "model")
+    trained = scatterfit.load_model(tmp_path / "model", trust_code=True)
     trained.network.module.load_state_dict(load_file(tmp_path / "model/model.safetensors"))
     holdout = directory / "data/holdout.csv"
     errors = trained.predict(holdout) - np.loadtxt(holdout, delimiter=",", skiprows=1, usecols=0)

@@ -5,8 +5,8 @@ Both checks use exact sums, so a run fails in the same round on every fleet.
 
 import math
 from collections.abc import Sequence
-from itertools import compress
-from typing import NamedTuple
+from itertools import accumulate, compress
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 import numpy as np
@@ -14,10 +14,11 @@ import numpy as np
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import LOSS_SCALE, Replica, Statistics, sum_statistics
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import count_rounds
+from scatterfit.core.schedule import count_rounds, sum_first_epoch
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_log
+from scatterfit.models.composite import CompositeReplica
 from scatterfit.models.fm.step_sizes import StepSettings
 from scatterfit.models.metrics import combine_evaluations, compute_probabilities
 
@@ -26,6 +27,18 @@ MAX_ROUND_LOSS_RATIO = 3.0
 MAX_FINAL_LOSS_RATIO = 1.05
 DEVIATION_COUNT = 4
 MIN_EXCESS_LOSS = 20
+HASHED_RATE_KEYS = "training.linear_learning_rate and training.factor_learning_rate"
+NETWORK_RATE_KEYS = "training.dense_learning_rate and training.embedding_learning_rate"
+
+
+class CustomLoss(msgspec.Struct, frozen=True, array_like=True):
+    """The weighted means of the loss function that a user's module is trained with."""
+
+    final: float
+    initial: float
+    """Of the untrained module."""
+    constant: float
+    is_binary: bool
 
 
 class SampleLoss(msgspec.Struct, frozen=True, array_like=True):
@@ -36,6 +49,14 @@ class SampleLoss(msgspec.Struct, frozen=True, array_like=True):
     weight_sum: float
     positive_weight_sum: float
     max_weight: float
+    custom: CustomLoss | None = None
+
+
+@runtime_checkable
+class CustomLossLearner(Protocol):
+    """A `Learner` whose loss function need not be the log loss."""
+
+    def measure_custom_loss(self, rows: RowBatch) -> CustomLoss | None: ...
 
 
 class _LossSums(NamedTuple):
@@ -56,7 +77,7 @@ def check_progressive_loss(
         sums = _LossSums(
             totals.scaled_loss_sum / LOSS_SCALE, totals.weight_sum, totals.positive_weight_sum
         )
-        _check_loss(sums, rate, MAX_ROUND_LOSS_RATIO, slack, description)
+        _check_loss(sums, rate, MAX_ROUND_LOSS_RATIO, slack, description, HASHED_RATE_KEYS)
 
 
 def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTraining) -> int:
@@ -75,16 +96,64 @@ def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch]) -> Sample
     """Evaluate one or more batches of training rows."""
     rows = concatenate_batches(batches)
     weights = [1.0] * rows.row_count if rows.weights is None else rows.weights.tolist()
+    learner = replica.learner if isinstance(replica, CompositeReplica) else None
     return SampleLoss(
         bytes(replica.evaluate_shard([rows])),
         rows.row_count,
         math.fsum(weights),
         math.fsum(compress(weights, rows.labels.tolist())),
         max(weights),
+        learner.measure_custom_loss(rows) if isinstance(learner, CustomLossLearner) else None,
     )
 
 
-def check_final_loss(parts: Sequence[SampleLoss], totals: Statistics) -> None:
+def check_final_model(
+    parts: Sequence[SampleLoss], history: Sequence[Statistics], training: ResolvedTraining
+) -> None:
+    """Raise `ModelError` if the last version has diverged.
+
+    A user's loss function may miscalibrate a model on purpose, so the model must fail by it too.
+    """
+    rate_keys = NETWORK_RATE_KEYS if training.dense_learning_rate else HASHED_RATE_KEYS
+    if custom := next((part.custom for part in parts if part.custom), None):
+        if (comparison := _describe_custom_excess(parts, history)) is None:
+            return
+        if not custom.is_binary:
+            raise _create_divergence_error(comparison, rate_keys)
+    check_final_loss(parts, sum_first_epoch(history, training), rate_keys)
+
+
+def _describe_custom_excess(
+    parts: Sequence[SampleLoss], history: Sequence[Statistics]
+) -> str | None:
+    """Return None if the module is as good as a constant, or is merely undertrained."""
+    weighted = [(part.weight_sum, part.custom) for part in parts if part.custom and part.weight_sum]
+    if not weighted:
+        return None
+    weight_sum = sum(weight for weight, _ in weighted)
+    final = sum(weight * loss.final for weight, loss in weighted) / weight_sum
+    initial = sum(weight * loss.initial for weight, loss in weighted) / weight_sum
+    constant = sum(weight * loss.constant for weight, loss in weighted) / weight_sum
+    prefixes = accumulate(history, lambda *pair: sum_statistics(pair))
+    earlier = [p.scaled_loss_sum / LOSS_SCALE / p.weight_sum for p in prefixes if p.weight_sum]
+    row_share = max(part.max_weight for part in parts) / weight_sum
+    noise = DEVIATION_COUNT * math.sqrt(row_share) + MIN_EXCESS_LOSS * row_share
+
+    def exceeds_loss(loss: float, limit: float) -> bool:
+        return loss > limit + abs(limit) * (MAX_FINAL_LOSS_RATIO - 1 + noise)
+
+    has_risen = exceeds_loss(final, min(initial, *earlier)) or exceeds_loss(earlier[-1], initial)
+    if not (has_risen and exceeds_loss(final, constant)):
+        return None
+    return (
+        f"the final loss on {sum(part.row_count for part in parts)} training rows is {final:.4g}, "
+        f"and that of a constant is {constant:.4g}"
+    )
+
+
+def check_final_loss(
+    parts: Sequence[SampleLoss], totals: Statistics, rate_keys: str = HASHED_RATE_KEYS
+) -> None:
     """Raise `ModelError` if the sample's loss is above that of the click rate of `totals`."""
     loss = combine_evaluations([part.sums for part in parts]).log_loss if parts else None
     if loss is None or not 0 < totals.positive_weight_sum < totals.weight_sum:
@@ -97,11 +166,17 @@ def check_final_loss(parts: Sequence[SampleLoss], totals: Statistics) -> None:
         MAX_FINAL_LOSS_RATIO,
         max(part.max_weight for part in parts),
         f"the final log loss on {sum(part.row_count for part in parts)} training rows",
+        rate_keys,
     )
 
 
 def _check_loss(
-    rows: _LossSums, rate: float, max_ratio: float, noise_scale: float, description: str
+    rows: _LossSums,
+    rate: float,
+    max_ratio: float,
+    noise_scale: float,
+    description: str,
+    rate_keys: str,
 ) -> None:
     """Allow for the sampling noise of few rows, which is multiplied by `noise_scale`."""
     # Rows without clicks make the constant look better than it is.
@@ -113,9 +188,14 @@ def _check_loss(
     loss = rows.loss_sum
     noise = DEVIATION_COUNT * math.sqrt(noise_scale * constant_loss) + noise_scale * MIN_EXCESS_LOSS
     if loss > max_ratio * constant_loss + noise:
-        raise ModelError(
-            f"training diverged: {description} is {loss / rows.weight_sum:.4g}, and that of a "
-            f"constant is {constant_loss / rows.weight_sum:.4g}; lower "
-            "training.linear_learning_rate and training.factor_learning_rate, or raise "
-            "training.round_count"
+        raise _create_divergence_error(
+            f"{description} is {loss / rows.weight_sum:.4g}, and that of a constant is "
+            f"{constant_loss / rows.weight_sum:.4g}",
+            rate_keys,
         )
+
+
+def _create_divergence_error(comparison: str, rate_keys: str) -> ModelError:
+    return ModelError(
+        f"training diverged: {comparison}; lower {rate_keys}, or raise training.round_count"
+    )

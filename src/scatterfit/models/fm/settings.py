@@ -8,7 +8,7 @@ from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfi
 from scatterfit.config.model_types import TypeSettings
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
-from scatterfit.models.defaults import resolve_parameter_count
+from scatterfit.models.defaults import choose_check_fraction, resolve_parameter_count
 
 MIN_DEFAULT_HASH_BUCKET_COUNT = 4096
 MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
@@ -34,9 +34,6 @@ MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
 MIN_ROWS_PER_CONTRIBUTION = 600
 MIN_DEFAULT_ROUND_COUNT = 6
 MAX_ROUND_COUNT = 1000
-MIN_CHECK_ROW_COUNT = 20_000
-MAX_CHECK_ROW_COUNT = 100_000
-CHECK_POSITIVE_COUNT = 200
 SAMPLING_THRESHOLD = 0.5
 """As a multiple of the labels' standard deviation."""
 DELTA_ROW_FRACTION = 0.2
@@ -86,15 +83,9 @@ def resolve_hashed_defaults(
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
         schedule="equal" if shard_count == 1 else "strided",
-        divergence_check_fraction=_choose_check_fraction(summary),
+        divergence_check_fraction=choose_check_fraction(summary),
         pilot_fraction=pilot_fraction if has_pilot else 0.0,
     )
-
-
-def _choose_check_fraction(summary: InputSummary) -> float:
-    row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
-    row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)
-    return min(1.0, row_count / max(summary.row_count, 1))
 
 
 def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count: int) -> float:

@@ -8,15 +8,27 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, resolve_training
+from scatterfit.config.model import (
+    ModelConfig,
+    PinnedModule,
+    ResolvedTraining,
+    TrainingConfig,
+    resolve_training,
+)
 from scatterfit.core.grid import Grid
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.errors import InvalidJobError
 from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.models.defaults import choose_check_fraction
 from scatterfit.models.family import ModelFamily, Predictor, Tensors
 from scatterfit.models.pytorch.type_settings import LayerSizes, NetworkSettings, TorchSettings
-from scatterfit.models.pytorch.user_code import ModuleSource, check_torch_installed, import_builder
+from scatterfit.models.pytorch.user_code import (
+    ModuleSource,
+    check_pinned_sources,
+    check_torch_installed,
+    compute_builder_digests,
+)
 from scatterfit.models.sizes import MB, ModelProfile, ModelSizes
 
 DEFAULT_ROUND_COUNT = 24
@@ -66,6 +78,7 @@ class NetworkFamily(ModelFamily):
             batch_size=min(batch_size, MAX_DEFAULT_BATCH_SIZE),
             dense_learning_rate=DEFAULT_DENSE_LEARNING_RATE,
             embedding_learning_rate=DEFAULT_EMBEDDING_LEARNING_RATE,
+            divergence_check_fraction=choose_check_fraction(summary),
         )
 
     def estimate_sizes(self, model: ModelConfig, training: ResolvedTraining) -> ModelSizes:
@@ -127,7 +140,7 @@ class NetworkFamily(ModelFamily):
         self, model: ModelConfig, summary: InputSummary, seed: int, tensors: Tensors
     ) -> Predictor:
         check_torch_installed()
-        from scatterfit.models.pytorch.network import load_network
+        from scatterfit.models.pytorch.model import load_network
 
         return load_network(self.import_module_source(model), model, summary, seed, tensors)
 
@@ -142,6 +155,18 @@ class TorchFamily(NetworkFamily):
         _get_builder_path(model)
         return replace(model, import_directory=str(directory / (model.import_directory or "")))
 
+    def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
+        pinned = base.pinned or PinnedModule()
+        return replace(model, pinned=replace(pinned, chain_index=pinned.chain_index + 1))
+
+    def resolve_defaults(
+        self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
+    ) -> tuple[ModelConfig, ResolvedTraining]:
+        digests = compute_builder_digests(_get_builder_path(model), model.import_directory)
+        pinned = model.pinned or PinnedModule(has_sorted_tensors=True)
+        model = replace(model, pinned=replace(pinned, source_digests=digests))
+        return super().resolve_defaults(model, training, summary, shard_count)
+
     def get_row_options(self, model: ModelConfig) -> RowOptions:
         return RowOptions(has_numeric_values=True, has_real_labels=model.task != "binary")
 
@@ -153,7 +178,12 @@ class TorchFamily(NetworkFamily):
         return LayerSizes()
 
     def import_module_source(self, model: ModelConfig) -> ModuleSource:
-        return ModuleSource(import_builder(_get_builder_path(model), model.import_directory))
+        from scatterfit.models.pytorch.network import import_user_source
+
+        check_pinned_sources(model)  # An error in edited code must not fail the run.
+        source = import_user_source(_get_builder_path(model), model.import_directory)
+        check_pinned_sources(model)  # A file may have been edited during the import.
+        return source
 
     def profile_model(
         self,

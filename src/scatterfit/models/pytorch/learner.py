@@ -1,6 +1,6 @@
 """Local training of a PyTorch module."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from typing import Any
@@ -14,28 +14,26 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.label_counts import compute_label_bits
 from scatterfit.core.model import LOSS_SCALE, Statistics, sum_statistics
-from scatterfit.core.rows import RowBatch
-from scatterfit.errors import ModelError
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats, allocate_rows
+from scatterfit.models.fm.divergence import CustomLoss
 from scatterfit.models.pytorch.batches import iterate_minibatches
+from scatterfit.models.pytorch.custom_loss import compare_losses
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
-from scatterfit.models.pytorch.network import (
-    Network,
+from scatterfit.models.pytorch.global_state import (
+    apply_settings,
     configure_torch,
     seed_random_state,
 )
-from scatterfit.models.pytorch.optimizers import DenseOptimizer, TableOptimizer
+from scatterfit.models.pytorch.network import Network
+from scatterfit.models.pytorch.optimizers import DenseOptimizer
+from scatterfit.models.pytorch.probe import check_independent_rows
 from scatterfit.models.pytorch.tasks import TASKS
-from scatterfit.models.pytorch.tensor_groups import (
-    TensorGroups,
-    get_tensor,
-    prepare_module,
-    read_tensors,
-    write_tensors,
-)
+from scatterfit.models.pytorch.tensor_groups import TensorGroups, read_tensors
 from scatterfit.models.pytorch.type_settings import NetworkSettings
-from scatterfit.models.pytorch.user_code import translate_errors
+from scatterfit.models.pytorch.user_code import ModuleSource, translate_errors
+from scatterfit.models.pytorch.working_copy import WorkingCopy
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MAX_SCALED_LOSS_SUM = 2**62
@@ -47,8 +45,9 @@ class TorchSpec:
 
     training: ResolvedTraining
     settings: NetworkSettings
-    unit_weight: float
-    draws_random_numbers: bool
+    summary: InputSummary
+    source: ModuleSource
+    has_sorted_tensors: bool
     tensor_groups: TensorGroups
     tables: Sequence[EmbeddingExchange]
     vectors: Sequence[DenseExchange]
@@ -58,15 +57,10 @@ class TorchSpec:
 class TorchLearner:
     """Implements `Learner`. The module is a working copy, which every task first overwrites."""
 
-    def __init__(self, spec: TorchSpec, network: Network) -> None:
+    def __init__(self, spec: TorchSpec, build_network: Callable[[], Network]) -> None:
         self._spec = spec
-        self._network = network
-        module = network.module
-        if prepare_module(module) != spec.tensor_groups:
-            raise ModelError("two calls of model.builder returned modules with different tensors")
-        self._embeddings = [get_tensor(module, name) for name in spec.tensor_groups.tables]
-        self._parameters = [get_tensor(module, name) for name in spec.tensor_groups.parameters]
-        self._table_optimizers = [TableOptimizer(parameter) for parameter in self._embeddings]
+        self._build_network = build_network
+        self._build_working_copy()
         self._tables = [allocate_rows(*exchange.shape) for exchange in spec.tables]
         for table, exchange in zip(self._tables, spec.tables, strict=True):
             exchange.initialize_rows(table, 0)
@@ -77,18 +71,20 @@ class TorchLearner:
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
     ) -> tuple[Sequence[Sequence[Buffer]], Statistics]:
         spec = self._spec
-        module = self._network.module
+        module = self._copy.network.module
+        self._has_trained = True
         self._load_version()
-        optimizer = DenseOptimizer(self._parameters, self._vectors[0])
+        optimizer = DenseOptimizer(self._copy.parameters, self._vectors[0])
         with self._seed_task(len(history) + 1, shard_index), torch.enable_grad():
             statistics = self._train_rows(batches, optimizer, len(history))
         sections = [
             exchange.encode_changes(table, *trained.read_touched_rows(), shard_index)
             for exchange, table, trained in zip(
-                spec.tables, self._tables, self._table_optimizers, strict=True
+                spec.tables, self._tables, self._copy.table_optimizers, strict=True
             )
         ]
         with translate_errors("reading the module's tensors"):
+            self._copy.check_tensors()
             vectors = [
                 read_tensors(module, names) for _, names in spec.tensor_groups.list_dense_groups()
             ]
@@ -99,33 +95,55 @@ class TorchLearner:
         return sections, statistics
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
-        self._load_version()
+        network = self.load_served_network()
         with self._seed_task(0, 0):
-            outputs = self._network.iterate_outputs(batches)
-            return TASKS[self._network.config.task].evaluate_outputs(outputs)
+            outputs = self._iterate_checked_outputs(network, batches)
+            return TASKS[network.config.task].evaluate_outputs(outputs)
 
     def compute_logits(self, batch: RowBatch) -> Floats:
-        self._load_version()
-        return np.concatenate([logits for logits, _ in self._network.iterate_outputs([batch])])
+        outputs = self.load_served_network().iterate_outputs([batch])
+        return np.concatenate([logits for logits, _ in outputs])
+
+    def measure_custom_loss(self, rows: RowBatch) -> CustomLoss | None:
+        spec = self._spec
+        if not spec.source.is_user_code:
+            return None
+        networks = (self.load_served_network(), self._build_network())
+        with self._seed_task(0, 0):
+            return compare_losses(*networks, rows, spec.summary, spec.settings.batch_size)
 
     def export_tensors(self) -> dict[str, NDArray[Any]]:
+        return self.load_served_network().export_tensors()
+
+    def load_served_network(self) -> Network:
+        """Return the current version as an export has it, without state that training has left."""
+        if self._has_trained and self._spec.source.is_user_code:
+            self._build_working_copy()
         self._load_version()
-        return self._network.export_tensors()
+        return self._copy.network
+
+    def _build_working_copy(self) -> None:
+        spec = self._spec
+        self._copy = WorkingCopy(self._build_network(), spec.tensor_groups, spec.has_sorted_tensors)
+        self._has_trained = False
+
+    def _iterate_checked_outputs(
+        self, network: Network, batches: Iterable[RowBatch]
+    ) -> Iterator[tuple[Floats, RowBatch]]:
+        for index, (outputs, batch) in enumerate(network.iterate_outputs(batches)):
+            if index == 0 and self._spec.source.is_user_code:
+                check_independent_rows(network, batch)
+            yield outputs, batch
 
     def _seed_task(self, round_index: int, shard_index: int) -> AbstractContextManager[None]:
         """The replicas of a module that draws no random numbers can train in parallel threads."""
-        if not self._spec.draws_random_numbers:
+        if not self._spec.source.draws_random_numbers:
             return nullcontext()
         return seed_random_state(self._spec.training.seed, 1 + round_index, shard_index)
 
     def _load_version(self) -> None:
         configure_torch()
-        for optimizer, table in zip(self._table_optimizers, self._tables, strict=True):
-            optimizer.load_table(table)
-        groups = self._spec.tensor_groups.list_dense_groups()
-        with translate_errors("writing the module's tensors"):
-            for (_, names), values in zip(groups, self._vectors[1:], strict=True):
-                write_tensors(self._network.module, names, values)
+        self._copy.load_version(self._tables, self._vectors[1:])
 
     def _train_rows(
         self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, finished_round_count: int
@@ -134,19 +152,22 @@ class TorchLearner:
         settings = self._spec.settings
         decay = 1 - finished_round_count / training.round_count
         learning_rate = settings.dense_learning_rate * decay
+        network = self._copy.network
         totals = Statistics()
         label_bits = 0
         loss_sum = 0.0
         with translate_errors("training the module"):
-            self._network.module.train()
+            network.module.train()
         for batch in iterate_minibatches(batches, settings.batch_size):
-            weights = compute_relative_weights(batch, self._spec.unit_weight)
-            with translate_errors("training the module"):
-                loss = self._network.compute_loss(batch, weights)
+            weights = compute_relative_weights(batch, self._spec.summary.unit_weight)
+            with apply_settings(network.settings), translate_errors("training the module"):
+                if batch.row_count == 1 < settings.batch_size:  # The task has only this row.
+                    network.freeze_batch_statistics()
+                loss = network.compute_loss(network.compute_outputs(batch), batch, weights)
                 self._take_step(loss, batch.row_count, optimizer, learning_rate)
             loss_sum += batch.row_count * loss.item()
             totals = sum_statistics((totals, count_rows(batch.labels, weights)))
-            if self._network.config.task == "multiclass":
+            if network.config.task == "multiclass":
                 label_bits |= compute_label_bits(map(int, np.unique(batch.labels)))
         limit = MAX_SCALED_LOSS_SUM // (training.shard_count * training.round_count)
         scaled_loss_sum = min(max(round(loss_sum * LOSS_SCALE), -limit), limit)
@@ -157,9 +178,11 @@ class TorchLearner:
     ) -> None:
         """Descend `loss`, which is the mean over `row_count` rows."""
         embedding_learning_rate = self._spec.settings.embedding_learning_rate
-        inputs = [*self._embeddings, *self._parameters]
+        copy = self._copy
+        inputs = [*copy.embeddings, *copy.parameters]
         gradients = torch.autograd.grad(loss, inputs, allow_unused=True)
-        for table, gradient in zip(self._table_optimizers, gradients, strict=False):
+        copy.restore_storages()
+        for table, gradient in zip(copy.table_optimizers, gradients, strict=False):
             if gradient is not None:
                 table.apply_gradient(gradient, row_count, embedding_learning_rate)
-        optimizer.apply_gradients(list(gradients[len(self._embeddings) :]), learning_rate)
+        optimizer.apply_gradients(list(gradients[len(copy.embeddings) :]), learning_rate)

@@ -2,21 +2,24 @@
 
 import numpy as np
 
-from scatterfit.config.model import ModelConfig, ResolvedTraining
+from scatterfit.config.model import ModelConfig, PinnedModule, ResolvedTraining
 from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.models.composite import CompositeModel
+from scatterfit.models.family import Tensors
 from scatterfit.models.metrics import compute_reliability
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.pytorch.learner import TorchLearner, TorchSpec
-from scatterfit.models.pytorch.network import create_network_factory
+from scatterfit.models.pytorch.network import Network, create_network_factory, load_tensors
+from scatterfit.models.pytorch.probe import check_probe_outputs, compute_probe_outputs
 from scatterfit.models.pytorch.settings import derive_embedding_settings, derive_outer_step
 from scatterfit.models.pytorch.tasks import TASKS
 from scatterfit.models.pytorch.tensor_groups import get_tensor, prepare_module, read_tensors
 from scatterfit.models.pytorch.type_settings import NetworkSettings
 from scatterfit.models.pytorch.user_code import ModuleSource, translate_errors
+from scatterfit.models.pytorch.user_model import ModuleHeader, UserModel
 
 
 def create_torch_model(
@@ -26,11 +29,43 @@ def create_torch_model(
     summary: InputSummary,
     grid: Grid,
 ) -> CompositeModel:
+    """Return the model, which for a user's builder also identifies the module in its slices."""
+    composite = _create_composite_model(source, model, training, summary, grid)
+    if not source.is_user_code:
+        return composite
+    build_network = create_network_factory(source, model, summary, training.seed)
+    network = build_network()
+    pinned = model.pinned or PinnedModule()
+    layout = prepare_module(network.module, pinned.has_sorted_tensors).describe_layout()
+    header = ModuleHeader(layout, pinned.chain_index, compute_probe_outputs(network, summary))
+    return UserModel(**vars(composite), config=model, header=header, build_network=build_network)
+
+
+def load_network(
+    source: ModuleSource, model: ModelConfig, summary: InputSummary, seed: int, tensors: Tensors
+) -> Network:
+    """Build the module and load the `tensors` of an export into it, in evaluation mode."""
+    build_network = create_network_factory(source, model, summary, seed)
+    if expected := (model.pinned or PinnedModule()).probe_outputs:
+        check_probe_outputs(compute_probe_outputs(build_network(), summary), expected, model)
+    network = build_network()
+    load_tensors(network, tensors)
+    return network
+
+
+def _create_composite_model(
+    source: ModuleSource,
+    model: ModelConfig,
+    training: ResolvedTraining,
+    summary: InputSummary,
+    grid: Grid,
+) -> CompositeModel:
     """Build the module once for its tensor groups and version 0. Each replica builds it again."""
     build_network = create_network_factory(source, model, summary, training.seed)
     module = build_network().module
+    has_sorted_tensors = (model.pinned or PinnedModule()).has_sorted_tensors
     with translate_errors("reading the module's tensors"):
-        tensor_groups = prepare_module(module)
+        tensor_groups = prepare_module(module, has_sorted_tensors)
         weights = [get_tensor(module, name).detach().numpy() for name in tensor_groups.tables]
         groups = [
             (name, read_tensors(module, names)) for name, names in tensor_groups.list_dense_groups()
@@ -51,15 +86,16 @@ def create_torch_model(
     spec = TorchSpec(
         training,
         NetworkSettings.read(training),
-        summary.unit_weight,
-        source.draws_random_numbers,
+        summary,
+        source,
+        has_sorted_tensors,
         tensor_groups,
         tables,
         vectors,
     )
     return CompositeModel(
         exchanges=[*tables, *vectors],
-        create_learner=lambda: TorchLearner(spec, build_network()),
+        create_learner=lambda: TorchLearner(spec, build_network),
         combine_evaluations=TASKS[model.task].combine_evaluations,
         combine_bins=compute_reliability if model.task == "binary" else lambda _: (),
         intercept_name=source.intercept_name,

@@ -2,10 +2,7 @@
 
 import copy
 import inspect
-import random
-import threading
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,38 +16,26 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.pytorch.batches import iterate_minibatches
+from scatterfit.models.pytorch.global_state import (
+    DEFAULT_SETTINGS,
+    Settings,
+    apply_settings,
+    configure_torch,
+    read_settings,
+    seed_random_state,
+)
 from scatterfit.models.pytorch.tasks import TASKS, convert_class_labels
-from scatterfit.models.pytorch.user_code import ModuleSource, translate_errors
+from scatterfit.models.pytorch.user_code import (
+    ModuleSource,
+    compute_builder_digests,
+    import_builder,
+    translate_errors,
+)
 
 INFERENCE_BATCH_SIZE = 512
 
-_random_state_lock = threading.RLock()
-
-
-@contextmanager
-def seed_random_state(*entropy: int) -> Iterator[None]:
-    """Seed the global generators of PyTorch, NumPy and Python, and restore them afterwards.
-
-    They are shared by all threads, so only one thread at a time is in this context.
-    """
-    seed = int(np.random.SeedSequence(entropy).generate_state(1)[0])
-    with _random_state_lock, torch.random.fork_rng(devices=[]):
-        numpy_state = np.random.get_state()
-        python_state = random.getstate()
-        torch.default_generator.manual_seed(seed)
-        np.random.seed(seed)
-        random.seed(seed)
-        try:
-            yield
-        finally:
-            np.random.set_state(numpy_state)
-            random.setstate(python_state)
-
-
-def configure_torch() -> None:
-    """Select one thread and deterministic algorithms. Every computing thread calls this."""
-    torch.set_num_threads(1)
-    torch.set_deterministic_debug_mode("error")
+_import_settings: dict[Hashable, Settings] = {}
+"""By builder and source digests. Only the first import of an installed module runs its code."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +43,8 @@ class Network:
     module: nn.Module
     loss: Callable[[Tensor, Tensor], Tensor]
     config: ModelConfig
+    settings: Settings
+    """The settings of PyTorch that the builder has selected."""
 
     def compute_outputs(self, batch: RowBatch) -> Tensor:
         """Return a vector, or for task `multiclass` a matrix. Passes the module copies."""
@@ -81,9 +68,8 @@ class Network:
             f"{self.config.task!r} requires {expected}"
         )
 
-    def compute_loss(self, batch: RowBatch, relative_weights: Floats) -> Tensor:
+    def compute_loss(self, outputs: Tensor, batch: RowBatch, relative_weights: Floats) -> Tensor:
         """Return the finite mean of the rows' losses, each multiplied by its weight."""
-        outputs = self.compute_outputs(batch)
         labels = torch.tensor(batch.labels)
         if self.config.task == "multiclass":
             labels = torch.tensor(convert_class_labels(batch.labels, outputs.shape[1]))
@@ -105,6 +91,12 @@ class Network:
             )
         return loss
 
+    def freeze_batch_statistics(self) -> None:
+        """Make batch normalization use its running statistics, since it rejects a single row."""
+        for submodule in self.module.modules():
+            if isinstance(submodule, nn.BatchNorm1d | nn.BatchNorm2d | nn.BatchNorm3d):
+                submodule.eval()
+
     def _compute_row_losses(self, outputs: Tensor, labels: Tensor) -> Tensor:
         loss: Any = self.loss
         if hasattr(loss, "reduction"):  # Every loss of `torch.nn` has this attribute.
@@ -117,11 +109,17 @@ class Network:
             )
         return row_losses
 
-    def iterate_outputs(self, batches: Iterable[RowBatch]) -> Iterator[tuple[Floats, RowBatch]]:
+    def iterate_outputs(
+        self, batches: Iterable[RowBatch], batch_size: int = INFERENCE_BATCH_SIZE
+    ) -> Iterator[tuple[Floats, RowBatch]]:
         """Yield finite outputs in evaluation mode with their rows, in input order."""
         configure_torch()
-        for batch in iterate_minibatches(batches, INFERENCE_BATCH_SIZE):
-            with translate_errors("evaluating the module"), torch.no_grad():
+        for batch in iterate_minibatches(batches, batch_size):
+            with (
+                apply_settings(self.settings),
+                translate_errors("evaluating the module"),
+                torch.no_grad(),
+            ):
                 self.module.eval()
                 outputs = self.compute_outputs(batch).detach().float().numpy()
             if not np.isfinite(outputs).all():
@@ -158,6 +156,15 @@ def _check_accepts_lists(module: nn.Module) -> None:
         ) from None
 
 
+def import_user_source(import_path: str, directory: str | None) -> ModuleSource:
+    """Import a builder with the same random numbers and initial settings in every process."""
+    key = (import_path, directory, *compute_builder_digests(import_path, directory).items())
+    with seed_random_state(0), apply_settings(DEFAULT_SETTINGS, is_exclusive=True):
+        builder = import_builder(import_path, directory)
+        settings = _import_settings.setdefault(key, read_settings())
+    return ModuleSource(builder, import_settings=settings)
+
+
 def create_network_factory(
     source: ModuleSource, config: ModelConfig, summary: InputSummary, seed: int
 ) -> Callable[[], Network]:
@@ -165,28 +172,32 @@ def create_network_factory(
 
     def build_network() -> Network:
         configure_torch()
-        with seed_random_state(seed), translate_errors("building the module"):
+        with (
+            seed_random_state(seed),
+            apply_settings(source.import_settings or DEFAULT_SETTINGS, source.is_user_code),
+            translate_errors("building the module"),
+        ):
             match source.builder(summary, **config.arguments):
                 case (nn.Module() as module, loss) if callable(loss):
                     if summary.list_count:
                         _check_accepts_lists(module)
-                    return Network(module, loss, config)
+                    return Network(module, loss, config, read_settings())
         raise ModelError(f"model.builder {config.builder!r} must return (nn.Module, loss function)")
 
     return build_network
 
 
-def load_network(
-    source: ModuleSource,
-    config: ModelConfig,
-    summary: InputSummary,
-    seed: int,
-    tensors: dict[str, NDArray[Any]],
-) -> Network:
-    """Build the module and load the `state_dict` `tensors` into it, in evaluation mode."""
-    network = create_network_factory(source, config, summary, seed)()
+def load_tensors(network: Network, tensors: dict[str, NDArray[Any]]) -> None:
+    """Load a `state_dict` and any non-persistent buffers, and select evaluation mode."""
+    module = network.module
     with translate_errors("loading the state_dict"):
+        # Training gives each embedding table its own storage, even if the builder shares it.
+        for tensor in (*module.parameters(), *module.buffers()):
+            tensor.data = tensor.data.clone()
         state = {name: torch.from_numpy(array) for name, array in tensors.items()}
-        network.module.load_state_dict(state)
-        network.module.eval()
-    return network
+        persistent_names = module.state_dict().keys()
+        for name, buffer in module.named_buffers():
+            if name in state and name not in persistent_names:
+                buffer.data.copy_(state.pop(name))
+        module.load_state_dict(state)
+        module.eval()

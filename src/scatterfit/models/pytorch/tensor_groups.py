@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any
 
 import numpy as np
@@ -25,34 +25,57 @@ class TensorGroups:
     """The other trainable parameters."""
     groups: dict[str, list[str]]
     """The buffers and the frozen parameters, by a description that includes their dtype."""
+    shapes: dict[str, tuple[int, ...]]
 
     def list_dense_groups(self) -> list[tuple[str, list[str]]]:
         """Return a description and the names of each dense vector, `parameters` first."""
         return [("the dense parameters", self.parameters), *self.groups.items()]
 
+    def describe_layout(self) -> list[str]:
+        """Return the name, the shape and the group of each tensor, in the order of a slice."""
+        return [
+            f"{name} of shape {self.shapes[name]} among {description}"
+            for description, names in [
+                ("the embedding tables", self.tables),
+                *self.list_dense_groups(),
+            ]
+            for name in names
+        ]
 
-def prepare_module(module: nn.Module) -> TensorGroups:
+
+def list_tensors(module: nn.Module, is_sorted: bool) -> list[tuple[str, Tensor]]:
+    """Return each parameter and buffer once, under the first of its names."""
+    entries = [
+        *module.named_parameters(remove_duplicate=False),
+        *module.named_buffers(remove_duplicate=False),
+    ]
+    first_entries: dict[int, tuple[str, Tensor]] = {}
+    for name, tensor in sorted(entries, key=itemgetter(0)) if is_sorted else entries:
+        first_entries.setdefault(id(tensor), (name, tensor))
+    return list(first_entries.values())
+
+
+def prepare_module(module: nn.Module, is_sorted: bool) -> TensorGroups:
     """Return the tensor groups of `module`, and select sparse gradients for exactly its tables."""
+    _check_dtypes(module)
     owners = defaultdict(list)
     for submodule in module.modules():
-        for parameter in submodule.parameters(recurse=False):
-            owners[id(parameter)].append(submodule)
-    tensor_groups = TensorGroups([], [], defaultdict(list))
-    for name, parameter in module.named_parameters():
+        for parameter_id in map(id, submodule.parameters(recurse=False)):
+            owners[parameter_id].append(submodule)
+    tensors = list_tensors(module, is_sorted)
+    shapes = {name: tuple(tensor.shape) for name, tensor in tensors}
+    tensor_groups = TensorGroups([], [], defaultdict(list), shapes)
+    for name, parameter in (entry for entry in tensors if id(entry[1]) in owners):
         if not parameter.requires_grad:
             tensor_groups.groups[f"the frozen {parameter.dtype} parameters"].append(name)
             continue
-        if parameter.dtype != torch.float32:
-            raise ModelError(f"parameter {name} is {parameter.dtype}, expected torch.float32")
         parameter.data = parameter.data.contiguous()
         is_table = all(_has_sparse_gradient(owner, parameter) for owner in owners[id(parameter)])
         (tensor_groups.tables if is_table else tensor_groups.parameters).append(name)
         for owner in owners[id(parameter)]:
             if isinstance(owner, EMBEDDING_TYPES):
                 owner.sparse = is_table
-    for name, buffer in module.named_buffers():
-        if buffer.is_complex():
-            raise ModelError(f"buffer {name} is {buffer.dtype}, expected a real dtype")
+    for name, buffer in (entry for entry in tensors if id(entry[1]) not in owners):
         tensor_groups.groups[f"the {buffer.dtype} buffers"].append(name)
     if not tensor_groups.tables and not tensor_groups.parameters:
         raise ModelError("the module has no trainable parameter")
@@ -77,6 +100,15 @@ def write_tensors(module: nn.Module, names: list[str], values: NDArray[Any]) -> 
     parts = torch.from_numpy(values).split([tensor.numel() for tensor in tensors])  # type: ignore[no-untyped-call]
     for tensor, part in zip(tensors, parts, strict=True):
         tensor.copy_(part.view(tensor.shape))
+
+
+def _check_dtypes(module: nn.Module) -> None:
+    for name, parameter in module.named_parameters():
+        if parameter.requires_grad and parameter.dtype != torch.float32:
+            raise ModelError(f"parameter {name} is {parameter.dtype}, expected torch.float32")
+    for name, buffer in module.named_buffers():
+        if buffer.is_complex():
+            raise ModelError(f"buffer {name} is {buffer.dtype}, expected a real dtype")
 
 
 def _has_sparse_gradient(owner: nn.Module, parameter: Tensor) -> bool:

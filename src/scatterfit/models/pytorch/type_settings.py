@@ -4,6 +4,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from scatterfit.config.model import PinnedModule
 from scatterfit.config.model_types import TypeSettings
 from scatterfit.config.section import ConfigSection
 
@@ -23,6 +24,7 @@ class NetworkSettings(TypeSettings, frozen=True):
     batch_size: int
     dense_learning_rate: float
     embedding_learning_rate: float
+    divergence_check_fraction: float
 
 
 class TorchSettings(NetworkSettings, frozen=True):
@@ -30,3 +32,4 @@ class TorchSettings(NetworkSettings, frozen=True):
     arguments: dict[str, Any]
     task: str
     import_directory: str
+    pinned: PinnedModule | None

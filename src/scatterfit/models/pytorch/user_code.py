@@ -4,18 +4,28 @@ import importlib
 import importlib.util
 import pkgutil
 import sys
+import threading
 import traceback
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from scatterfit.config.model import ModelConfig
 from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
+from scatterfit.models.pytorch.source_files import (
+    compute_source_digests,
+    find_builder_sources,
+    find_source_file,
+)
 
 MAX_TRACEBACK_LENGTH = 8000
 
 _added_directories: dict[str, frozenset[str]] = {}
 """The entry that was added to `sys.path`, with the modules that were imported before it."""
+_imported_digests: dict[str, str] = {}
+"""The source digest of each module when a builder that uses it was last imported."""
+_import_lock = threading.RLock()
 
 
 class ModuleSource(NamedTuple):
@@ -28,6 +38,12 @@ class ModuleSource(NamedTuple):
     """Whether training uses the global generators, which one thread at a time may do."""
     intercept_name: str | None = None
     """See `CompositeModel`. A user's loss need not be the log loss, so a user's module has none."""
+    import_settings: dict[str, Any] | None = None
+    """The settings of PyTorch after the import of a user's builder. None for a built-in module."""
+
+    @property
+    def is_user_code(self) -> bool:
+        return self.import_settings is not None
 
 
 def check_torch_installed() -> None:
@@ -55,20 +71,86 @@ def translate_errors(activity: str) -> Iterator[None]:
         raise error_type(f"{activity} raised {type(error).__name__}\n{text}") from error
 
 
+def compute_builder_digests(import_path: str, directory: str | None) -> dict[str, str]:
+    """Return the `PinnedModule.source_digests` of the files that `import_builder` would import."""
+    return compute_source_digests(find_builder_sources(import_path, _get_search_path(directory)))
+
+
+def check_pinned_sources(model: ModelConfig) -> None:
+    """Raise `WorkerImageError` if a source file differs from the one that was submitted."""
+    search_path = _get_search_path(model.import_directory)
+    expected = model.pinned.source_digests if model.pinned else {}
+    sources = {name: file for name in expected if (file := find_source_file(name, search_path))}
+    for name, digest in compute_source_digests(sources).items():
+        if digest != expected[name]:
+            raise WorkerImageError(
+                f"the code of model.builder {model.builder!r} differs from the code that the run "
+                f"was submitted with: restore module {name} in {sources[name]}"
+            )
+
+
+def check_comparable_sources(candidate: ModelConfig, incumbent: ModelConfig) -> None:
+    """Check that this process has the code of both models. `ModelError` means that none has."""
+    new, old = (m.pinned.source_digests if m.pinned else {} for m in (candidate, incumbent))
+    if names := [name for name, digest in old.items() if new.get(name, digest) != digest]:
+        raise ModelError(
+            f"that model was trained with other code in module {', '.join(names)}, and cannot be "
+            "scored with the current code"
+        )
+    check_pinned_sources(candidate)
+    check_pinned_sources(incumbent)
+
+
 def import_builder(import_path: str, directory: str | None) -> Callable[..., Any]:
     """Return `module:function`, searching `directory` after the rest of `sys.path`.
 
-    A process may serve several runs, so modules from the directory of an earlier call are imported
-    again: they may have been edited, or have the same name as a module in `directory`.
+    A process may serve several runs, so modules are imported again if they are in `directory` or
+    were edited. Those from the directory of an earlier call may have the same names.
     """
-    _unload_directories()
-    if directory is not None and directory not in sys.path:
-        _added_directories[directory] = frozenset(sys.modules)
-        sys.path.append(directory)
-    importlib.invalidate_caches()
-    with translate_errors(f"importing model.builder {import_path!r}"):
-        builder: Callable[..., Any] = pkgutil.resolve_name(import_path)
+    with _import_lock:
+        _unload_directories()
+        if directory is not None and directory not in sys.path:
+            _added_directories[directory] = frozenset(sys.modules)
+            sys.path.append(directory)
+        importlib.invalidate_caches()
+        with (
+            _hide_stale_modules(find_builder_sources(import_path, sys.path), directory),
+            translate_errors(f"importing model.builder {import_path!r}"),
+        ):
+            builder: Callable[..., Any] = pkgutil.resolve_name(import_path)
     return builder
+
+
+def _get_search_path(directory: str | None) -> list[str]:
+    importlib.invalidate_caches()
+    with _import_lock:
+        entries = [entry for entry in sys.path if entry not in _added_directories]
+    return entries if directory is None else [*entries, directory]
+
+
+@contextmanager
+def _hide_stale_modules(sources: Mapping[str, Path], directory: str | None) -> Iterator[None]:
+    """Make an import run `sources` again. The caller keeps its modules unless they were edited."""
+    digests = compute_source_digests(sources)
+    is_edited = any(_imported_digests.get(name, value) != value for name, value in digests.items())
+    _imported_digests.update(digests)
+    hidden_modules = {}
+    for name, file in sources.items():
+        if is_edited or (directory and _get_import_root(name, file) == Path(directory).resolve()):
+            # Cached bytecode counts as current if the file has the same size and second.
+            with suppress(OSError):
+                Path(importlib.util.cache_from_source(str(file))).unlink()
+            if name in sys.modules:
+                hidden_modules[name] = sys.modules.pop(name)
+    try:
+        yield
+    finally:
+        if not is_edited:
+            sys.modules.update(hidden_modules)
+
+
+def _get_import_root(module_name: str, file: Path) -> Path:
+    return file.parents[module_name.count(".") + (file.name == "__init__.py")].resolve()
 
 
 def _unload_directories() -> None:

@@ -17,6 +17,7 @@ from scatterfit.models.family import get_row_options
 from scatterfit.models.intercept import solve_holdout_offset
 from scatterfit.models.logit_sums import sum_totals
 from scatterfit.models.metrics import derive_metrics
+from scatterfit.models.pytorch.user_code import check_comparable_sources
 from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
 from scatterfit.nightly.comparison_rows import sample_same_rows
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error
@@ -40,6 +41,7 @@ class _Scores(NamedTuple):
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     """Score each model with its own features. Raises if the holdout cannot supply them."""
     job = candidate.spec.job
+    check_comparable_sources(job.model, incumbent.spec.job.model)
     inputs = msgspec.json.decode(candidate.spec.inputs, type=Inputs)
     holdout = inputs.train if job.data.holdout_fraction else inputs.holdout
     if holdout is None or (job.data.holdout_fraction and candidate.spec.set_aside is None):

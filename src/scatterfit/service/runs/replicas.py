@@ -19,8 +19,11 @@ def get_input_summary(run: Run) -> InputSummary:
 
 
 def create_run_model(run: Run) -> Model:
+    """An export needs only the tensors of a user's module, so its code may have been edited."""
     job = run.spec.job
-    return create_model(job.model, job.training, get_input_summary(run), run.topology.grid)
+    pinned = job.model.pinned and msgspec.structs.replace(job.model.pinned, source_digests={})
+    model = msgspec.structs.replace(job.model, pinned=pinned)
+    return create_model(model, job.training, get_input_summary(run), run.topology.grid)
 
 
 def create_replica(run: Run, slices: Sequence[Buffer], intercept: InterceptFit | None) -> Replica:

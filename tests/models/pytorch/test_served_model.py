@@ -1,0 +1,94 @@
+"""A run that succeeds has an export that reproduces its reported metrics."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidInputError, ModelError
+from tests.jobs import run_command
+from tests.models.pytorch.click_jobs import create_job, edit_module
+from tests.models.pytorch.helpers import build_model, create_config, generate_batch
+
+pytest.importorskip("torch")
+KINDS = ("plain", "tied", "shared", "reordered", "constrained", "non_persistent", "plain_attribute")
+
+
+@pytest.mark.parametrize("shard_count", [1, 4])
+@pytest.mark.parametrize("kind", ["fm", "linear", "dcn", *KINDS])
+def test_predictions_for_the_holdout_have_the_reported_log_loss(tmp_path, kind, shard_count):
+    model_type = "torch" if kind in KINDS else kind
+    job = create_job(tmp_path, model_type, {"kind": kind}, shard_count=shard_count)
+    metrics = scatterfit.train_reference(job, tmp_path / "model").metrics
+    trained = scatterfit.load_model(tmp_path / "model", trust_code=model_type == "torch")
+    predictions = trained.predict(tmp_path / "holdout.csv")
+    labels = pd.read_csv(tmp_path / "holdout.csv").label
+    log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
+    assert log_loss == pytest.approx(metrics.log_loss, abs=1e-5)
+
+
+def test_constant_non_persistent_buffer_is_not_exported(tmp_path):
+    scatterfit.train_reference(create_job(tmp_path), tmp_path)
+    trained = scatterfit.load_model(tmp_path, trust_code=True)
+    assert trained.tensors.keys() == trained.network.module.state_dict().keys()
+
+
+def test_assignment_to_parameter_data_equals_the_change_in_place(tmp_path):
+    assigned, in_place = (
+        scatterfit.train_reference(create_job(tmp_path, "torch", {"kind": kind}, shard_count=2))
+        for kind in ("constrained", "constrained_in_place")
+    )
+    assert assigned.model_digest == in_place.model_digest
+
+
+@pytest.mark.parametrize(
+    ("kind", "message"),
+    [
+        ("replaced", "replaced parameter head.bias"),
+        ("growing", r"changed scale from torch.float32 \(1,\) to torch.float32 \(2,\)"),
+        ("random", "for the same row differ"),
+        ("batch_dependent", "for the same row differ"),
+    ],
+)
+def test_module_that_no_export_can_reproduce_fails_the_run(tmp_path, kind, message):
+    with pytest.raises(ModelError, match=message):
+        scatterfit.train_reference(create_job(tmp_path, "torch", {"kind": kind}))
+
+
+def test_builder_of_an_export_runs_only_if_it_is_trusted(tmp_path):
+    job = create_job(tmp_path)
+    marker = tmp_path / "marker"
+    edit_module(tmp_path, "ROW_COUNT = ", f"open({str(marker)!r}, 'w').close()\nROW_COUNT = ")
+    scatterfit.train_reference(job, tmp_path / "model")
+    marker.unlink()
+    with pytest.raises(InvalidInputError, match=r"'click_model:build_model'.*trust_code=True"):
+        scatterfit.load_model(tmp_path / "model")
+    arguments = (tmp_path, "predict", "model", "holdout.csv")
+    assert "click_model:build_model" in run_command(*arguments, exit_status=2).stderr
+    assert not marker.exists()
+    assert len(run_command(*arguments, "--trust-code").stdout.split()) == 1000
+
+
+@pytest.mark.parametrize(
+    ("model_type", "task"),
+    [("dcn", "binary"), ("torch", "binary"), ("torch", "multiclass"), ("torch", "regression")],
+)
+def test_diverged_network_fails_unless_the_guard_is_disabled(tmp_path, model_type, task):
+    job = create_job(
+        tmp_path, model_type, {"task": task}, shard_count=4, embedding_learning_rate=30
+    )
+    with pytest.raises(ModelError, match=r"diverged: the final.*embedding_learning_rate"):
+        scatterfit.train_reference(job)
+    job["training"]["divergence_check_fraction"] = 0
+    metrics = scatterfit.train_reference(job).metrics
+    assert (metrics.log_loss or metrics.rmse) > 0.75
+
+
+def test_deliberately_miscalibrated_module_has_not_diverged(tmp_path):
+    job = create_job(tmp_path, "torch", {"positive_weight": 10.0}, dense_learning_rate=0.02)
+    assert scatterfit.train_reference(job).metrics.normalized_entropy > 1.3
+
+
+def test_task_of_one_row_trains_a_module_with_batch_normalization():
+    replica = build_model(create_config("mixed")).create_replica()
+    assert replica.train_shard([generate_batch(1, 0)], 0, ()).statistics.row_count == 1
