@@ -1,7 +1,9 @@
 import re
 
 import pytest
+from msgspec.structs import replace
 
+from scatterfit.data.row_order import RowOrder
 from scatterfit.planner.environment import Environment
 from tests.planner.datasets import CALDER_MODEL, CALDER_ROW_COUNT, describe_logs, plan_logs
 
@@ -39,6 +41,13 @@ def test_lifetime_without_room_for_a_cold_start_is_refused(lifetime_seconds, par
 
     (refusal,) = list_refusals(lifetime_seconds)
     assert not list_refusals(int(re.search(r"set workers.lifetime_seconds = (\d+)", refusal)[1]))
+
+
+def test_partitions_whose_files_no_lifetime_can_decode_together_are_refused():
+    logs = describe_logs(1_400_000_000, 16, is_compressed=True)
+    assert not plan_logs(logs).refusals
+    partitioned = plan_logs(replace(logs, order=RowOrder(file_groups=tuple(range(16)))))
+    assert "split the input into smaller compressed files" in partitioned.refusals[0]
 
 
 def test_file_that_no_lifetime_can_decode_is_refused_with_advice_that_works():

@@ -302,12 +302,13 @@ class _RunModel:
         return count, overlap_seconds
 
     def _estimate_task_seconds(self) -> float:
-        """The longest task is a slice, or a contribution that must decode a whole unit first."""
+        """The longest task is a slice, or a contribution that first decodes a unit per stream."""
         fleet = self._fleet
         train = self._inputs.train
         payloads = self._max_payloads
         share = self._max_fraction / fleet.shard_count
-        read_share = 1 if train.is_resident else min(1, share + train.unit_fraction)
+        skipped_share = train.stream_count * train.unit_fraction
+        read_share = 1 if train.is_resident else min(1, share + skipped_share)
         row_seconds = max(
             self._pilot_seconds,
             fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),

@@ -184,3 +184,25 @@ def test_small_input_has_no_estimate_of_its_size(monkeypatch):
     contents = {"a": ENCODERS["gzip"](table.slice(0, 1000)), "b": encode_csv(table)}
     monkeypatch.setattr(f"{SAMPLING}.SMALL_INPUT_SIZE", 1.25 * len(contents["b"]))
     assert inspect_contents(contents, replace(CONFIG, numeric=names)).dataset.is_exact
+
+
+@pytest.mark.parametrize(
+    ("name", "is_shuffled"),
+    [
+        ("release", False),
+        ("model_version", False),
+        ("campaign", True),
+        ("app_version", True),
+        pytest.param(
+            "ranker",
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="Only its name reveals a release"),
+        ),
+    ],
+)
+def test_successive_releases_keep_file_order(name, is_shuffled):
+    tables = {
+        f"part-{i}": generate_table(2000, seed=i, **{name: [i // 2] * 2000}) for i in range(10)
+    }
+    dataset = inspect_tables(tables, "csv", replace(CONFIG, categorical=("ad", name))).dataset
+    assert dataset.order.shuffles_blocks == is_shuffled

@@ -24,6 +24,13 @@ MIN_TIME_AGREEMENT = 1 / 4096
 MIN_ALTERNATION_COUNT = 8
 """Values that occur in this many separate ranges are mixed well enough in file order."""
 
+_RELEASE_NAME = re.compile(
+    r"((server|service|software|code|config|schema|model)[ _]?)?"
+    r"(release|version|build|revision|deployment)([ _]?(id|name|number|tag|version))?",
+    re.IGNORECASE,
+)
+"""The versions of clients, such as `app_version`, coexist, so only sorting clusters them."""
+
 
 class GroupingResult(NamedTuple):
     """What the features say about the order."""
@@ -75,6 +82,10 @@ def detect_grouping(
     is_ordered |= (within_blocks == 1) & (not dataset.is_exact)
     is_coarse = agreements.compute_mean(agreements.distinct_pairs) >= MIN_TIME_AGREEMENT
     time_indices = np.flatnonzero(is_time & is_ordered & is_coarse).tolist()
+    is_recurring = agreements.find_recurring_fields()
+    # Successive releases and sorted campaigns give the same samples, so only the name can tell.
+    is_release = [bool(_RELEASE_NAME.fullmatch(name.split(".")[-1])) for name in names]
+    is_time |= np.array(is_release) & ~is_recurring & (not is_label_sorted)
     is_key = is_clustered & ~is_time
     if not is_key.any():
         return GroupingResult(time_indices=time_indices)
@@ -91,7 +102,6 @@ def detect_grouping(
         and not is_label_sorted
     ):
         return GroupingResult(reason=f"the values of {names[key_index]!r} alternate")
-    is_recurring = agreements.find_recurring_fields()
     is_ascending = is_clustered & is_time & ~is_recurring
     if is_ascending.any() and not (has_periods or (is_recurring[key_index] and is_label_sorted)):
         reason = f"rows are in the order of {names[is_ascending.argmax()]!r}"

@@ -49,7 +49,9 @@ def are_heads_typical(units: Sequence[Unit], samples: Sequence[list[RowSample]])
     for unit, parts in zip(units, samples, strict=True):
         head, *others = parts
         if unit.is_deep and (row_count := sum(other.decoded_row_count for other in others)):
-            counts = np.array([[len(s.rows.labels), np.count_nonzero(s.rows.labels)] for s in parts])
+            counts = np.array(
+                [[len(s.rows.labels), np.count_nonzero(s.rows.labels)] for s in parts]
+            )
             observed += counts[0]
             expected += np.sum(counts[1:], axis=0) * head.decoded_row_count / row_count
     tolerances = MAX_Z_SCORE * np.sqrt(expected) + MAX_HEAD_DEVIATION * expected

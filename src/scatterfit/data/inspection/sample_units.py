@@ -141,7 +141,9 @@ def weigh_units(units: list[Unit], files: Sequence[InputFile], strata: Sequence[
     weights = []
     for unit in units:
         index = unit.bounds.file_index
-        size = unit.bounds.size if index in drawn_indices else files[index].size / unit_counts[index]
+        size = (
+            unit.bounds.size if index in drawn_indices else files[index].size / unit_counts[index]
+        )
         own_sizes.append(size)
         weights.append(max(1, unit.draw_count * draw_size - size))
     keys = [strata[unit.bounds.file_index] for unit in units]
