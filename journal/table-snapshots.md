@@ -54,7 +54,8 @@ the partition fields, that selected 5,000 of a day's 20,000 rows (measured). Now
 metadata. Refusing every file without the field would block all date ranges after such a change, so the column bounds
 of an older Iceberg file decide where they can. For 240,000 files in 365 days, selecting every day from the index takes
 0.2 s. Sorting the whole table in advance took 12.9 s, so only selected files are sorted (measured once each, on a loaded
-machine).
+machine). Values are compared with the column's type, and a table is opened whenever a pattern reaches its root, because
+both comparisons of text lost files: see `bugs/padded-partition-omits-newer-files.md` and `bugs/glob-omits-whole-table.md`.
 
 Every reader already takes partition values, and the dates that order files, from a file's name. A new attribute
 would have had to pass through each of them, so a name that lacks the values gets them as a suffix instead.

@@ -1,3 +1,7 @@
+import errno
+import os
+from pathlib import Path
+
 import pytest
 
 from scatterfit.data.files.listing import list_local_files
@@ -58,3 +62,32 @@ def test_broken_link_is_rejected(tmp_path):
     (tmp_path / "day_1").symlink_to(tmp_path / "missing")
     with pytest.raises(InvalidInputError, match="day_1: No such file"):
         list_local_files(str(tmp_path))
+
+
+def deny_directory(monkeypatch, directory):
+    """Permissions do not apply to root, so the error is injected."""
+    directory.mkdir(parents=True, exist_ok=True)
+    scan_directory = os.scandir
+
+    def scan_or_deny(path):
+        if not isinstance(path, int) and Path(path) == directory:
+            raise PermissionError(errno.EACCES, "Permission denied", str(directory))
+        return scan_directory(path)
+
+    monkeypatch.setattr(os, "scandir", scan_or_deny)
+
+
+@pytest.mark.parametrize("pattern", ["", "*/*.parquet", "**/*.parquet"])
+@pytest.mark.parametrize("name", ["day_2", "_delta_log", "metadata"])
+def test_directory_that_cannot_be_listed_is_an_error(tmp_path, monkeypatch, pattern, name):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/part.parquet").touch()
+    deny_directory(monkeypatch, tmp_path / name)
+    with pytest.raises(InvalidInputError, match=f"{name}: Permission denied"):
+        list_local_files(str(tmp_path / pattern))
+
+
+def test_unrelated_private_directory_is_ignored(tmp_path, monkeypatch):
+    (tmp_path / "day_1").touch()
+    deny_directory(monkeypatch, tmp_path / "metadata")
+    assert len(list_local_files(str(tmp_path / "day_*"))) == 1

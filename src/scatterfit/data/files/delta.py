@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
     FileSystem,
@@ -62,20 +63,23 @@ def read_snapshot(root: str, file_system: FileSystem) -> Snapshot:
 
 
 def _copy_log(log_directory: str, destination: Path, file_system: FileSystem) -> None:
-    files = {
-        f.name.removeprefix(log_directory): f for f in file_system.list_directory(log_directory)
-    }
+    listing = file_system.list_directory(log_directory)
+    files = {name.removeprefix(log_directory): file for name, file in listing.items()}
+
+    def describe_file(key: str) -> InputFile:
+        return files[key] or file_system.describe_file(log_directory + key)
+
     matches = [
         match
         for match in map(_LOG_FILE.fullmatch, files)
-        if match and (files[match.string].size or not match["checkpoint"])
+        if match and (not match["checkpoint"] or describe_file(match.string).size)
     ]
     first_version = _find_checkpoint_version(matches)
     matches = [match for match in matches if match["version"] >= first_version]
     (destination / "_sidecars").mkdir(parents=True)
 
     def copy_files(keys: list[str]) -> None:
-        contents = map_ahead(lambda key: read_whole_file(files[key], file_system), keys)
+        contents = map_ahead(lambda key: read_whole_file(describe_file(key), file_system), keys)
         for key, content in zip(keys, contents, strict=True):
             (destination / key).write_bytes(content)
 
@@ -120,6 +124,7 @@ def _convert_action(action: dict[str, Any], root: str) -> LiveFile:
     partition = action.get("partition") or {}
     return LiveFile(
         resolve_location(path, root, root.startswith("s3://")) if is_absolute else root + path,
+        action["size_bytes"],
         {key: _format_value(value) for key, value in partition.items()},
         (action["modification_time"],),
         "a deletion vector" if action.get("deletion_vector") else None,

@@ -19,6 +19,7 @@ from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
+from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.types import DateType, TimestampType, TimestamptzType
 
@@ -31,9 +32,10 @@ from scatterfit.data.files.snapshots import (
     read_whole_file,
     resolve_location,
 )
+from scatterfit.data.files.table_formats import ICEBERG_METADATA_NAME
 from scatterfit.errors import InvalidInputError
 
-_METADATA_FILE = re.compile(r"(?:v(\d+)|(\d+)-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json")
+_METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
 
 
 def fetch_metadata_name(catalog_name: str, identifier: str) -> str:
@@ -94,9 +96,10 @@ def _iterate_mapped_names(fields: Iterable[MappedField]) -> Iterator[tuple[int |
 def _find_metadata(root: str, file_system: FileSystem) -> str:
     """Return the metadata file with the highest version, unless another one may be current."""
     versions: dict[int, list[str]] = {}
-    for file in file_system.list_directory(f"{root}metadata/"):
-        if match := _METADATA_FILE.fullmatch(file.name.removeprefix(f"{root}metadata/")):
-            versions.setdefault(int(match[1] or match[2]), []).append(file.name)
+    for name in file_system.list_directory(f"{root}metadata/"):
+        if re.fullmatch(ICEBERG_METADATA_NAME, key := name.removeprefix(f"{root}metadata/")):
+            match = _METADATA_VERSION.match(key)
+            versions.setdefault(int(match[1]) if match else 0, []).append(name)
     newest_names = versions.get(max(versions, default=0), [])
     # Another history at this location repeats a version, or starts or ends a sequence of them.
     candidates = [
@@ -118,10 +121,24 @@ def _find_metadata(root: str, file_system: FileSystem) -> str:
         if len(set(uuids)) == 1 and times[-1] == max(times):
             return newest_names[0]
     raise InvalidInputError(
-        f"{root}: the current snapshot of this Iceberg table is ambiguous, because a commit failed "
-        "or the table was created again; use iceberg://CATALOG/NAMESPACE.TABLE or the table's "
-        "metadata_location as the input"
+        f"{root}: the current snapshot of this Iceberg table is ambiguous, because a commit "
+        "failed, the table was created again or its metadata files have no version numbers; use "
+        "iceberg://CATALOG/NAMESPACE.TABLE or the table's metadata_location as the input"
     )
+
+
+def _rank_snapshots(metadata: TableMetadata, entries: list[ManifestEntry]) -> dict[int | None, int]:
+    """Return a rank for each snapshot id, oldest first. Format version 1 has no sequence numbers.
+
+    Of an expired snapshot, only the position of its entries remains: writers put the newest first.
+    """
+    ancestor_ids = [s.snapshot_id for s in ancestors_of(metadata.current_snapshot(), metadata)]
+    ids = dict.fromkeys([*ancestor_ids, *(entry.snapshot_id for entry in entries)])
+    return {snapshot_id: -index for index, snapshot_id in enumerate(ids)}
+
+
+def _is_equivalent(field: PartitionField, other: PartitionField) -> bool:
+    return (field.source_id, field.transform) == (other.source_id, other.transform)
 
 
 class _EntryConverter:
@@ -129,9 +146,7 @@ class _EntryConverter:
 
     def __init__(self, metadata: TableMetadata, entries: list[ManifestEntry]) -> None:
         self._specs = metadata.specs()
-        self._times = {
-            snapshot.snapshot_id: snapshot.timestamp_ms for snapshot in metadata.snapshots
-        }
+        self._snapshot_ranks = _rank_snapshots(metadata, entries)
         self._schema = metadata.schema()
         # A partition field may refer to a column that only an older schema has.
         self._types = {
@@ -139,9 +154,9 @@ class _EntryConverter:
             for schema in (*metadata.schemas, self._schema)
             for field_id, field in index_by_id(schema).items()
         }
-        self._fields = {
-            self._get_key(field): field for spec in self._specs.values() for field in spec.fields
-        }
+        # A name means the newest field that has had it.
+        specs = (*self._specs.values(), metadata.spec())
+        self._fields = {self._get_key(field): field for spec in specs for field in spec.fields}
         self._deletes = DeleteFileIndex()
         self._global_delete_sequence_number = 0
         for entry in entries:
@@ -165,7 +180,7 @@ class _EntryConverter:
         partition = {
             key: self._format_value(field, file.partition[index])
             for index, field in enumerate(self._specs[file.spec_id].fields)
-            if (key := self._get_key(field))
+            if (key := self._get_key(field)) and _is_equivalent(field, self._fields[key])
         }
         bounds = {
             key: key_bounds
@@ -173,8 +188,8 @@ class _EntryConverter:
             if key and key not in partition and (key_bounds := self._compute_bounds(field, file))
         }
         partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
-        commit_order = (number, self._times.get(entry.snapshot_id or 0, 0))
-        return LiveFile(name, partition, commit_order, feature, bounds)
+        commit_order = (number, self._snapshot_ranks[entry.snapshot_id])
+        return LiveFile(name, file.file_size_in_bytes, partition, commit_order, feature, bounds)
 
     def _get_key(self, field: PartitionField) -> str | None:
         """Return the current name of a partition field, or None if it was removed."""

@@ -1,19 +1,16 @@
-"""Expansion of local paths, directories and globs."""
+"""Expansion of local paths, directories and globs. A directory that cannot be read is an error."""
 
-import glob
 import os
 import stat
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import NoReturn
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.local import LocalStorage, translate_os_errors
-from scatterfit.data.files.patterns import is_hidden, match_key, select_keys
+from scatterfit.data.files.patterns import get_natural_sort_key, has_wildcard, strip_directory
 from scatterfit.data.files.selection import FileSelector, Listing, create_metadata_listing
-from scatterfit.data.files.table_formats import list_marker_directories
+from scatterfit.data.files.table_formats import ICEBERG, list_marker_directories
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
 
@@ -33,34 +30,11 @@ def list_local_patterns(
 ) -> list[list[InputFile]]:
     """Like `list_local_files` for each pattern, with one snapshot of each table."""
     listings = list(map(_list_pattern, patterns))
-    names = [name for listing in listings for name in listing.list_probed_names()]
-    for directory in list_marker_directories(names):
-        with suppress(OSError), os.scandir(directory) as entries:  # Nearly all do not exist.
-            names += (entry.path for entry in entries)
+    names = [name for listing in listings for name in listing.real_directories.values()]
+    for directory in sorted(list_marker_directories(names)):
+        names += _list_markers(directory)
     selector = FileSelector(_LocalFileSystem(), names, table_schemas)
-    return list(map(selector.select_files, listings))
-
-
-def _list_pattern(pattern: str) -> Listing:
-    if listing := create_metadata_listing(pattern):
-        return listing
-    path = Path(pattern)
-    with translate_os_errors(pattern):
-        if path.exists() and not path.is_dir():
-            return Listing(pattern, "", "", {str(path): _describe_file(path)}, is_single_file=True)
-        # The part of the pattern that exists is literal, even if it contains brackets.
-        root = next(ancestor for ancestor in (path, *path.parents) if ancestor.exists())
-        key_pattern = "/".join(path.relative_to(root).parts)
-        keys = select_keys(key_pattern, _iterate_candidates(root, key_pattern))
-        resolve_directory = cache(os.path.realpath)  # A symbolic link may lead into a table.
-        files: dict[str, InputFile] = {}
-        for key in keys:
-            file = _describe_file(f"{str(root).rstrip('/')}/{key}")
-            parent, _, base_name = file.name.rpartition("/")
-            name = f"{resolve_directory(parent + '/').rstrip('/')}/{base_name}"
-            if files.setdefault(name, file) is not file:
-                raise create_repetition_error(files[name].name, file.name)
-        return Listing(pattern, str(root.resolve()).rstrip("/") + "/", key_pattern, files)
+    return [_check_unique_files(selector.select_files(listing)) for listing in listings]
 
 
 def create_repetition_error(first_name: str, second_name: str) -> InvalidJobError:
@@ -70,36 +44,104 @@ def create_repetition_error(first_name: str, second_name: str) -> InvalidJobErro
     )
 
 
-class _LocalFileSystem(LocalStorage):
-    def list_directory(self, directory: str) -> list[InputFile]:
+def _list_pattern(pattern: str) -> Listing:
+    if listing := create_metadata_listing(pattern):
+        return listing
+    path = Path(pattern)
+    with translate_os_errors(pattern):
+        if path.exists() and not path.is_dir():
+            return Listing(pattern, "", "", {str(path): None}, is_single_file=True)
+        # The part of the pattern that exists is literal, even if it contains brackets.
+        root = next(ancestor for ancestor in (path, *path.parents) if ancestor.exists())
+        directory = _format_directory(root)
+        components = path.relative_to(root).parts
+        names = set(_expand_directory(directory, components))
+        # `a/` is no ancestor of `a/../b`.
+        ancestors = [p for p in root.parents if p.parts.count("..") == root.parts.count("..")]
+        directories = {*map(_format_directory, ancestors), *(n for n in names if n.endswith("/"))}
+        files = dict.fromkeys(sorted(names - directories, key=get_natural_sort_key))
+        real_directories = {name: _resolve_directory(name) for name in sorted(directories)}
+        return Listing(pattern, directory, "/".join(components), files, real_directories)
+
+
+def _expand_directory(directory: str, patterns: Sequence[str]) -> Iterator[str]:
+    """Yield the files that `patterns` select, and each directory on the way with its final "/"."""
+    yield directory
+    pattern, *rest = patterns or ["**"]
+    if pattern == "**":
+        yield from _expand_directory(directory, rest) if rest else ()
+        pattern, rest = "*", list(patterns)
+    for path, is_directory in _match_children(directory, pattern):
+        if is_directory:
+            yield from _expand_directory(f"{path}/", rest)
+        elif rest.count("**") == len(rest):
+            yield path
+
+
+def _match_children(directory: str, pattern: str) -> list[tuple[str, bool]]:
+    """Return the path of each match, and whether it is a directory."""
+    if not has_wildcard(pattern):
+        try:
+            Path(directory, pattern).lstat()
+        except FileNotFoundError:
+            return []
+        return [(directory + pattern, Path(directory, pattern).is_dir())]
+    entries = _scan_directory(directory)
+    return [(e.path, e.is_dir()) for e in entries if strip_directory([pattern], [e.name]) == []]
+
+
+def _scan_directory(directory: str) -> list[os.DirEntry[str]]:
+    try:
+        with os.scandir(directory) as entries:
+            return list(entries)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
+def _list_markers(directory: str) -> list[str]:
+    try:
         with translate_os_errors(directory):
-            return [_describe_file(path) for path in Path(directory).rglob("*") if path.is_file()]
+            return [entry.path for entry in _scan_directory(directory)]
+    except InvalidInputError:
+        # Any ancestor of the input may have an unrelated, private `metadata/`.
+        has_common_name = directory.endswith(f"/{ICEBERG.marker_directory}")
+        if has_common_name and not Path(directory).with_name("data").exists():
+            return []
+        raise
+
+
+def _check_unique_files(files: list[InputFile]) -> list[InputFile]:
+    """Return `files`, unless symbolic links to directories lead to one of them twice."""
+    resolve_directory = cache(_resolve_directory)
+    unique_files: dict[str, InputFile] = {}
+    for file in files:
+        parent, _, base_name = file.path.rpartition("/")
+        first_file = unique_files.setdefault(resolve_directory(f"{parent}/") + base_name, file)
+        if first_file is not file:
+            raise create_repetition_error(first_file.name, file.name)
+    return files
+
+
+def _resolve_directory(directory: str) -> str:
+    return _format_directory(os.path.realpath(directory))
+
+
+def _format_directory(path: Path | str) -> str:
+    return str(path).rstrip("/") + "/"
+
+
+class _LocalFileSystem(LocalStorage):
+    def list_directory(self, directory: str) -> dict[str, InputFile | None]:
+        files: dict[str, InputFile | None] = {}
+        with translate_os_errors(directory):
+            for entry in _scan_directory(directory):
+                path = entry.path
+                files |= self.list_directory(f"{path}/") if entry.is_dir() else {path: None}
+        return files
 
     def describe_file(self, name: str) -> InputFile:
         with translate_os_errors(name):
-            return _describe_file(Path(name))
-
-
-def _iterate_candidates(root: Path, key_pattern: str) -> Iterator[str]:
-    """Yield a superset of the selected files, relative to `root`."""
-    for match in glob.iglob(key_pattern or "*", root_dir=root, recursive=True):  # noqa: PTH207
-        if not (root / match).is_dir():
-            yield match
-        elif match_key(key_pattern, Path(match).as_posix()):
-            for directory, children, names in os.walk(
-                root / match, onerror=_raise_error, followlinks=True
-            ):
-                children[:] = [child for child in children if not is_hidden(child)]
-                parent = Path(directory).relative_to(root)
-                yield from (f"{parent}/{name}" for name in names)
-
-
-def _raise_error(error: OSError) -> NoReturn:
-    raise error
-
-
-def _describe_file(path: Path | str) -> InputFile:
-    status = os.stat(path)  # noqa: PTH116 (a Path for each file is much slower)
-    if not stat.S_ISREG(status.st_mode):
-        raise InvalidInputError(f"{path}: not a regular file")
-    return InputFile(name=str(path), size=status.st_size)
+            status = os.stat(name)  # noqa: PTH116 (a Path for each file is much slower)
+        if not stat.S_ISREG(status.st_mode):
+            raise InvalidInputError(f"{name}: not a regular file")
+        return InputFile(name, status.st_size)

@@ -5,34 +5,66 @@ table's partition fields. So `key=value` in a pattern selects by the values in t
 """
 
 import re
-from collections.abc import Iterator, Sequence
+import struct
+from collections.abc import Hashable, Iterator, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
+from decimal import Decimal
 from fnmatch import fnmatchcase
-from urllib.parse import unquote
+from functools import cache
+from itertools import takewhile
+from urllib.parse import unquote, unquote_plus
 
 from scatterfit.data.files.patterns import get_natural_sort_key, has_wildcard, strip_directory
-from scatterfit.data.files.snapshots import LiveFile
-from scatterfit.data.schema import format_partition_value
+from scatterfit.data.files.snapshots import LiveFile, Snapshot
+from scatterfit.data.schema import format_partition_value, parse_partitions
 from scatterfit.errors import InvalidInputError
 
 _ANY_PATH = {"*", "**", "data", "*.parquet"}
-_TIME_FIELD = re.compile(
-    r"(.*_)?(y|year|m|month|week|d|day|date|dt|ds|h|hr|hour|minute|time|timestamp|ts)(_.*)?"
+_NULL_SPELLINGS = (format_partition_value(None), "null")
+_TIME_UNITS = (
+    "y|year",
+    "m|month",
+    "week",
+    "d|day|date|dt|ds",
+    "h|hr|hour",
+    "minute",
+    "time|timestamp|ts",
 )
-_DATE_VALUE = re.compile(r"\d{4}-\d\d-\d\d")
+_WORD_BOUNDARY = re.compile(r"_|(?<=[a-z])(?=[A-Z])")
+_DATE_VALUE = re.compile(
+    r"\d{4}-\d\d-\d\d.*"
+    r"|(19|20)\d\d([_/.]?)(0[1-9]|1[0-2])\2(0[1-9]|[12]\d|3[01])([-T_/ ]?[0-2]\d[\d:]*)?"
+)
+
+
+def is_partition_pattern(patterns: Sequence[str], directory: str) -> bool:
+    """Return whether `patterns` select from a table in `directory`, whatever its paths are."""
+    prefix = list(takewhile(lambda pattern: "=" not in pattern, patterns))
+    keys = {unquote(pattern.partition("=")[0]) for pattern in patterns if "=" in pattern}
+    if "**" not in prefix:
+        return bool(keys) or _ANY_PATH.issuperset(prefix)
+    # `**/region=eu` and `**/clicks` do not mean the tables in `region=us/` and `users/`.
+    return _ANY_PATH.issuperset(prefix) and keys.isdisjoint(parse_partitions(directory))
 
 
 class PartitionIndex:
     """The live files of the table `root`, for any number of patterns."""
 
-    def __init__(self, root: str, files: Sequence[LiveFile], column_names: set[str]) -> None:
+    def __init__(self, root: str, snapshot: Snapshot) -> None:
         self._root = root
-        self.files = files
-        self._indices: dict[str, dict[str, set[int]]] = {}
-        """For each key and each spelling of its values, indices into `files`."""
+        self.files = snapshot.files
+        self._type_names = {field.name: str(field.type) for field in snapshot.schema}
+        self._parse_value = cache(lambda key, text: _parse_value(text, self._type_names.get(key)))
+        self._indices: dict[str, dict[Hashable, set[int]]] = {}
+        """For each key and each of its typed values, indices into `files`."""
+        self._spellings: dict[str, set[tuple[str, Hashable]]] = {}
+        """For each key, the texts that a wildcard can match, with their typed values."""
         self._unpartitioned_indices: dict[str, set[int]] = {}
         for index, file in enumerate(self.files):
-            for key, spelling in _iterate_spellings(file, column_names):
-                self._indices.setdefault(key, {}).setdefault(spelling, set()).add(index)
+            for key, spelling, value in self._iterate_values(file):
+                self._indices.setdefault(key, {}).setdefault(value, set()).add(index)
+                self._spellings.setdefault(key, set()).add((spelling, value))
 
     def select_files(self, patterns: Sequence[str]) -> list[LiveFile]:
         """Return the files for the components of a pattern below the root.
@@ -61,17 +93,41 @@ class PartitionIndex:
             self._unpartitioned_indices[key] = set(range(len(self.files))).difference(*groups)
         return self._unpartitioned_indices[key]
 
-    def _select_indices(self, key: str, value: str) -> set[int]:
-        """Return the files that may have rows with `value`."""
+    def _iterate_values(self, file: LiveFile) -> Iterator[tuple[str, str, Hashable]]:
+        """Yield each key by which a pattern can select `file`, a spelling and the typed value."""
+        for key, text in file.partition.items():
+            for spelling in filter(None, (text, format_partition_value(text or None))):
+                yield key, spelling, self._parse_value(key, text)
+        for key, text in parse_partitions(file.name.removeprefix(self._root)).items():
+            value = self._parse_value(key, text)
+            if key in file.partition or key in file.bounds:
+                if value == self._parse_value(key, file.partition.get(key)):
+                    yield key, text, value
+            elif key not in self._type_names:  # The former name of a renamed column.
+                yield key, text, value
+
+    def _select_indices(self, key: str, pattern: str) -> set[int]:
+        """Return the files that may have rows whose value of `key` matches `pattern`."""
         candidates = self._get_unpartitioned_indices(key)
-        spellings = self._indices.get(key, {})
-        if has_wildcard(value):
-            matches = [text for text in spellings if text == value or fnmatchcase(text, value)]
-            return candidates.union(*(spellings[text] for text in matches))
-        text = unquote(value)
-        bounds = {index: self.files[index].bounds.get(key, (text, text)) for index in candidates}
-        indices = {index for index, (lower, upper) in bounds.items() if lower <= text <= upper}
-        return indices | spellings.get(value, set())
+        indices = self._indices.get(key, {})
+        if has_wildcard(pattern):
+            spellings = self._spellings.get(key, ())
+            matches = {v for text, v in spellings if text == pattern or fnmatchcase(text, pattern)}
+            return candidates.union(*(indices[value] for value in matches))
+        # It means one value: encoded as by Hive, or else literal, or else encoded as by Iceberg.
+        texts = [unquote(pattern), pattern, unquote_plus(pattern)]
+        values = [self._parse_value(key, text) for text in texts]
+        values += [None] * (pattern in _NULL_SPELLINGS)
+        selection = next((indices[value] for value in values if value in indices), set())
+        return selection | {
+            index for index in candidates if self._may_contain(index, key, texts[0])
+        }
+
+    def _may_contain(self, index: int, key: str, text: str) -> bool:
+        """Return False if the bounds of a file exclude the time `text`."""
+        bounds = self.files[index].bounds.get(key, (text, text))
+        lower, upper, value = (str(self._parse_value(key, other)) for other in (*bounds, text))
+        return lower <= value <= upper
 
     def _match_path(self, file: LiveFile, globs: Sequence[str]) -> bool:
         """A name that starts with "_" is not hidden here, because the snapshot has the file."""
@@ -79,24 +135,33 @@ class PartitionIndex:
         return strip_directory(globs, components, is_hidden_skipped=False) == []
 
 
-def _iterate_spellings(file: LiveFile, column_names: set[str]) -> Iterator[tuple[str, str]]:
-    """Yield the keys and values by which a pattern can select `file`."""
-    for key, value in file.partition.items():
-        yield key, format_partition_value(value)
-        if value:
-            yield key, value
-    for directory in file.name.split("/")[:-1]:
-        key, separator, value = directory.partition("=")
-        # A directory keeps its name when another column gets the name of its key.
-        if separator and (key in file.partition or key not in column_names):
-            yield key, value
+def _parse_value(text: str | None, type_name: str | None) -> Hashable:
+    """Return equal results for all spellings of one value of the Arrow type `type_name`."""
+    if not (text and type_name):
+        return text or None
+    with suppress(ValueError, ArithmeticError):  # Such a text equals no value of the type.
+        if type_name.startswith(("date", "timestamp")):
+            time = datetime.fromisoformat(text)
+            return time.astimezone(UTC) if time.tzinfo else time.replace(tzinfo=UTC)
+        if type_name.startswith(("int", "decimal")) and Decimal(text).is_finite():
+            return Decimal(text)
+        if type_name in ("float", "double"):
+            return struct.pack(type_name[0], float(text))
+    return text.lower() if type_name == "bool" else text
 
 
 def get_time_order(file: LiveFile) -> tuple[object, ...]:
     """Time partitions come first, because a rewritten file is newer than its rows."""
     partition = {key: lower for key, (lower, _) in file.bounds.items()} | file.partition
-    values = {key.lower(): value or "" for key, value in partition.items()}
-    dates = [value for value in values.values() if _DATE_VALUE.match(value)]
-    times = [value for key, value in values.items() if _TIME_FIELD.fullmatch(key)]
+    values = {key: value or "" for key, value in partition.items()}
+    dates = [value for value in values.values() if _DATE_VALUE.fullmatch(value)]
+    times = [values[key] for key in _list_time_keys(tuple(values))]
     time_key = get_natural_sort_key("/".join(dates + times))
     return time_key, file.commit_order, get_natural_sort_key(file.name)
+
+
+@cache
+def _list_time_keys(keys: tuple[str, ...]) -> list[str]:
+    """Return the keys that are named like a unit of time, the longest unit first."""
+    words = [(key, word.lower()) for key in keys for word in _WORD_BOUNDARY.split(key)]
+    return [key for unit in _TIME_UNITS for key, word in words if re.fullmatch(unit, word)]

@@ -3,7 +3,7 @@
 import glob
 import hashlib
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import NamedTuple
 from urllib.parse import quote
@@ -11,18 +11,24 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.partitions import PartitionIndex, get_time_order
+from scatterfit.data.files.partitions import PartitionIndex, get_time_order, is_partition_pattern
 from scatterfit.data.files.patterns import get_listing_prefix, get_natural_sort_key, strip_directory
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.sidecars import has_sidecar_name, is_sidecar
 from scatterfit.data.files.snapshots import FileSystem, LiveFile, Snapshot
-from scatterfit.data.files.table_formats import DELTA, ICEBERG, Table, TableFormat, find_tables
+from scatterfit.data.files.table_formats import (
+    DELTA,
+    ICEBERG,
+    ICEBERG_METADATA_NAME,
+    Table,
+    TableFormat,
+    find_tables,
+)
 from scatterfit.data.schema import format_partition_value, parse_partitions
 from scatterfit.errors import InvalidInputError
 
 _METADATA_PATTERN = re.compile(
-    r"(?P<name>(?P<root>.*?/)(?:metadata/)?(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json)"
-    r"(?:/(?P<rest>.*))?"
+    rf"(?P<name>(?P<root>.*?/)(?:metadata/)?{ICEBERG_METADATA_NAME})(?:/(?P<rest>.*))?"
 )
 
 
@@ -31,11 +37,13 @@ class Listing(NamedTuple):
 
     pattern: str
     directory: str
-    """The literal start of `pattern`, without symbolic links. It ends with "/"."""
+    """The literal start of `pattern`. It ends with "/"."""
     key_pattern: str
     """The rest of `pattern`."""
-    files: dict[str, InputFile]
-    """In natural order, by the name that has no symbolic link to a directory."""
+    files: Mapping[str, InputFile | None]
+    """The matches by name, in natural order, as in `FileSystem.list_directory`."""
+    real_directories: Mapping[str, str] = {}
+    """Each local directory on the way to a match, sorted, and its path without symbolic links."""
     is_single_file: bool = False
     table: Table | None = None
     """Set if the pattern starts with the metadata file of an Iceberg table."""
@@ -50,6 +58,29 @@ class Listing(NamedTuple):
         if self.is_single_file or self.table:
             return []
         return list(self.files) or [self.prefix]
+
+    def find_table_paths(self, root: str) -> dict[str, list[str]]:
+        """Return the directories through which the pattern selects from the table `root`.
+
+        Each has the components of the equivalent pattern below `root`.
+        """
+        patterns = (glob.escape(self.directory) + self.key_pattern).rstrip("/").split("/")
+        paths: dict[str, list[str]] = {}
+        outer_directory = None
+        for directory, real_directory in (self.real_directories or {root: root}).items():
+            is_nested = outer_directory and directory.startswith(outer_directory)
+            if is_nested or not real_directory.startswith(root):
+                continue
+            outer_directory = directory
+            rest = strip_directory(patterns, directory.split("/")[:-1])
+            if rest is not None and (
+                self.prefix.startswith(directory)
+                or self.table
+                or is_partition_pattern(rest, directory)
+                or any(name.startswith(directory) for name in self.files)
+            ):
+                paths[directory] = glob.escape(real_directory[len(root) :]).split("/")[:-1] + rest
+        return paths
 
 
 def create_metadata_listing(pattern: str) -> Listing | None:
@@ -96,15 +127,17 @@ class FileSelector:
     def select_files(self, listing: Listing) -> list[InputFile]:
         """Return the data files in reading order. Raises `InvalidInputError` if there is none."""
         if listing.is_single_file:
-            return list(listing.files.values())
-        names = listing.list_probed_names()
-        tables = [t for t in self._tables if any(name.startswith(t.root) for name in names)]
-        tables = [listing.table] if listing.table else tables
-        roots = tuple(table.root for table in tables)
-        files = [file for name, file in listing.files.items() if not name.startswith(roots)]
+            return [self._describe_file(name, listing) for name in listing.files]
+        candidates = [listing.table] if listing.table else self._tables
+        paths = {table: listing.find_table_paths(table.root) for table in candidates}
+        tables = [table for table in candidates if paths[table]]
+        roots = tuple(directory for table in tables for directory in paths[table])
+        files = [self._describe_file(n, listing) for n in listing.files if not n.startswith(roots)]
         groups = [(file.name, [file]) for file in self._remove_sidecars(files)]
+        for table in tables:
+            live_files = self._select_live_files(table, paths[table].values(), listing)
+            groups.append((min(paths[table]), live_files))
         if tables:
-            groups += ((table.root, self._select_live_files(table, listing)) for table in tables)
             groups.sort(key=lambda group: get_natural_sort_key(group[0]))
         if selected := [file for _, group in groups for file in group]:
             return selected
@@ -118,16 +151,16 @@ class FileSelector:
         sidecars = {file for file, result in zip(candidates, results, strict=True) if result}
         return [file for file in files if file not in sidecars] if sidecars else files
 
-    def _select_live_files(self, table: Table, listing: Listing) -> list[InputFile]:
+    def _describe_file(self, name: str, listing: Listing) -> InputFile:
+        return listing.files.get(name) or self._file_system.describe_file(name)
+
+    def _select_live_files(
+        self, table: Table, paths: Iterable[list[str]], listing: Listing
+    ) -> list[InputFile]:
         if table not in self._open_tables:
             self._open_tables[table] = self._open_table(table)
         open_table = self._open_tables[table]
-        pattern = glob.escape(listing.directory) + listing.key_pattern
-        rest = strip_directory(pattern.rstrip("/").split("/"), table.root.split("/")[:-1])
-        if rest is None:  # A wildcard matched a symbolic link into the table.
-            live_files = [f for f in open_table.partitions.files if f.name in listing.files]
-        else:
-            live_files = open_table.partitions.select_files(rest)
+        live_files = [file for path in paths for file in open_table.partitions.select_files(path)]
         live_files.sort(key=get_time_order)
         for file in live_files:
             if file.unsupported_feature:
@@ -137,10 +170,12 @@ class FileSelector:
                     "the current rows to a plain directory"
                 )
         # A live file may be outside the listed directory, or newer than the listing.
-        unlisted_names = [file.name for file in live_files if file.name not in listing.files]
+        unlisted_names = [file.name for file in live_files if not listing.files.get(file.name)]
         unlisted_files = map_ahead(self._file_system.describe_file, unlisted_names)
-        files = listing.files | dict(zip(unlisted_names, unlisted_files, strict=True))
-        return [_attach_table(files[file.name], file, open_table) for file in live_files]
+        return [
+            _attach_table(listing.files.get(file.name) or next(unlisted_files), file, open_table)
+            for file in live_files
+        ]
 
     def _open_table(self, table: Table) -> _OpenTable:
         with translate_import_errors(table.format, table.root):
@@ -148,8 +183,7 @@ class FileSelector:
         content = snapshot.schema.serialize().to_pybytes()
         key = hashlib.sha256(content).hexdigest()[:10]
         self._table_schemas[key] = content
-        names = set(snapshot.schema.names)
-        return _OpenTable(PartitionIndex(table.root, snapshot.files, names), key, names)
+        return _OpenTable(PartitionIndex(table.root, snapshot), key, set(snapshot.schema.names))
 
     def _read_snapshot(self, table: Table) -> Snapshot:
         if table.format is DELTA:
@@ -169,6 +203,11 @@ class FileSelector:
 
 def _attach_table(file: InputFile, live_file: LiveFile, table: _OpenTable) -> InputFile:
     """Readers take partition values from the name, so they are appended if it has others."""
+    if file.size != live_file.size:
+        raise InvalidInputError(
+            f"{file.name}: the file has {file.size} bytes, but {live_file.size} according to its "
+            "table, so it was truncated or replaced"
+        )
     file = replace(file, table_key=table.table_key)
     partition = live_file.partition
     directories = parse_partitions(file.name.rpartition("#/")[2])

@@ -17,8 +17,11 @@ the fields that have a default value."""
 class FileSystem(FileSource, Protocol):
     """Blocking, thread-safe access to the disk or to the job's store, by path or s3:// URL."""
 
-    def list_directory(self, directory: str) -> list[InputFile]:
-        """Return the files under `directory`, which ends with "/"."""
+    def list_directory(self, directory: str) -> Mapping[str, InputFile | None]:
+        """Return the files under `directory`, which ends with "/", by name.
+
+        None means that `describe_file` must be called. A writer's temporary file may vanish first.
+        """
 
     def describe_file(self, name: str) -> InputFile:
         """Return the file `name`. Raises `InvalidInputError` if it does not exist."""
@@ -29,6 +32,7 @@ class LiveFile(NamedTuple):
 
     name: str
     """An absolute path or an s3:// URL."""
+    size: int
     partition: dict[str, str | None]
     """The value of each partition field, in the table's order."""
     commit_order: tuple[int, ...]

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from itertools import groupby, product, takewhile
 
 from scatterfit.data.schema import parse_partitions
 
@@ -18,24 +19,89 @@ _TIME_VALUE = re.compile(r"(19|20)[0-9]{2}-?(0[1-9]|1[0-2])(-?[0-3][0-9]([-T _]?
 _YEAR = r"((?:19|20)(?<![0-9]{3})[0-9]{2})"
 _HOUR = r"(?:(?:[^/]*+/)+?(?:hour|hr|h)=([0-9]+))?"
 """Only a named hour counts: two digits after a date may as well be a part number."""
-_PATTERNS = (
+_DATE_PART_KEY = re.compile(r"(?:\w+_)?(?:(year|y|yyyy)|(month|mm?)|(day|dd?)|(hour|hr|hh?))")
+_DAY = r"(?:[^/]*+/)+?(?:\w+_)?(?:day|dd?)=([0-9]+)"
+_FULL_DATE_PATTERNS = (
+    re.compile(rf"{_YEAR}/(?:month|m)=([0-9]+){_DAY}(?![-0-9]){_HOUR}"),
     re.compile(rf"{_YEAR}[-_/.]?(0[1-9]|1[0-2])[-_/.]?([0-3][0-9])(?![0-9]){_HOUR}"),
-    re.compile(rf"{_YEAR}/(?:month|m)=([0-9]+)(?:/(?:day|d)=([0-9]+))?{_HOUR}"),
+    re.compile(rf"{_YEAR}[-_/.]?(0[1-9]|1[0-2])(?=/){_DAY}{_HOUR}"),
+)
+_MONTH_PATTERN = re.compile(rf"{_YEAR}/(?:month|m)=([0-9]+)(){_HOUR}")
+_DAY_PATTERNS = (
+    re.compile(rf"(?<![a-z])(?:month|mm?)=([0-9]+){_DAY}{_HOUR}"),
     re.compile(rf"(?<![a-z])day[-_=]?([0-9]+){_HOUR}"),
 )
+"""Days without a year, whose numbers may start again."""
+_DAY_START = re.compile(r"(?<![a-z])(?:month=|mm?=|day[-_=]?)[0-9]|/[0-9]+/day")
+_EXTENSION = re.compile(r"\.[^/]*\Z")
+"""The last part of a date may be the name of a file, as in `hour=07.gz`."""
+_QUERY_ID = re.compile(r"[0-9]{8}_[0-9]{6}_[0-9]{5}_[a-z0-9]{5}[^/]*\Z")
+"""Athena and Trino name a file by the time at which they write it."""
 
 
 def parse_path_dates(paths: Sequence[str]) -> list[Date] | None:
     """Return a sortable date for each path, or None unless all have one and some differ.
 
-    A date that all paths share, such as that of an export directory, is passed over.
+    `paths` are in the job's order. The day of a directory precedes a date in a file's name, which
+    may be the time of writing. A date that all paths share, such as an export's, is passed over.
     """
-    for pattern in _PATTERNS:
-        for matches in zip(*(pattern.findall(path.lower()) for path in paths), strict=False):
-            dates = [tuple(int(number or 0) for number in match) for match in matches]
-            if len(set(dates)) > 1:
-                return dates
+    paths = [_remove_write_time(path.lower()) for path in paths]
+    partition_dates = list(takewhile(bool, map(_parse_partition_date, paths)))
+    if len(partition_dates) == len(paths) and len(set(partition_dates)) > 1:
+        return partition_dates
+    for has_file_name, pattern in product((False, True), _FULL_DATE_PATTERNS):
+        if dates := _match_dates(pattern, paths, has_file_name):
+            return dates
+    for pattern in (_MONTH_PATTERN, *_DAY_PATTERNS):
+        if dates := _match_dates(pattern, paths, has_file_name=True):
+            return _apply_stated_order(dates, paths) if pattern in _DAY_PATTERNS else dates
     return None
+
+
+def _parse_partition_date(path: str) -> Date:
+    """Return the date of partitions for the year, month and day in any order, or else ()."""
+    numbers = {
+        match.lastindex: int(value)
+        for key, value in parse_partitions(_EXTENSION.sub("/", path)).items()
+        if value.isdecimal() and (match := _DATE_PART_KEY.fullmatch(key))
+    }
+    has_date = {1, 2, 3}.issubset(numbers)
+    return tuple(numbers.get(group, 0) for group in (1, 2, 3, 4)) if has_date else ()
+
+
+def _remove_write_time(path: str) -> str:
+    """Without a day in the directories, the time of writing is the best evidence."""
+    directory = _QUERY_ID.sub("", path)
+    patterns = () if directory == path else (*_FULL_DATE_PATTERNS, *_DAY_PATTERNS)
+    return directory if any(pattern.search(directory) for pattern in patterns) else path
+
+
+def _match_dates(
+    pattern: re.Pattern[str], paths: Sequence[str], has_file_name: bool
+) -> list[Date] | None:
+    """Return the first match that differs between `paths`."""
+
+    def find_dates(path: str) -> list[Date]:
+        end = len(path) if has_file_name else path.rfind("/")
+        matches = (match for match in pattern.finditer(path) if match.start() < end)
+        return [tuple(int(number or 0) for number in match.groups()) for match in matches]
+
+    dates_by_path = list(takewhile(bool, map(find_dates, paths)))
+    columns = zip(*dates_by_path, strict=False) if len(dates_by_path) == len(paths) else ()
+    return next((list(dates) for dates in columns if len(set(dates)) > 1), None)
+
+
+def _apply_stated_order(dates: list[Date], paths: Sequence[str]) -> list[Date]:
+    """Rank `dates` as the job lists them, if it passes once over numbers that start again."""
+    series: dict[str, list[Date]] = {}
+    for date, path in zip(dates, paths, strict=True):
+        series.setdefault(_DAY_START.split(path, maxsplit=1)[0], []).append(date)
+    sequences = [[date for date, _ in groupby(values)] for values in series.values()]
+    is_single_pass = all(len(set(sequence)) == len(sequence) for sequence in sequences)
+    if not is_single_pass or all(sequence == sorted(sequence) for sequence in sequences):
+        return dates
+    ranks = {date: rank for rank, date in enumerate(dict.fromkeys(dates))}
+    return [(ranks[date],) for date in dates]
 
 
 def is_time_name(name: str) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 from functools import cache
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import ThreadBridge, gather
+from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
@@ -21,7 +22,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.service.preparation.compilation import wait_for_imports
-from scatterfit.service.preparation.listing import URL_PREFIX, list_input_files
+from scatterfit.service.preparation.listing import URL_PREFIX, list_pattern_files
 from scatterfit.storage.client import StoreClient
 
 HOLDOUT_EFFORT = 0.25
@@ -58,11 +59,11 @@ class Selection(NamedTuple):
 async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     """List the job's files. `client` may be None unless `has_store_input(job)`."""
     table_schemas: dict[str, bytes] = {}
-
-    async def select_files(patterns: str | tuple[str, ...]) -> dict[str, InputFile]:
-        return _index_files(await list_input_files(list_patterns(patterns), client, table_schemas))
-
-    train, holdout = await gather(map(select_files, (job.data.train, job.data.holdout)))
+    train_patterns = list_patterns(job.data.train)
+    patterns = train_patterns + list_patterns(job.data.holdout)
+    groups = await list_pattern_files(patterns, client, table_schemas)
+    train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
+    holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
     return Selection(list(train.values()), list(holdout.values()), table_schemas)
 

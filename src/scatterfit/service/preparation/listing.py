@@ -1,10 +1,12 @@
 """Expands the paths and s3:// URLs of a job to files."""
 
 import asyncio
+import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache, partial
+from itertools import chain, compress
 
 from scatterfit.config.job import CATALOG_URL
 from scatterfit.core.buffers import Buffer
@@ -37,11 +39,15 @@ from scatterfit.storage.interface import Location, ObjectInfo
 
 URL_PREFIX = "s3://"
 LISTING_CONCURRENCY = 128
+MARKER_CONCURRENCY = 4
+"""For each of the URLs that are listed concurrently."""
 MIN_SIBLING_COUNT = 8
 """This many URLs in one directory are looked up in its listing, instead of by a request each."""
 SIBLING_TIMEOUT_SECONDS = 2.0
 SIBLING_TIMEOUT_SECONDS_PER_URL = 0.001
 """The listing is abandoned when it takes longer than the requests, as in a far larger directory."""
+
+_PARTITION_NAME = re.compile(r"=[^/.]*\Z")
 
 
 async def list_input_files(
@@ -54,6 +60,13 @@ async def list_input_files(
     `client` may be None if no pattern is a URL.
     """
     table_schemas = {} if table_schemas is None else table_schemas
+    return list(chain.from_iterable(await list_pattern_files(patterns, client, table_schemas)))
+
+
+async def list_pattern_files(
+    patterns: Sequence[str], client: StoreClient | None, table_schemas: dict[str, bytes]
+) -> list[list[InputFile]]:
+    """Like `list_input_files` for each pattern, with one snapshot of each table."""
     patterns = await asyncio.to_thread(_resolve_catalog_patterns, patterns)
     files = {p: [describe_frame_file(p)] for p in patterns if p.startswith(FRAME_PREFIX)}
     urls = [pattern for pattern in patterns if pattern.startswith(URL_PREFIX)]
@@ -61,7 +74,7 @@ async def list_input_files(
     files.update(zip(paths, list_local_patterns(paths, table_schemas), strict=True))
     if client and urls:
         files.update(await _list_urls(urls, client, table_schemas))
-    return [file for pattern in patterns for file in files[pattern]]
+    return [files[pattern] for pattern in patterns]
 
 
 def _resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
@@ -111,7 +124,8 @@ class _ObjectLister:
 
         async def list_files(directory: str) -> list[InputFile]:
             files = await _list_directory(self._client, directory)
-            return [file for file in files if file.name in names[directory]]
+            # An empty object may be the marker of a directory.
+            return [file for file in files if file.size and file.name in names[directory]]
 
         async def add_directory(directory: str) -> None:
             seconds = SIBLING_TIMEOUT_SECONDS_PER_URL * len(names[directory])
@@ -132,21 +146,44 @@ class _ObjectLister:
         bucket, pattern = _split_url(url)
         files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
         by_name = {file.name: file for file in files}
-        return Listing(url, f"{URL_PREFIX}{bucket}/", pattern, by_name, url in by_name)
+        return Listing(
+            url, f"{URL_PREFIX}{bucket}/", pattern, by_name, is_single_file=url in by_name
+        )
 
     async def _list_files(self, url: str) -> list[InputFile]:
         bucket, pattern = _split_url(url)
         prefix = get_listing_prefix(pattern.rstrip("/") + "/") if pattern else ""
-        with _translate_store_errors(url):
-            # A key or a directory is found without listing its siblings.
-            is_key = pattern and not pattern.endswith("/")
-            info = await self._client.head(Location(bucket, pattern)) if is_key else None
-            objects = [info] if info else await self._client.list_objects(Location(bucket, prefix))
-        files = {info.key: _describe_object(bucket, info) for info in objects}
-        if not info:
-            self._listed_prefixes.add(f"{URL_PREFIX}{bucket}/{prefix}")
-            self._listed_urls += (file.name for file in files.values())
-        return [files[key] for key in select_keys(pattern, files)]
+        # A key or a directory is found without listing its siblings.
+        is_key = pattern and not pattern.endswith("/")
+        named_file = await _find_object(self._client, url) if is_key else None
+        if named_file and named_file.size:
+            return [named_file]
+        empty_files = [named_file] if named_file and not _PARTITION_NAME.search(url) else []
+        directory = f"{URL_PREFIX}{bucket}/{prefix}"
+        try:
+            files = {
+                file.path: file for file in await _list_directory(self._client, directory, url)
+            }
+        except InvalidInputError:
+            if not empty_files:  # Credentials that may not list can still name each file.
+                raise
+            return empty_files
+        self._listed_prefixes.add(directory)
+        self._listed_urls += (file.name for file in files.values())
+        matches = [files[key] for key in select_keys(pattern, files)]
+        return await self._remove_directory_markers(matches) or empty_files
+
+    async def _remove_directory_markers(self, files: list[InputFile]) -> list[InputFile]:
+        """Only a request tells an empty file from the marker of an empty directory."""
+
+        async def is_marker(file: InputFile) -> bool:
+            name = file.name
+            return bool(_PARTITION_NAME.search(name)) or not await _find_object(self._client, name)
+
+        empty_files = [file for file in files if not file.size]
+        results = await map_concurrently(is_marker, empty_files, MARKER_CONCURRENCY)
+        markers = set(compress(empty_files, results))
+        return [file for file in files if file not in markers] if markers else files
 
     async def list_markers(self, listings: Sequence[Listing]) -> list[str]:
         """Return URLs that include the markers of all tables that `listings` reach into."""
@@ -178,17 +215,16 @@ class _StoreFileSystem:
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         return self._source.read_file(file, start, end)
 
-    def list_directory(self, directory: str) -> list[InputFile]:
+    def list_directory(self, directory: str) -> dict[str, InputFile]:
         list_files = partial(_list_directory, self._client, directory)
-        return self._bridge.run(_confirm_listing(self._client, directory, list_files))
+        files = self._bridge.run(_confirm_listing(self._client, directory, list_files))
+        return {file.name: file for file in files}
 
     def describe_file(self, name: str) -> InputFile:
-        location = _split_url(name)
-        with _translate_store_errors(name):
-            info = self._bridge.run(self._client.head(location))
-        if info is None:
+        file = self._bridge.run(_find_object(self._client, name))
+        if file is None:
             raise InvalidInputError(f"{name}: the table refers to this file, which does not exist")
-        return _describe_object(location.bucket, info)
+        return file
 
 
 async def _confirm_listing(
@@ -212,9 +248,16 @@ async def _confirm_listing(
     raise StoreUnavailableError(f"{url}: consecutive listings differ")
 
 
-async def _list_directory(client: StoreClient, url: str) -> list[InputFile]:
+async def _find_object(client: StoreClient, url: str) -> InputFile | None:
     location = _split_url(url)
     with _translate_store_errors(url):
+        info = await client.head(location)
+    return _describe_object(location.bucket, info) if info else None
+
+
+async def _list_directory(client: StoreClient, url: str, pattern: str = "") -> list[InputFile]:
+    location = _split_url(url)
+    with _translate_store_errors(pattern or url):
         objects = await client.list_objects(location)
     return [_describe_object(location.bucket, info) for info in objects]
 

@@ -1,0 +1,14 @@
+# Expired snapshots shuffled an Iceberg table of version 1
+
+**Found by:** a model that tested tables independently.
+
+**Symptom:** The same table gave another model after its old snapshots expired.
+
+**Cause:** Version 1 has no sequence numbers, and an expired snapshot has no time, so random file names
+decided.
+
+**Fix:** Snapshots are ranked by their ancestry, and expired ones by the position of their entries in the
+manifests. A rewrite of the manifests can still lose that order, and then no metadata has it.
+
+**Test:** `test_iceberg_version_1_keeps_its_order_after_snapshots_expire` in
+`tests/service/preparation/test_table_selection.py`.

@@ -1,0 +1,14 @@
+# A table was ordered by the hour of the day
+
+**Found by:** a model that tested tables independently.
+
+**Symptom:** With `eventDate=20260301` and `hour`, the AUC was 0.52 instead of 0.80 under strong drift
+(measured).
+
+**Cause:** Neither the name nor the value counted as a date, so `hour` was the only time key.
+
+**Fix:** Dates without dashes and names in camel case are recognized, and time keys are compared from the
+longest unit to the shortest, whatever their order in the table.
+
+**Test:** `test_days_precede_hours_in_the_order_of_a_table` in
+`tests/service/preparation/test_table_selection.py`.

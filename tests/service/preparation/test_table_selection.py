@@ -1,0 +1,211 @@
+"""A table's metadata, and not the text of a path, decides which files a pattern selects."""
+
+import asyncio
+import datetime
+import os
+import re
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, Field, Schema, convert_to_deltalake, write_deltalake
+from pyiceberg.catalog.memory import InMemoryCatalog
+from pyiceberg.transforms import DayTransform, MonthTransform
+
+import scatterfit
+from scatterfit.data.files import delta
+from scatterfit.data.files.listing import list_local_files
+from scatterfit.errors import InvalidInputError
+from scatterfit.service.preparation.inputs import select_inputs
+
+
+@pytest.fixture(autouse=True)
+def _enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def create_row(row_id, **columns):
+    return pa.Table.from_pylist([{"row_id": row_id, **columns}])
+
+
+def append_delta_row(root, row_id, **partition):
+    rows = create_row(row_id, **partition)
+    write_deltalake(root, rows, mode="append", partition_by=list(partition) or None)
+
+
+def create_iceberg_table(root, schema, keys=(), **properties):
+    location = Path(root).absolute().as_uri()
+    catalog = InMemoryCatalog("test", warehouse=location)
+    catalog.create_namespace("logs")
+    table = catalog.create_table("logs.clicks", schema, location, properties=properties)
+    for key in keys:
+        table.update_spec().add_identity(key).commit()
+    return table
+
+
+def read_row_ids(pattern):
+    files = list_local_files(str(Path(pattern).absolute()))
+    return [i for file in files for i in pq.ParquetFile(file.path).read()["row_id"].to_pylist()]
+
+
+@pytest.mark.parametrize("pattern", ["*/dt=b", "**/dt=b", "*/dt=b/*.parquet", "*/data/dt=b"])
+def test_glob_selects_the_partition_of_every_table(pattern):
+    table = create_iceberg_table("lake/asia", create_row(0, dt="").schema, ["dt"])
+    for index, day in enumerate("ab"):
+        table.append(create_row(10 + index, dt=day))
+        append_delta_row("lake/eu", 20 + index, dt=day)
+        append_delta_row("lake/us", 30 + index, state="x", dt=day)
+    assert read_row_ids(f"lake/{pattern}") == [11, 21, 31]
+
+
+@pytest.mark.parametrize("pattern", ["**/region=eu", "**/clicks/dt=a"])
+def test_recursive_glob_ignores_tables_in_other_directories(pattern):
+    append_delta_row("lake/region=eu/clicks", 1, dt="a")
+    append_delta_row("lake/region=us/users", 2)
+    assert read_row_ids(f"lake/{pattern}") == [1]
+
+
+@pytest.mark.parametrize("value", ["03", "3", "0[3-4]"])
+def test_partition_value_is_compared_by_its_type(value):
+    for month in (2, 3):
+        Path(f"table/month=0{month}").mkdir(parents=True)
+        pq.write_table(create_row(month), f"table/month=0{month}/part.parquet")
+    schema = Schema([Field("month", "long")])
+    convert_to_deltalake("table", partition_by=schema, partition_strategy="hive")
+    append_delta_row("table", 4, month=3)
+    assert sorted(read_row_ids(f"table/month={value}")) == [3, 4]
+
+
+@pytest.mark.parametrize("is_delta", [True, False])
+@pytest.mark.parametrize(
+    "values",
+    [
+        [True, False],
+        [0.5, 2.0],
+        ["a b", None],
+        ["a/b", "é"],
+        [datetime.datetime(2026, 3, 1, hour, tzinfo=datetime.UTC) for hour in (0, 7)],
+    ],
+)
+def test_directory_of_a_partition_selects_it(values, is_delta):
+    rows = pa.table({"row_id": [0, 1], "key": values})
+    if is_delta:
+        write_deltalake("table", rows, partition_by=["key"])
+    else:
+        create_iceberg_table("table", rows.schema, ["key"]).append(rows)
+    assert sorted(map(read_row_ids, Path("table").rglob("key=*"))) == [[0], [1]]
+
+
+def test_directory_above_the_table_is_no_partition():
+    for row_id, day in enumerate("abc"):
+        append_delta_row("dt=c/table", row_id, dt=day)
+    assert read_row_ids("dt=c/table/dt=c") == [2]
+
+
+def test_encoded_name_of_another_partition_is_not_selected():
+    rows = pa.table({"row_id": [0, 1, 2], "key": ["a b", "a+b", "a%20b"]})
+    create_iceberg_table("table", rows.schema, ["key"]).append(rows)
+    expected_ids = {"a b": [0], "a%20b": [0], "a+b": [1], "a%2520b": [2]}
+    assert {value: read_row_ids(f"table/key={value}") for value in expected_ids} == expected_ids
+
+
+def test_truncated_live_file_is_refused():
+    append_delta_row("table", 0)
+    next(Path("table").glob("*.parquet")).write_bytes(b"")
+    with pytest.raises(InvalidInputError, match=r"parquet: the file has 0 bytes, but \d+"):
+        read_row_ids("table")
+
+
+def test_reused_partition_name_means_the_newest_field():
+    rows = [create_row(hour, time=datetime.datetime(2026, 3, 2, hour)) for hour in (6, 18)]
+    table = create_iceberg_table("table", rows[0].schema)
+    table.update_spec().add_field("time", MonthTransform(), "dt").commit()
+    table.append(rows[0])
+    table.update_spec().remove_field("dt").commit()
+    table.update_spec().add_field("time", DayTransform(), "dt").commit()
+    table.append(rows[1])
+    assert read_row_ids("table/dt=2026-03-02") == [6, 18]
+
+
+@pytest.mark.parametrize("replacement", ["", r"v\1-"])
+def test_iceberg_table_is_recognized_by_other_metadata_names(replacement):
+    table = create_iceberg_table("table", create_row(0).schema)
+    table.append(create_row(0))
+    table.overwrite(create_row(1))
+    paths = [
+        path.rename(path.with_name(re.sub(r"^(\d+)-", replacement, path.name)))
+        for path in sorted(Path("table/metadata").glob("*.json"))
+    ]
+    assert read_row_ids("table/data" if replacement else paths[-1]) == [1]
+    if not replacement:
+        with pytest.raises(InvalidInputError, match="no version numbers"):
+            read_row_ids("table/data")
+
+
+def test_partition_directory_may_be_a_symbolic_link():
+    append_delta_row("table", 0, dt="a")
+    DeltaTable("table").update({"row_id": "1"})
+    Path("table/dt=a").symlink_to(Path("table/dt=a").rename("moved").absolute())
+    assert read_row_ids("table/dt=a") == read_row_ids("table") == [1]
+    assert sorted(read_row_ids("table/../moved")) == [0, 1]
+
+
+def test_link_to_a_table_selects_its_files_outside_the_root():
+    table = create_iceberg_table("table", create_row(0).schema)
+    table.append(create_row(0))
+    pq.write_table(create_row(1), "imported.parquet")
+    table.add_files([Path("imported.parquet").absolute().as_uri()])
+    Path("inputs").mkdir()
+    Path("inputs/clicks").symlink_to("../table")
+    assert read_row_ids("inputs") == [0, 1]
+
+
+def test_train_and_holdout_have_one_snapshot(monkeypatch):
+    read_snapshot = delta.read_snapshot
+
+    def append_rows():
+        for split in ("train", "test"):
+            append_delta_row("table", 0, split=split)
+
+    def read_and_append(*arguments):
+        snapshot = read_snapshot(*arguments)
+        append_rows()
+        return snapshot
+
+    append_rows()
+    monkeypatch.setattr(delta, "read_snapshot", read_and_append)
+    data = {"train": "table/split=train", "holdout": "table/split=test"}
+    selection = asyncio.run(select_inputs(scatterfit.load_job({"data": data}), None))
+    assert (len(selection.train), len(selection.holdout)) == (1, 1)
+
+
+@pytest.mark.parametrize("directory", ["table", "table/_delta_log"])
+def test_temporary_file_of_a_writer_may_vanish_during_the_listing(directory, monkeypatch):
+    append_delta_row("table", 0)
+    Path(directory, "staged#1").touch()
+    get_status = os.stat
+
+    def remove_and_get_status(path, **options):
+        if str(path).endswith("#1"):
+            Path(path).unlink(missing_ok=True)
+        return get_status(path, **options)
+
+    monkeypatch.setattr(os, "stat", remove_and_get_status)
+    assert read_row_ids("table") == [0]
+
+
+@pytest.mark.parametrize(("key", "start"), [("dateint", 20260301), ("eventDay", 1), ("day", 1)])
+def test_days_precede_hours_in_the_order_of_a_table(key, start):
+    for row_id in (3, 0, 2, 1):
+        append_delta_row("table", row_id, hour=row_id % 2, **{key: start + row_id // 2})
+    assert read_row_ids("table") == [0, 1, 2, 3]
+
+
+def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
+    table = create_iceberg_table("table", create_row(0).schema, **{"format-version": "1"})
+    for row_id in range(9):
+        table.append(create_row(row_id))
+    ids = [snapshot.snapshot_id for snapshot in table.snapshots()]
+    table.maintenance.expire_snapshots().by_ids([*ids[:2], *ids[3:-1]]).commit()
+    assert read_row_ids("table") == list(range(9))
