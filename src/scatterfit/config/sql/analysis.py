@@ -1,5 +1,6 @@
 """How the result of a checked expression depends on its columns, which are given by index."""
 
+import re
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
@@ -18,6 +19,21 @@ _RELATING_FUNCTIONS = (
     *("date_diff", "date_sub", "datediff", "datesub", "list_contains", "list_has"),
     *("list_has_any", "list_position", "list_transform", "map_contains"),
 )
+_SELECTING_FUNCTIONS = ("greatest", "if", "least", "nullif")
+_EXTRACTING_FUNCTIONS = (
+    *("->>", "array_extract", "element_at", "json_extract", "json_extract_string"),
+    *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
+)
+_FIELD_PATH = re.compile(r"(?:\$\.|/)?([\w -]+(?:\.[\w -]+)*)")
+
+
+class Comparison(NamedTuple):
+    """A comparison that has the unchanged value of a column as an operand."""
+
+    column_index: int
+    is_ordering: bool
+    strings: tuple[str, ...]
+    """The other operands that are string literals."""
 
 
 class Conjunct(NamedTuple):
@@ -41,6 +57,51 @@ def list_conjuncts(sql: str) -> list[Conjunct]:
 def list_column_groups(sql: str) -> list[list[int]]:
     """Return each column of `sql` alone, or with those that it is compared with."""
     return [sorted(group) for group in _iterate_groups(parse_tree(sql))]
+
+
+@lru_cache(maxsize=1024)
+def list_comparisons(sql: str) -> list[Comparison]:
+    """Return an entry for each column of each comparison in `sql`."""
+    comparisons = []
+    for node in iterate_nodes(parse_tree(sql)):
+        operands = list_children(node) if node["type"].startswith("COMPARE_") else []
+        is_ordering = "THAN" in node["type"] or "BETWEEN" in node["type"]
+        literals = [operand["literal"] for operand in operands if "literal" in operand]
+        strings = tuple(literal["text"] for literal in literals if literal["kind"] == "STRING")
+        indices = [index for operand in operands for index in _find_unchanged_columns(operand)]
+        comparisons += [Comparison(index, is_ordering, strings) for index in indices]
+    return comparisons
+
+
+def list_field_reads(sql: str) -> list[tuple[int, str]]:
+    """Return each use of a column with the field that it is reduced to, such as ".a.b", or ""."""
+    return list(_iterate_field_reads(parse_tree(sql), ""))
+
+
+def _iterate_field_reads(node: Node, suffix: str) -> Iterator[tuple[int, str]]:
+    if node["class"] == "COLUMN_REF":
+        yield from ((index, suffix) for index in _find_columns(node))
+    children = list_children(node)
+    is_extraction = len(children) == 2 and (
+        node["type"] in ("ARRAY_EXTRACT", "STRUCT_EXTRACT")
+        or node.get("syntax_type") == "SINGLE_ARROW"
+        or get_function_name(node) in _EXTRACTING_FUNCTIONS
+    )
+    literal = children[1].get("literal", {}) if is_extraction else {}
+    match = literal.get("kind") == "STRING" and _FIELD_PATH.fullmatch(literal["text"])
+    for child in children:
+        yield from _iterate_field_reads(child, f".{match[1]}{suffix}" if match else "")
+
+
+def _find_unchanged_columns(node: Node) -> frozenset[int]:
+    """Return the columns whose value may be the value of `node`."""
+    if node["class"] == "COLUMN_REF":
+        return _find_columns(node)
+    is_selection = node["type"] in ("OPERATOR_COALESCE", "CASE_EXPR") or (
+        get_function_name(node) in _SELECTING_FUNCTIONS
+    )
+    children = list_children(node) if is_selection else []
+    return frozenset().union(*map(_find_unchanged_columns, children))
 
 
 def _split_conjunction(node: Node) -> Iterator[Node]:

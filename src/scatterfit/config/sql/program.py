@@ -77,6 +77,20 @@ def check_expressions(config: DataConfig) -> None:
             raise ValueError(f"{step.key}: a feature must not read the label {config.label!r}")
 
 
+def check_column_names(config: DataConfig) -> None:
+    """Raise `ValueError` for a name that is empty, or may mean a stored or a derived column."""
+    if config.weight == "":
+        raise ValueError("data.weight is empty; remove the key to train without weights")
+    names = [config.label, *config.list_feature_columns(), *config.segments]
+    names += filter(None, [config.weight])
+    for name in names:
+        if (derived := _find_derived(name, None, config.derived)) and derived not in names:
+            raise ValueError(
+                f"{_format_key(derived)} differs from the column {name!r} only in letter case; "
+                "spell them alike, or rename the derived column"
+            )
+
+
 def check_label_sources(config: DataConfig) -> None:
     """Raise `ValueError` if the features read a column from which the label is derived.
 
@@ -84,6 +98,7 @@ def check_label_sources(config: DataConfig) -> None:
     features may read all but one.
     """
     if config.label not in config.derived:
+        _check_label_parents(config)
         return
     feature_names = config.list_feature_columns()
     names = [name for name in feature_names if name not in config.derived]
@@ -95,6 +110,25 @@ def check_label_sources(config: DataConfig) -> None:
                 f"{steps[config.label].key}: the label is derived from "
                 f"{' and '.join(map(repr, sources))}, which the features must not read"
             )
+
+
+def _check_label_parents(config: DataConfig) -> None:
+    """Of a struct or map that contains the label, a feature may read only other fields, by name."""
+    if "." not in config.label:
+        return
+    feature_names = config.list_feature_columns()
+    if config.label.casefold() in map(str.casefold, feature_names):
+        raise ValueError(f"the label column {config.label!r} is also listed as a feature")
+    for step in list_steps(config, feature_names, has_filter=False):
+        from scatterfit.config.sql.analysis import list_field_reads
+
+        for index, suffix in list_field_reads(step.expression.sql):
+            name = step.expression.column_names[index] + suffix
+            if not step.derived_names[index] and _is_overlapping(name, config.label):
+                raise ValueError(
+                    f"{step.key}: a feature must not read {name!r}, which has the label "
+                    f"{config.label!r}; name the other fields one by one"
+                )
 
 
 def _list_source_groups(step: Step, steps: Mapping[str | None, Step]) -> Iterator[list[str]]:

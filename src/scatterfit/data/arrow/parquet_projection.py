@@ -12,12 +12,13 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.data.arrow.column_selection import FieldPath
 from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.files.snapshots import ICEBERG_KEY
-from scatterfit.data.schema import ColumnFinder, parse_partitions
+from scatterfit.data.schema import ColumnFinder, fold_name, parse_partitions
 from scatterfit.errors import InvalidInputError
 
 FIELD_ID_KEY = b"PARQUET:field_id"
 
 _PHYSICAL_NAME_KEY = b"delta.columnMapping.physicalName"
+_ADDED_KEY = b"scatterfit.added_fields"
 
 ColumnPaths = Sequence[tuple[int, FieldPath | None]]
 
@@ -47,6 +48,12 @@ def create_projection(stored_schema: pa.Schema, file: InputFile, config: DataCon
     return _TableProjection(
         _decode_schema(config.table_schemas[file.table_key]), stored_schema, file
     )
+
+
+def list_added_names(batch: pa.RecordBatch, names: Iterable[str]) -> list[str]:
+    """Return those of the columns `names` that a table added after it wrote a projected batch."""
+    prefixes = tuple(json.loads((batch.schema.metadata or {}).get(_ADDED_KEY, b"[]")))
+    return [name for name in names if prefixes and f"{fold_name(name)}.".startswith(prefixes)]
 
 
 @lru_cache(maxsize=16)
@@ -89,7 +96,21 @@ class _TableProjection(Projection):
 
     def project_batch(self, batch: pa.RecordBatch, names: list[str]) -> pa.RecordBatch:
         arrays = {name: self._project_column(batch, self.schema.field(name)) for name in names}
-        return pa.record_batch(arrays) if arrays else batch
+        fields = [self.schema.field(name) for name in names if name not in self._partition]
+        added_paths = json.dumps(list(self._iterate_added_paths(fields, self._stored_schema)))
+        return pa.record_batch(arrays, metadata={_ADDED_KEY: added_paths}) if arrays else batch
+
+    def _iterate_added_paths(
+        self, fields: Iterable[pa.Field], stored_fields: Iterable[pa.Field]
+    ) -> Iterator[str]:
+        """Yield the folded names, each with a final dot, of the fields that the file lacks."""
+        matches = self._match_fields(fields, stored_fields)
+        for field in fields:
+            prefix = f"{fold_name(field.name)}."
+            if (stored := matches.get(field.name)) is None:
+                yield prefix
+            elif pa.types.is_struct(field.type) and pa.types.is_struct(stored.type):
+                yield from (prefix + p for p in self._iterate_added_paths(field.type, stored.type))
 
     def _match_fields(
         self, fields: Iterable[pa.Field], stored_fields: Iterable[pa.Field]

@@ -13,6 +13,7 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.frames import check_object_paths, read_frame, translate_conversion_errors
+from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
     HashingContext,
@@ -125,7 +126,8 @@ class TableConverter:
         if self._evaluator is None:
             yield arrays, source_rows
             return
-        for evaluated in self._evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
+        evaluator = replace(self._evaluator, added_names=list_added_names(batch, arrays))
+        for evaluated in evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
             yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _hash_rows(

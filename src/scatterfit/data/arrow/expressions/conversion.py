@@ -33,9 +33,13 @@ _NULL_MARKERS = pa.array([b"", *NULL_MARKERS], pa.large_binary())
 _TEXT_NULL_MARKERS = pa.array([b"", rb"\N"], pa.large_binary())
 """The markers that are no ordinary string."""
 _MAX_EXACT_FLOAT = 2.0**53
+_FLOAT_TOLERANCE = 1e-14
+"""The relative error up to which a float, such as 0.1 + 0.2, stands for a decimal."""
+_MAX_DECIMAL_PRECISION = 76
 _TIMESTAMP = pa.timestamp("us")
 _INSTANT = pa.timestamp("us", "UTC")
 _TIMESTAMP_REWRITES = (
+    (r"^(\d{4})[/. ](\d\d?)[/. ]", r"\1-\2-"),
     (r" ?(?:UTC|Z)$", ""),
     (r" ([+-][\d:]+)$", r"\1"),
     (r"([T ]\d\d)$", r"\1:00"),
@@ -198,9 +202,26 @@ def _convert_to_integer(array: pa.Array, target: DuckDBPyType | None = None) -> 
 
 
 def _convert_to_decimal(array: pa.Array, target: DuckDBPyType) -> pa.Array:
+    _check_scale(array, target)
     if pa.types.is_decimal256(array.type) or pa.types.is_floating(array.type):
         return _check_exact_floats(array).cast(pa.large_string())
     return array
+
+
+def _check_scale(array: pa.Array, target: DuckDBPyType) -> None:
+    """The engine's cast to the decimal type `target` would round."""
+    scale = dict(target.children)["scale"]
+    if pa.types.is_decimal(array.type) and array.type.scale > scale:
+        values = array.cast(pa.decimal256(_MAX_DECIMAL_PRECISION, array.type.scale))
+        is_rounded = pc.not_equal(pc.round(values, scale), values)
+    elif pa.types.is_floating(array.type) or array.type == pa.large_string():
+        values = _convert_to_float(array)
+        errors = pc.abs(pc.subtract(pc.round(values, scale), values))
+        is_rounded = pc.greater(errors, pc.multiply(pc.abs(values), _FLOAT_TOLERANCE))
+    else:
+        return
+    if is_rounded.true_count:
+        raise ColumnTypeError(f"{array.filter(is_rounded)[0]} has more than {scale} decimal places")
 
 
 def _check_exact_floats(array: pa.Array) -> pa.Array:
@@ -241,7 +262,7 @@ def _parse_instants(array: pa.Array) -> pa.Array:
             continue
     for pattern, replacement in _TIMESTAMP_REWRITES:
         array = pc.replace_substring_regex(array, pattern, replacement)
-    sql = r"if(regexp_matches(c0, '^\d{4}-\d\d-\d\d'), TRY_CAST(c0 AS TIMESTAMPTZ), NULL)"
+    sql = r"if(regexp_matches(c0, '^\d{4}-\d\d?-\d'), TRY_CAST(c0 AS TIMESTAMPTZ), NULL)"
     instants = run_query(sql, [TypedArray(array)], len(array)).array
     if len(others := array.filter(instants.is_null()).drop_null()):
         raise ColumnTypeError(f"{others[0].as_py()!r:.60} is not a timestamp")

@@ -18,8 +18,9 @@ from scatterfit.config.sql.program import Step, list_input_names
 from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
 from scatterfit.data.arrow.column_selection import filter_rows
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
+from scatterfit.data.arrow.expressions.comparisons import check_date_comparisons
 from scatterfit.data.arrow.expressions.conversion import convert_column
-from scatterfit.data.arrow.expressions.detection import Origin, detect_type
+from scatterfit.data.arrow.expressions.detection import TEXT_ORIGINS, Origin, detect_type
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
@@ -53,6 +54,8 @@ class Evaluator:
     """For each input column."""
     optional_names: Collection[str]
     """The input columns that the file may lack."""
+    added_names: Collection[str] = ()
+    """The columns that the file lacks because it is older than they are in its table."""
 
     def evaluate_rows(self, arrays: Arrays, rows: range) -> Iterator[EvaluatedRows]:
         """Yield the results for `rows` of `arrays`, in at least one slice and in bounded memory.
@@ -65,7 +68,7 @@ class Evaluator:
         value_sizes = {name: _measure_values(array) for name, array in inputs.items()}
         step_sizes = [_bound_row_size(step, value_sizes) for step in self.steps]
         if sum(step_sizes) * len(rows) <= MAX_SLICE_SIZE:
-            yield self._run_steps(_Slice(columns, rows), inputs)
+            yield self._run_steps(_Slice(columns, rows, self.origins), inputs)
         elif len(rows) > 1:
             for half in (rows[: len(rows) // 2], rows[len(rows) // 2 :]):
                 yield from self.evaluate_rows(arrays, half)
@@ -78,12 +81,16 @@ class Evaluator:
 
     def _run_steps(self, state: "_Slice", inputs: Arrays) -> EvaluatedRows:
         absent_names = {name for name in self.optional_names if inputs[name].type == pa.null()}
+        absent_names.update(self.added_names)
         for step in self.steps:
             types = self.features.get_input_types(step.key, step.input_names)
             try:
                 if self.features.is_provisional:
                     self._check_sampled_types(step, inputs)
                 sql, arguments = state.bind_step(step, types)
+                # Serving computes a derived column as training did, whatever it compares.
+                if step.name is None or self.features.is_provisional:
+                    check_date_comparisons(step.expression, arguments)
                 if step.name is not None:
                     state.derived[step.name] = run_query(sql, arguments, state.row_count)
                     continue
@@ -91,7 +98,7 @@ class Evaluator:
                     self._check_absent_columns(step, arguments, absent_names)
                 state.keep_rows(_evaluate_condition(sql, arguments, state.row_count))
             except (ColumnTypeError, duckdb.Error, pa.ArrowInvalid) as error:
-                sample = {name: (inputs[name], origin) for name, origin in self.origins.items()}
+                sample = {name: (array, self.origins[name]) for name, array in inputs.items()}
                 message = f"{self.file_name}: {step.key}: {_describe_error(error, types)}"
                 raise ExpressionError(message, sample) from None
         derived = {name: result.array for name, result in state.derived.items()}
@@ -147,7 +154,7 @@ def create_evaluator(
     origin = _ORIGINS.get(file_format, "text")
     names = list_input_names(steps)
     origins: dict[str, Origin] = {
-        name: "text" if isinstance(sources[name], str) else origin for name in names
+        name: "partition" if isinstance(sources[name], str) else origin for name in names
     }
     optional_names = [name for name in names if is_optional(name, context.config)]
     return Evaluator(steps, context.features, context.file_name, origins, optional_names)
@@ -156,8 +163,9 @@ def create_evaluator(
 class _Slice:
     """The state of consecutive rows between two steps."""
 
-    def __init__(self, arrays: Arrays, rows: range) -> None:
+    def __init__(self, arrays: Arrays, rows: range, origins: Mapping[str, Origin]) -> None:
         self.arrays = dict(arrays)
+        self._origins = origins
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
         self._converted: dict[tuple[str, InputType], TypedArray] = {}
@@ -198,6 +206,8 @@ class _Slice:
         if name not in types:
             raise ColumnTypeError(f"the feature spec has no type for column {name!r}")
         input_type = types[name]
+        if self._origins[name] in TEXT_ORIGINS:
+            input_type = replace(input_type, is_text=True)
         if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
             input_type = replace(input_type, name="TIMESTAMP")
         if (name, input_type) not in self._converted:

@@ -1,9 +1,12 @@
 """Chooses the types with which each expression reads its columns.
 
 A declared type stays. Text has the type that DuckDB detects in the samples, and another one only
-in an expression that fails with it.
+in an expression that fails with it. A number is never ordered as a string instead. In a
+warm start, a feature keeps the types of the base, because they decide its values.
 """
 
+import re
+from collections import deque
 from collections.abc import Mapping
 from functools import reduce
 from itertools import islice, product
@@ -18,22 +21,30 @@ from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
 from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.arrow.expressions.comparisons import has_numeric_comparison
 from scatterfit.data.arrow.expressions.conversion import (
     decode_strings,
     get_value_type,
     resolve_column_type,
 )
-from scatterfit.data.arrow.expressions.detection import NULL_TYPE, Origin, detect_type
-from scatterfit.data.arrow.expressions.evaluation import Evaluator
+from scatterfit.data.arrow.expressions.detection import NULL_TYPE, TEXT_ORIGINS, Origin, detect_type
+from scatterfit.data.arrow.expressions.evaluation import EvaluatedRows, Evaluator
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
+from scatterfit.errors import InvalidInputError
 
 MAX_TRIAL_COUNT = 256
 """The combinations of types that are tried for one expression."""
+COMPARED_ROW_COUNT = 64
+"""The rows of a sample on which other types must give a feature the values of the base."""
+
+Sample = Mapping[str, tuple[pa.Array, Origin]]
 
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
+_INTEGER_TYPE = re.compile(r"\w*INT(EGER)?")
+_NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
 _ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
 
 
@@ -60,24 +71,58 @@ def infer_types(
             candidates[name] = _list_candidates(column_types[name], samples)
     features = replace(features, column_types=column_types, expression_types={})
     for count, step in enumerate(steps, 1):
+        options = {
+            name: _remove_string_fallback(candidates[name], name, step)
+            for name in step.direct_input_names
+        }
+        inherited = _inherit_types(step, options, config, base)
         trials = [
             replace(features, expression_types=features.expression_types | {step.key: types})
-            for types in _list_choices(step, candidates, base)
+            for types in [*filter(None, [inherited]), *_list_choices(step, options, base)]
         ]
         needed = list_steps(config, filter(None, [step.name]), has_filter=True)
         needed = [other for other in steps[:count] if other in needed]
         valid_trials = (trial for trial in trials if _is_valid(needed, trial, failures))
         features = next(valid_trials, trials[0]) if len(trials) > 1 else trials[0]
+        if inherited and features != trials[0]:
+            _check_equal_values(needed, trials[0], features, failures)
     return features
 
 
+def _remove_string_fallback(candidates: list[InputType], name: str, step: Step) -> list[InputType]:
+    """Any comparison of strings succeeds, so it would turn a failed cast into wrong rows."""
+    detected, *others = candidates
+    if detected.name in _NUMBER_TYPES and has_numeric_comparison(step.expression, name):
+        return [detected, *(other for other in others if other.name != "VARCHAR")]
+    return candidates
+
+
+def _inherit_types(
+    step: Step, options: Mapping[str, list[InputType]], config: DataConfig, base: DataConfig | None
+) -> dict[str, InputType]:
+    """Return the types with which `base` has computed `step` for a feature, or else none."""
+    if base is None or step not in list_job_steps(base, has_label=False):
+        return {}
+    features = get_features(base)
+    base_types = features.get_input_types(step.key, step.input_names)
+    if any(input_type.is_version_2 for input_type in base_types.values()):
+        return {}
+    types = {}
+    for name, candidates in options.items():
+        is_open = name in config.column_types or NULL_TYPE in features.column_types[name]
+        # The width of an integer changes no value, and rows outside the sample may need it.
+        is_open |= all(_INTEGER_TYPE.fullmatch(t.name) for t in (candidates[0], base_types[name]))
+        matches = (other for other in candidates if is_open or other.name == base_types[name].name)
+        types[name] = next(matches, base_types[name])
+    return types
+
+
 def _list_choices(
-    step: Step, candidates: Mapping[str, list[InputType]], base: DataConfig | None
+    step: Step, options: Mapping[str, list[InputType]], base: DataConfig | None
 ) -> list[dict[str, InputType]]:
     """Return the types to try for the inputs of `step`, the preferred ones first."""
-    names = step.direct_input_names
-    combinations = islice(product(*(candidates[name] for name in names)), MAX_TRIAL_COUNT)
-    choices = [dict(zip(names, types, strict=True)) for types in combinations]
+    combinations = islice(product(*options.values()), MAX_TRIAL_COUNT)
+    choices = [dict(zip(options, types, strict=True)) for types in combinations]
     if base is None or step not in list_job_steps(base, has_label=True):
         return choices
     # A warm start continues an expression that only the rules of feature version 2 accept, or in
@@ -90,17 +135,55 @@ def _list_choices(
 
 
 def _is_valid(steps: list[Step], features: FeatureSpec, failures: list[ExpressionError]) -> bool:
-    evaluator = Evaluator(steps, replace(features, is_provisional=False), "", {}, ())
+    return all(_evaluate_sample(steps, features, f.sample, _list_rows(f.sample)) for f in failures)
+
+
+def _check_equal_values(
+    steps: list[Step],
+    inherited: FeatureSpec,
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+) -> None:
+    """Refuse types that change the last of `steps` for a row that `inherited` can read too."""
+    step = steps[-1]
+    for sample in (failure.sample for failure in failures):
+        for row in _list_rows(sample)[:COMPARED_ROW_COUNT]:
+            values = [
+                rows.arrays[str(step.name)].to_pylist()
+                for spec in (inherited, features)
+                for rows in _evaluate_sample(steps, spec, sample, range(row, row + 1))
+            ]
+            if len(values) == 2 and all(values) and _has_other_text(*values):
+                raise InvalidInputError(
+                    f"{step.key}: the columns {', '.join(map(repr, step.direct_input_names))} do "
+                    "not fit the types of the warm start's base, and with other types the value "
+                    f"{values[0][0]!r:.40} becomes {values[1][0]!r:.40} and loses its weights; "
+                    "correct the input, or rename the derived column to train it as a new feature"
+                )
+
+
+def _has_other_text(value: object, other: object) -> bool:
+    """Numbers have one hash in every type, but a string that was built from them does not."""
+    if isinstance(value, list) and isinstance(other, list):
+        return any(map(_has_other_text, value, other))
+    return isinstance(value, str) and isinstance(other, str) and value != other
+
+
+def _list_rows(sample: Sample) -> range:
+    return range(max((len(array) for array, _ in sample.values()), default=1))
+
+
+def _evaluate_sample(
+    steps: list[Step], features: FeatureSpec, sample: Sample, rows: range
+) -> list[EvaluatedRows]:
+    """Return the last slice of the results, or none if an expression fails."""
+    arrays = {name: array for name, (array, _) in sample.items()}
+    origins = {name: origin for name, (_, origin) in sample.items()}
+    evaluator = Evaluator(steps, replace(features, is_provisional=False), "", origins, ())
     try:
-        for failure in failures:
-            arrays = {name: array for name, (array, _) in failure.sample.items()}
-            for _ in evaluator.evaluate_rows(
-                arrays, range(max(map(len, arrays.values()), default=1))
-            ):
-                pass
+        return list(deque(evaluator.evaluate_rows(arrays, rows), maxlen=1))
     except ExpressionError:
-        return False
-    return True
+        return []
 
 
 def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> list[InputType]:
@@ -112,14 +195,16 @@ def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> 
     if origins != {"declared"} or NULL_TYPE in type_name:
         suffix = "[]" * type_name.count("[]")
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
+        names += ["DOUBLE"] * ("partition" in origins and type_name == "VARCHAR")
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
         if "json" in origins:
             names += [name + suffix for name in _detect_object_types(strings)]
     # Reading these strings as numbers changes them.
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
     is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
+    is_text = bool(origins) and origins <= TEXT_ORIGINS
     return [
-        InputType(name, origins == {"text"}, is_verbatim and name.startswith("VARCHAR"))
+        InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"))
         for name in dict.fromkeys(names)
     ]
 

@@ -1,0 +1,13 @@
+# `\N` was a string after training on Parquet
+
+**Found by:** a model that tested tables independently.
+
+**Symptom:** The same rows had other predictions as TSV than as Parquet.
+
+**Cause:** The format of the training files decided which markers are null.
+
+**Fix:** Text always has its null markers. This also corrects the predictions of earlier exports for such
+text.
+
+**Test:** `test_null_marker_of_text_is_null_after_training_on_parquet` in
+`tests/data/arrow/test_expression_types.py`.

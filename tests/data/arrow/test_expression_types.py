@@ -1,0 +1,225 @@
+"""An expression reads each column with the type that the user means, or the job fails."""
+
+import datetime
+import json
+import random
+from decimal import Decimal
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+
+import scatterfit
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import InputType
+from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.data.arrow.expressions.conversion import convert_column
+from scatterfit.data.arrow.expressions.queries import run_query
+from scatterfit.data.inspection.files import inspect_files
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.serving_input import iterate_input_batches
+from tests.data.arrow.test_expression_parity import train_model
+from tests.data.helpers import MemoryStorage, list_rows
+
+TIMES = [datetime.datetime(2026, 2, 20, 7) + datetime.timedelta(days) for days in range(0, 40, 5)]
+NOTATIONS = {
+    **{
+        notation: (
+            [f"{time:{notation}}" for time in TIMES],
+            ["'2026-03-07'", "TIMESTAMP '2026-03-12'"],
+        )
+        for notation in (
+            *("%Y-%m-%d", "%Y-%-m-%-d", "%Y/%m/%d", "%Y.%m.%d", "%Y/%m/%d %H:%M:%S", "%Y%m%d"),
+            *("%m/%d/%Y", "%d.%m.%Y", "%d-%m-%y", "%Y-%m-%dT%H:%M:%SZ"),
+        )
+    },
+    "integers": (["-3", "2", "9", "10"], ["9", "'9'", "2.5", "'10'"]),
+    "padded": (["02", "07", "10"], ["'07'", "7", "'7'"]),
+    "versions": (["2.1", "2.9", "2.10", "3"], ["'2.1'", "2.5", "'2.10'"]),
+}
+
+
+def write_values(directory, kind, values):
+    """Write a positive and a negative row for each of `values`. Return a glob of the files."""
+    rows = [{"label": label, "ad_id": 1, "x": value} for value in values for label in (0, 1)]
+    if kind == "partition":
+        pq.write_to_dataset(pa.Table.from_pylist(rows), directory / "logs", ["x"])
+        return directory / "logs/*/*.parquet"
+    path = directory / f"logs.{kind}"
+    if kind == "parquet":
+        pq.write_table(pa.Table.from_pylist(rows), path, use_deprecated_int96_timestamps=True)
+    elif kind == "csv":
+        path.write_text("label,ad_id,x\n" + "".join(f"{r['label']},1,{r['x']}\n" for r in rows))
+    else:
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    return path
+
+
+def count_values(path, condition, **data):
+    return train_model(path, categorical=["ad_id"], filter=condition, **data).row_count // 2
+
+
+@pytest.mark.parametrize("kind", ["csv", "partition"])
+@pytest.mark.parametrize("notation", NOTATIONS)
+def test_comparison_of_text_equals_that_of_duckdb_or_is_refused(notation, kind, tmp_path):
+    rng = random.Random(notation)
+    values, literals = NOTATIONS[notation]
+    path = write_values(tmp_path, kind, values)
+    database = duckdb.connect(config={"threads": 1})
+    database.execute(f"SET TimeZone = 'UTC'; CREATE TABLE logs AS FROM '{path}'")
+    if "%" in notation:  # DuckDB itself compares most dates of partitions as strings.
+        database.execute("CREATE OR REPLACE TABLE logs (x TIMESTAMP)")
+        for value in values * 2:
+            database.execute(f"INSERT INTO logs VALUES (strptime('{value}', '{notation}'))")
+    is_refused = notation in ("%Y%m%d", "%m/%d/%Y", "%d.%m.%Y", "%d-%m-%y")
+    for literal in literals[:1] if is_refused else literals:
+        operator = rng.choice(["<", ">="]) if literal == literals[0] else "<>"
+        condition = f"x {operator} {literal}"
+        ((row_count,),) = database.sql(f"SELECT count(*) FROM logs WHERE {condition}").fetchall()
+        if is_refused or not row_count:
+            with pytest.raises(InvalidInputError, match=r"data\.filter"):
+                count_values(path, condition)
+        else:
+            assert count_values(path, condition) == row_count // 2, condition
+
+
+@pytest.mark.parametrize("kind", ["csv", "jsonl", "partition"])
+@pytest.mark.parametrize(
+    ("value", "condition"),
+    [
+        (1_772_323_200, "x < '2026-03-22'"),
+        (1_772_323_200, "coalesce(x, '0') BETWEEN '0' AND '2026-03-22'"),
+        (20260322, "x <> '2026-03-22'"),
+        (20260301, "length(x) = 8 AND x >= '2026-03'"),
+        ("2026-03-22", "x <> '20260322'"),
+        ("2026-03-22", "x < '20260301'"),
+        ("17 Mar 2026", "x < '2026-03-01'"),
+    ],
+)
+def test_failed_cast_is_not_retried_as_a_comparison_of_strings(value, condition, kind, tmp_path):
+    with pytest.raises(InvalidInputError, match=r"data\.filter: .*(Conversion|Binder|strptime)"):
+        count_values(write_values(tmp_path, kind, [value]), condition)
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_date_in_another_notation_needs_strptime(kind, tmp_path):
+    path = write_values(tmp_path, kind, ["12/31/2025", "03/17/2026"])
+    with pytest.raises(InvalidInputError, match=r"data\.derived\.is_old: .*strptime"):
+        train_model(path, categorical=["is_old"], derived={"is_old": "x < '2026-03-01'"})
+    assert count_values(path, "strptime(x, '%m/%d/%Y') < '2026-03-01'") == 1
+
+
+def test_fraction_of_a_partition_is_a_number_only_where_a_string_fails(tmp_path):
+    path = write_values(tmp_path, "partition", ["2.1", "2.10", "10.5"])
+    assert (count_values(path, "x <> '2.1'"), count_values(path, "x > 2.5")) == (2, 1)
+
+
+def test_offset_of_a_literal_is_not_ignored(tmp_path):
+    times = [datetime.datetime(2026, 5, 2, hour) for hour in (5, 12, 14)]
+    path = write_values(tmp_path, "parquet", times)
+    condition = "x < '2026-05-02 06:00:00-07:00'"
+    with pytest.raises(InvalidInputError, match="has no time zone"):
+        count_values(path, condition)
+    assert count_values(path, condition, column_types={"x": "timestamp"}) == 2
+
+
+@pytest.mark.parametrize("convert", [Decimal, float, str])
+def test_decimal_is_never_rounded(convert):
+    input_type = InputType("DECIMAL(9,2)")
+    argument = convert_column(pa.array([convert("0.3000"), None]), input_type)
+    assert run_query("c0", [argument], 2).array.to_pylist() == [Decimal("0.30"), None]
+    with pytest.raises(ColumnTypeError, match=r"0\.004 has more than 2 decimal places"):
+        convert_column(pa.array([convert("0.004")]), input_type)
+
+
+def test_null_marker_of_text_is_null_after_training_on_parquet(tmp_path):
+    path = tmp_path / "logs.parquet"
+    pq.write_table(pa.table({"label": [0, 1], "x": ["a", None]}), path)
+    train_model(path, tmp_path / "model", categorical=["y"], derived={"y": "x IS NULL"})
+    model = scatterfit.load_model(tmp_path / "model")
+    expected = model.predict(path).tolist()
+    assert expected[0] < expected[1]
+    assert model.predict(write_values(tmp_path, "csv", ["a", r"\N"])).tolist()[::2] == expected
+
+
+@pytest.mark.parametrize("name", ["is_bot", "user.is_bot"])
+def test_filter_that_drops_files_older_than_a_table_column_is_refused(name, tmp_path):
+    for added in ({}, {"is_bot": False}):
+        rows = [{"label": i, "ad_id": 1, "user": {"id": 1, **added}, **added} for i in (0, 1)]
+        write_deltalake(tmp_path, pa.Table.from_pylist(rows), mode="append", schema_mode="merge")
+    with pytest.raises(InvalidInputError, match=f"drops every row.*'{name}'"):
+        count_values(tmp_path, f"NOT {name}")
+    assert count_values(tmp_path, f"NOT coalesce({name}, false)") == 2
+
+
+def test_filter_may_drop_the_null_partition_of_a_table(tmp_path):
+    rows = pa.table({"label": [0, 1, 0], "ad_id": [1] * 3, "x": ["a", "a", None]})
+    write_deltalake(tmp_path, rows, partition_by=["x"])
+    assert count_values(tmp_path, "x = 'a'") == 1
+
+
+def inspect_values(text, values, base=None):
+    config = DataConfig(train=(), categorical=("y",), derived={"y": text})
+    storage = MemoryStorage(("label,x\n" + "".join(f"1,{v}\n" for v in values)).encode())
+    return inspect_files(storage.files, config, storage, base=base)[0].config
+
+
+@pytest.mark.parametrize(
+    ("text", "base_values", "values"),
+    [
+        ("x || '_'", ["123"], ["123.0", ""]),
+        ("x || '_'", ["123", "0.5"], ["123"]),
+        ("x || '_'", ["123"], ["123", "abc"]),
+        ("x * 2", ["123"], ["123", "0.5"]),
+    ],
+)
+def test_warm_start_keeps_the_values_of_a_derived_feature(text, base_values, values):
+    base = inspect_values(text, base_values)
+    configs = (base, inspect_values(text, values, base))
+    expected, rows = (list_rows(iterate_input_batches({"x": [123]}, config)) for config in configs)
+    assert rows[0][1:] == expected[0][1:]
+
+
+def test_warm_start_refuses_types_that_change_a_derived_feature():
+    base = inspect_values("x || '_'", ["123"])
+    with pytest.raises(InvalidInputError, match=r"derived\.y: .*'123_' becomes '123\.0_'"):
+        inspect_values("x || '_'", ["123.0", "0.5"], base)
+
+
+def load_feature(text, **data):
+    data = {"train": "logs", "categorical": ["y"], "derived": {"y": text}} | data
+    return scatterfit.load_job({"data": data})
+
+
+@pytest.mark.parametrize(
+    "text", ["e['{}']", "(e).{}", "struct_extract(E, '{}')", "e->>'$.{}'", "e->'{}'", "e.{}.a"]
+)
+def test_feature_may_read_only_other_fields_of_the_parent_of_the_label(text):
+    assert load_feature(text.format("slot"), label="e.clicked").data.label == "e.clicked"
+    with pytest.raises(InvalidJobError, match=r"the label 'e\.clicked'"):
+        load_feature(text.format("clicked"), label="e.clicked")
+
+
+@pytest.mark.parametrize("text", ["to_json(e)", "map_values(e)", "e[key]", "e->>'$.*'", "e[1]"])
+def test_feature_must_not_read_the_whole_parent_of_the_label(text):
+    with pytest.raises(InvalidJobError, match=r"the label 'e\.clicked'"):
+        load_feature(text, label="e.clicked")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("repeat(x, 100_000)", "repeat(x, '1e5')", "lpad(x, '0xffff', 'a')"),
+        *("printf('%s %*d', x, x, 1)", "printf('%.*f', x, 1.0)", "format('{:{}}', 1, x)"),
+    ],
+)
+def test_size_limit_knows_every_notation(text):
+    with pytest.raises(InvalidJobError, match=r"could take|must be a literal"):
+        load_feature(text)
+
+
+@pytest.mark.parametrize("text", ["printf('%d*%d %%*', x, x)", "format('{{{}}}{}', x, x)"])
+def test_format_without_a_width_argument_is_allowed(text):
+    assert load_feature(text).data.derived == {"y": text}
