@@ -98,7 +98,8 @@ def test_label_directories_give_the_click_rate(large_input, encoding, file_count
     summary = inspection.dataset.summary
     assert (summary.row_count, summary.positive_rate) == pytest.approx((615_000, 1 / 41), rel=0.05)
     tuning_rows = read_training_sample(inspection.dataset, inspection, 100_000)
-    assert tuning_rows.labels.mean() == pytest.approx(1 / 41, rel=0.25)
+    # A tiny file has fewer rows than its share of the tuning sample.
+    assert tuning_rows.labels.mean() == pytest.approx(1 / 41, rel=0.25 if file_count == 3 else 0.6)
 
 
 @pytest.mark.parametrize("encoding", ["gzip", "zstd"])
