@@ -21,6 +21,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     etag: str = ""
     table_key: str = ""
     """For a file of a Delta Lake or Iceberg table, its key in `DataConfig.table_schemas`."""
+    digest: str = ""
+    """For the copy of a local file, the XXH3-64 of its bytes, which outlasts a change of `etag`."""
 
     @property
     def path(self) -> str:

@@ -1,6 +1,8 @@
 """Reads the version that a warm start begins with."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from scatterfit.config.job import Job
@@ -17,13 +19,21 @@ Result = TypeVar("Result")
 
 
 class StoredBaseVersion:
-    """A `BaseVersion` whose calls, made from threads, run on the event loop of `bridge`."""
+    """A `BaseVersion` whose calls, made from threads, run on the event loop of `bridge`.
 
-    def __init__(self, model: Run, version: int, bridge: ThreadBridge) -> None:
-        self.slice_count = model.spec.shard_count
-        self._model = model
-        self._version = version
+    Only a read opens the base, so a run that has committed version 1 continues without it.
+    """
+
+    def __init__(
+        self, client: StoreClient, buckets: Sequence[str], job: Job, bridge: ThreadBridge
+    ) -> None:
+        assert job.warm_start_run and job.training.shard_count
+        self.slice_count = job.training.shard_count
+        self._open_model = partial(open_model, client, buckets, job.warm_start_run)
+        self._version = job.warm_start_version
         self._bridge = bridge
+        self._model: Run | None = None
+        self._lock = asyncio.Lock()
 
     def read_parameters(self, slice_index: int) -> Buffer:
         return self._read(lambda version: version.read_section(slice_index, PARAMETER_SECTION))
@@ -33,19 +43,27 @@ class StoredBaseVersion:
 
     def _read(self, read: Callable[[Version], Awaitable[Result]]) -> Result:
         async def read_last_version(run: Run) -> Result:
-            return await read(await open_version(run, self._version))
+            return await read(await self._open_version(run))
 
-        return self._bridge.run(read_model(self._model, read_last_version))
+        async def read_base() -> Result:
+            return await read_model(await self._get_model(), read_last_version)
+
+        return self._bridge.run(read_base())
+
+    async def _get_model(self) -> Run:
+        async with self._lock:
+            if self._model is None:
+                model = await self._open_model()
+                await read_model(model, self._open_version)  # This caches the manifests.
+                self._model = model
+            return self._model
+
+    async def _open_version(self, run: Run) -> Version:
+        return await open_version(run, self._version or run.spec.round_count)
 
 
-async def open_base_version(
+def open_base_version(
     client: StoreClient, buckets: Sequence[str], job: Job, bridge: ThreadBridge
 ) -> StoredBaseVersion | None:
     """Return the last version of `job.warm_start_run`. It never changes and is never pruned."""
-    if job.warm_start_run is None:
-        return None
-    model = await open_model(client, buckets, job.warm_start_run)
-    version = job.warm_start_version or model.spec.round_count
-    # This caches the manifests before the threads start.
-    await read_model(model, lambda run: open_version(run, version))
-    return StoredBaseVersion(model, version, bridge)
+    return None if job.warm_start_run is None else StoredBaseVersion(client, buckets, job, bridge)

@@ -107,7 +107,10 @@ async def prune_versions(run: Run, control: Control, kept_count: int) -> list[in
     }
 
     def is_garbage(location: Location) -> bool:
-        _, version, generation, _ = location.key.removeprefix(run.keys.prefix).split("/")
+        names = location.key.removeprefix(run.keys.prefix).split("/")
+        if len(names) != 4:  # A tool that restores a store may add directory markers.
+            return False
+        _, version, generation, _ = names
         if int(version) in kept_generations:
             # A later generation may be a replay's, and then the only intact copy.
             return int(generation) < kept_generations[int(version)]

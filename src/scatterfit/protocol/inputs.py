@@ -1,11 +1,15 @@
 """The input files of a run in the store. Imports no kernel."""
 
+import asyncio
+from itertools import pairwise
+
 import msgspec
+import xxhash
 
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import Dataset
 from scatterfit.errors import (
     InputUnavailableError,
@@ -15,6 +19,8 @@ from scatterfit.errors import (
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+
+DIGEST_RANGE_SIZE = 8 << 20
 
 
 class Inputs(msgspec.Struct, frozen=True):
@@ -49,6 +55,40 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
     return await client.retry(read_once)
 
 
+async def find_intact_etag(client: StoreClient, file: InputFile) -> str | None:
+    """Return the current ETag of a local file's copy, or None unless it has the original bytes.
+
+    The first caller that meets a new ETag reads the whole object. A marker spares the others that.
+    """
+    info = await client.head(Location(file.bucket, file.path))
+    if info is None or info.size != file.size:
+        return None
+    marker = Location(
+        file.bucket, f"{file.path}.etag-{xxhash.xxh3_64_hexdigest(info.etag.encode())}"
+    )
+    if info.etag == file.etag or await client.head(marker):
+        return info.etag
+    current_file = msgspec.structs.replace(file, etag=info.etag)
+    digest = xxhash.xxh3_64()
+    for start, end in _list_digest_ranges(file):
+        digest.update(await read_input_range(client, current_file, start, end))
+    if digest.hexdigest() != file.digest:
+        return None
+    await client.create(marker, b"")
+    return info.etag
+
+
+def compute_file_digest(source: FileSource, file: InputFile) -> str:
+    digest = xxhash.xxh3_64()
+    for start, end in _list_digest_ranges(file):
+        digest.update(source.read_file(file, start, end))
+    return digest.hexdigest()
+
+
+def _list_digest_ranges(file: InputFile) -> list[tuple[int, int]]:
+    return list(pairwise([*range(0, file.size, DIGEST_RANGE_SIZE), file.size]))
+
+
 class StoreFileSource:
     """A `FileSource` whose calls, made from threads, run on the event loop of `bridge`."""
 
@@ -56,11 +96,21 @@ class StoreFileSource:
         self._client = client
         self._bridge = bridge
         self.downloaded_bytes = 0
+        self._rewritten_files: dict[InputFile, InputFile] = {}
+        self._digest_lock = asyncio.Lock()
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         return self._bridge.run(self._read_range(file, start, end))
 
     async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:
-        data = await read_input_range(self._client, file, start, end)
+        current_file = self._rewritten_files.get(file, file)
+        try:
+            data = await read_input_range(self._client, current_file, start, end)
+        except InputUnavailableError:
+            async with self._digest_lock:
+                if not (etag := file.digest and await find_intact_etag(self._client, file)):
+                    raise
+            self._rewritten_files[file] = msgspec.structs.replace(file, etag=etag)
+            data = await read_input_range(self._client, self._rewritten_files[file], start, end)
         self.downloaded_bytes += len(data)
         return data

@@ -19,6 +19,7 @@ from scatterfit.protocol.records import (
     list_record_indices,
     wait_until_visible,
 )
+from scatterfit.protocol.relocation import relocate_spec
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import RoundKind, Topology
 from scatterfit.protocol.visibility import wait_briefly
@@ -169,7 +170,9 @@ async def read_run(
     # A spec has a single writer, so its copies cannot differ.
     stored = await read_intact_copy(client, copies.primary, RunSpec)
     stored = stored or await read_either_copy(client, copies, RunSpec)
-    return None if stored is None else Run(client, stored.record, stored.checksum, root)
+    if stored is None:
+        return None
+    return Run(client, relocate_spec(stored.record, buckets), stored.checksum, root)
 
 
 async def open_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -40,7 +41,7 @@ from scatterfit.service.preparation.frames import open_job
 from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
-from scatterfit.service.preparation.uploads import upload_inputs
+from scatterfit.service.preparation.uploads import restore_inputs, upload_inputs
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
@@ -132,7 +133,9 @@ def resume(
         is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time()) if fleet else None
         watcher = DeathWatcher(launcher)
         invoke = None if detach else watcher.invoke
-        control = await resume_run(launcher, run, changes, is_alive, invoke)
+        control = await resume_run(
+            launcher, run, changes, is_alive, invoke, partial(restore_inputs, connection)
+        )
         if detach:
             return await read_billed_status(connection, run)
         await follow_replay(launcher, run, control)
@@ -235,7 +238,7 @@ async def _compute_reference(
     wait_for_compilation(job.model)
     with ThreadBridge() as bridge:
         if connection is not None:
-            base = await open_base_version(connection.client, connection.buckets, job, bridge)
+            base = open_base_version(connection.client, connection.buckets, job, bridge)
         storage = ClientStorage(client, bridge)
         reference = await asyncio.to_thread(
             run_reference,

@@ -17,9 +17,8 @@ import msgspec
 import uvloop
 
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.model import KERNEL_VERSION, Model
+from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary
-from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.invoker import Event, LambdaLauncher
 from scatterfit.models.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
@@ -107,7 +106,7 @@ class LambdaRuntime(LambdaLauncher):
         inputs = self._decode_inputs(run)
         model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
         self._has_kernels.set()
-        base = await open_base_version(run.client, self.buckets, run.spec.job, self._bridge)
+        base = open_base_version(run.client, self.buckets, run.spec.job, self._bridge)
         return apply_warm_start(model, base)
 
     async def open_rows(self, run: Run) -> RowSource:
@@ -148,10 +147,5 @@ def _create_model(run: Run, summary: InputSummary) -> Model:
     from scatterfit.models.factory import create_model
 
     spec = run.spec
-    if spec.kernel_version != KERNEL_VERSION:
-        raise WorkerImageError(
-            f"the run needs kernel version {spec.kernel_version}, "
-            f"and the worker has {KERNEL_VERSION}"
-        )
     compile_kernels()
     return create_model(spec.job.model, spec.job.training, summary, run.topology.grid)

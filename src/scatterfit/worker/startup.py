@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
-from scatterfit.core.model import Model
+from scatterfit.core.model import KERNEL_VERSION, Model
+from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.diagnosis import store_failures
 from scatterfit.fleet.invocation import Invocation
@@ -55,6 +56,7 @@ class Startup:
         self.scope.start(self._invoke_descendants())
         run = await self._read_run()
         self.run = run
+        _check_kernel_version(run)
         model = self.scope.start(self._load_model(run))
         spec = run.spec
         worker_index = self.invocation.worker_index
@@ -153,3 +155,12 @@ class Startup:
         self.scope.start(heartbeats.write_round_heartbeats())
         self.scope.start(heartbeats.write_slowdown_heartbeats())
         return supervisor, claim_manager
+
+
+def _check_kernel_version(run: Run) -> None:
+    """This precedes every commit, because even version 0 differs between kernel versions."""
+    if run.spec.kernel_version != KERNEL_VERSION:
+        raise WorkerImageError(
+            f"the run needs kernel version {run.spec.kernel_version}, "
+            f"and the worker has {KERNEL_VERSION}"
+        )

@@ -44,8 +44,11 @@ def create_directory(path: Path) -> None:
 
 
 def get_etag(status: os.stat_result) -> str:
-    """Return the quoted ETag, which changes with every write, also to a hard-linked source."""
-    return f'"{status.st_ino:x}{status.st_mtime_ns:016x}-{status.st_size:x}"'
+    """Return the quoted ETag, which changes with every write, also to a hard-linked source.
+
+    A copy of the directory that keeps the modification times keeps the ETags.
+    """
+    return f'"{status.st_mtime_ns:016x}-{status.st_size:x}"'
 
 
 def is_being_published(descriptor: int) -> bool:
@@ -79,7 +82,7 @@ class StagedFile:
         with self._lock:
             self._file.flush()
             descriptor = self._file.fileno()
-            # The kernel's coarse timestamps could repeat an ETag when an inode is reused.
+            # The kernel's coarse timestamps could repeat an ETag.
             os.utime(descriptor, ns=(time.time_ns(),) * 2)
             os.fsync(descriptor)
             return os.fstat(descriptor)

@@ -91,7 +91,8 @@ def parse_range(header: str, size: int) -> range | None:
 
 
 def _matches_etag(header: str, etag: str) -> bool:
-    return any(item.strip(' "') in ("*", etag[1:-1]) for item in header.split(","))
+    """The ETags in the specs of kernel version 4 and earlier have an inode number as a prefix."""
+    return any(item.strip(' "').endswith(("*", etag[1:-1])) for item in header.split(","))
 
 
 def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:

@@ -7,21 +7,25 @@ least one of them sees the other, and no run starts on copies that `prune` delet
 
 import asyncio
 import itertools
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
+import msgspec
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.errors import StoreError, StoreUnavailableError
+from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
 from scatterfit.platforms.interface import FileUploader
-from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.inputs import Inputs, compute_file_digest, find_intact_etag
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.service.connection import Connection
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -35,6 +39,8 @@ CLEANUP_TIMEOUT_SECONDS = 10
 LEASE_NAME = "lease"
 HEARTBEAT_NAME = "heartbeat"
 COMPLETION_NAME = "complete"
+
+_logger = logging.getLogger(__name__)
 
 
 async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs) -> Inputs | None:
@@ -67,6 +73,36 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
     return None
 
 
+async def restore_inputs(connection: Connection, run: Run) -> None:
+    """Upload the local files of `run` again whose copies are deleted or damaged."""
+    client = run.client
+    uploader = connection.platform.create_uploader(client)
+    storage = LocalStorage()
+
+    async def restore_copy(file: InputFile) -> bool:
+        if await find_intact_etag(client, file):
+            return True
+        # See `InputFile.name` for the suffix of a table's file.
+        path = file.name.rsplit("#/", 1)[0] if file.table_key else file.name
+        local_file = InputFile(path, file.size)
+        with suppress(InvalidInputError):
+            if await asyncio.to_thread(compute_file_digest, storage, local_file) == file.digest:
+                location = Location(file.bucket, file.path)
+                read_range = partial(storage.read_file, local_file)
+                await uploader.upload_object(location, file.size, read_range)
+                return await wait_briefly(lambda: find_intact_etag(client, file)) is not None
+        return False
+
+    datasets = msgspec.json.decode(run.spec.inputs, type=Inputs).list_datasets()
+    files = [file for dataset in datasets for file in dataset.files if file.digest]
+    results = await map_concurrently(restore_copy, files, UPLOAD_CONCURRENCY)
+    if not all(results):
+        _logger.warning(
+            "note: the store has no intact copy of %s, and the local file is missing or changed",
+            files[results.index(False)].name,
+        )
+
+
 async def list_incomplete_uploads(
     uploader: FileUploader, buckets: Sequence[str]
 ) -> list[IncompleteUpload]:
@@ -84,9 +120,12 @@ async def _upload_datasets(
         if not _is_local(file):
             return file
         location = keys.get_uploaded_input(name)
+        digest = await asyncio.to_thread(compute_file_digest, storage, file)
         await uploader.upload_object(location, file.size, partial(storage.read_file, file))
         info = await wait_until_visible(client, lambda: client.head(location), location.key)
-        return replace(file, bucket=location.bucket, key=location.key, etag=info.etag)
+        return replace(
+            file, bucket=location.bucket, key=location.key, etag=info.etag, digest=digest
+        )
 
     async def upload_dataset(role: str, dataset: Dataset) -> Dataset:
         items = [(f"{role}-{index}", file) for index, file in enumerate(dataset.files)]

@@ -1,6 +1,7 @@
 """Cancelling and resuming a run. Each change is one record of the control log."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import asdict, replace
 
@@ -80,6 +81,7 @@ async def resume_run(
     changes: RunChanges = NO_CHANGES,
     is_fleet_alive: bool | None = None,
     invoke: Invoke | None = None,
+    restore_inputs: Callable[[Run], Awaitable[None]] | None = None,
 ) -> Control:
     """Make sure that `run` has workers with the requested settings, and return the last record.
 
@@ -87,6 +89,7 @@ async def resume_run(
     `changes` alters a setting, provided that it needs no repair. `is_fleet_alive` is what the
     platform reports. With None, the store is observed for up to the inactivity timeout.
     `invoke` replaces `launcher.invoke`, unless the fleet has to replay a round.
+    `restore_inputs` is called before new workers start.
     """
     control = await find_last_control_record(run)
     if control.state == "failed" and not control.follows_success:
@@ -104,11 +107,15 @@ async def resume_run(
             is_fleet_alive = await _observe_fleet(launcher, view)
         if is_fleet_alive or view.is_finished():
             return control
+    if restore_inputs is not None:
+        await restore_inputs(run)
     control = await _relaunch_run(launcher, view, control, fleet, limits, replay, invoke)
     if control.author == launcher.launcher_id or control.state == "cancelled":
         return control
     # A rival took the epoch. If its record says running, it has workers.
-    return await resume_run(launcher, run, changes, is_fleet_alive=True, invoke=invoke)
+    return await resume_run(
+        launcher, run, changes, is_fleet_alive=True, invoke=invoke, restore_inputs=restore_inputs
+    )
 
 
 async def _check_kernel_version(run: Run) -> None:
