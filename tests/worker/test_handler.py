@@ -31,10 +31,8 @@ class SlowVersion:
 def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch):
     version = SlowVersion()
     threads = []
-    run = SimpleNamespace(
-        client=None,
-        spec=SimpleNamespace(job=Mock(warm_start_run="base"), round_count=1, shard_count=300),
-    )
+    job = Mock(warm_start_run="base", training=Mock(shard_count=300))
+    run = SimpleNamespace(client=None, spec=SimpleNamespace(job=job, round_count=1))
 
     async def exit_during_load(runtime, invocation):
         model = await runtime.load_model(run)

@@ -1,5 +1,7 @@
 """Repairs with real workers. tests/simulation/test_repair.py has the cases in detail."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 import scatterfit
@@ -10,7 +12,7 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.preparation import submission
 from tests.jobs import INSTANT_EMULATOR, write_job
-from tests.service.damage import damage_object
+from tests.service.damage import damage_object, damage_objects, list_locations
 
 
 @pytest.fixture
@@ -22,9 +24,11 @@ def platform(tmp_path):
 
 def test_workers_with_another_kernel_version_stall_the_run(tmp_path, platform, monkeypatch):
     monkeypatch.setattr(submission, "KERNEL_VERSION", 1000)
+    monkeypatch.setattr(submission, "commit_initial_version", AsyncMock())  # As in version 3.
     result = scatterfit.train(write_job(tmp_path), platform=platform)
     assert (result.state, result.exit_status) == ("stalled", 3)
     assert "needs kernel version 1000" in result.reason
+    assert list_locations(platform, f"runs/{result.run_id}/manifests/") == []
 
 
 def test_damaged_candidate_and_lost_outcome_end_in_one_promotion(tmp_path, platform):
@@ -73,6 +77,11 @@ def test_final_version_is_repaired_only_while_the_input_exists(tmp_path, platfor
     assert result.model_digest == scatterfit.train_reference(job).model_digest
     assert scatterfit.verify(run_id, platform=platform).is_valid
     operate_on_run(run_id, platform, delete_latest_slice)
+    assert scatterfit.resume(run_id, platform=platform).model_digest == result.model_digest
+    assert scatterfit.verify(run_id, platform=platform).is_valid
+    scatterfit.prune(run_id, platform=platform)
+    damage_objects(platform, f"runs/{run_id}/versions/0040/", "corrupt")
+    (tmp_path / "train.tsv").unlink()
     with pytest.raises(RepairError, match="the file was deleted"):
         scatterfit.resume(run_id, platform=platform)
     assert scatterfit.get_status(run_id, platform=platform).state == "succeeded"

@@ -124,7 +124,12 @@ async def _upload_datasets(
         await uploader.upload_object(location, file.size, partial(storage.read_file, file))
         info = await wait_until_visible(client, lambda: client.head(location), location.key)
         return replace(
-            file, bucket=location.bucket, key=location.key, etag=info.etag, digest=digest
+            file,
+            bucket=location.bucket,
+            key=location.key,
+            etag=info.etag,
+            digest=digest,
+            change_time=0,
         )
 
     async def upload_dataset(role: str, dataset: Dataset) -> Dataset:

@@ -1,0 +1,147 @@
+"""A copy of a store's objects is a store, whatever its bucket names, ETags and write times."""
+
+import asyncio
+import json
+import shutil
+import tarfile
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+import scatterfit
+from scatterfit.core.model import KERNEL_VERSION
+from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.emulator.store.seeding import create_bucket
+from scatterfit.errors import InvalidJobError
+from scatterfit.service.connection import Connection
+from scatterfit.storage.interface import Location
+from tests.released.sample_store import EMULATOR, create_job, write_sample_store
+from tests.service.damage import damage_objects, list_locations
+
+
+@pytest.fixture(scope="module")
+def current_store(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("current")
+    write_sample_store(directory)
+    return directory
+
+
+@pytest.fixture
+def released_store(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "released/store-64e03f7.tar.xz") as archive:
+        for member in filter(tarfile.TarInfo.isfile, archive):
+            path = tmp_path / "released" / member.name
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(archive.extractfile(member).read())
+    return tmp_path / "released"
+
+
+def read_runs(source):
+    return json.loads((source / "runs.json").read_text())
+
+
+@contextmanager
+def open_copy(source, directory, name="copy"):
+    """Yield a platform whose buckets `name-INDEX` have the objects of the sample store `source`."""
+    buckets = (f"{name}-0", f"{name}-1")
+
+    async def upload_objects(client):
+        for bucket, root in zip(buckets, sorted((source / "objects").iterdir()), strict=True):
+            create_bucket(directory / "emulator/store", bucket)
+            for path in sorted(filter(Path.is_file, root.rglob("*"))):
+                await client.put(Location(bucket, str(path.relative_to(root))), path.read_bytes())
+
+    with open_local_emulator(directory / "emulator", EMULATOR) as platform:
+        platform = replace(platform, store=replace(platform.store, buckets=buckets))
+        asyncio.run(upload_objects(Connection(platform).client))
+        yield platform
+
+
+def read_digest(export_directory):
+    return scatterfit.load_model(export_directory).description.model_digest
+
+
+@pytest.mark.parametrize("store_name", ["current_store", "released_store"])
+def test_copy_in_other_buckets_serves_and_trains_the_next_night(tmp_path, request, store_name):
+    source = request.getfixturevalue(store_name)
+    runs = read_runs(source)
+    with open_copy(source, tmp_path) as platform:
+        states = {run.run_id: run.state for run in scatterfit.list_runs(platform=platform)}
+        assert [states[id_] for id_, _ in runs.values()] == ["succeeded", "succeeded", "stalled"]
+        for run_id in states:
+            verification = scatterfit.verify(run_id, platform=platform)
+            assert (verification.problems, verification.verified_versions) == ([], [1, 2])
+        results = scatterfit.prune_all(platform=platform)
+        assert [result.pruned_versions for result in results] == [[1]] * 3
+        scatterfit.export(runs["finished"][0], tmp_path / "finished", platform=platform)
+        scatterfit.export_promoted("clicks", tmp_path / "promoted", platform=platform)
+        for name in ("finished", "promoted"):
+            assert read_digest(tmp_path / name) == runs[name][1]
+        night = scatterfit.train(create_job(tmp_path, 2), platform=platform)
+        assert night.warm_start_run == runs["promoted"][0]
+        assert (night.promotion.model_number, night.promotion.is_compared) == (2, True)
+
+
+@pytest.mark.parametrize("lost", ["nothing", "base", "inputs"])
+def test_stalled_run_resumes_in_a_copy(tmp_path, current_store, lost):
+    runs = read_runs(current_store)
+    run_id, expected_digest = runs["stalled"]
+    with open_copy(current_store, tmp_path) as platform:
+        create_job(current_store, 2)
+        if lost == "inputs":
+            damage_objects(platform, f"runs/{run_id}/inputs/", "corrupt")
+        else:
+            (current_store / "2.csv").unlink()
+        if lost == "base":
+            damage_objects(platform, f"runs/{runs['finished'][0]}/", "delete")
+        assert scatterfit.resume(run_id, platform=platform).model_digest == expected_digest
+
+
+def test_changed_input_is_detected_in_a_copy(tmp_path, current_store):
+    run_id, _ = read_runs(current_store)["stalled"]
+    with open_copy(current_store, tmp_path) as platform:
+        damage_objects(platform, f"runs/{run_id}/inputs/", "corrupt")
+        shutil.copy(current_store / "1.csv", current_store / "2.csv")  # It has the same size.
+        result = scatterfit.resume(run_id, platform=platform)
+    assert result.state == "stalled"
+    assert "2.csv: the file changed" in result.reason
+
+
+def test_stalled_run_of_the_release_continues_in_a_copy(tmp_path, released_store):
+    if KERNEL_VERSION == 4:
+        pytest.skip("warm_start_version needs a run of another kernel version")
+    run_id, _ = read_runs(released_store)["stalled"]
+    with open_copy(released_store, tmp_path) as platform:
+        with pytest.raises(InvalidJobError, match="warm_start_version = 2"):
+            scatterfit.resume(run_id, platform=platform)
+        job = create_job(tmp_path, 2, registry=None, warm_start_run=run_id, warm_start_version=2)
+        expected = scatterfit.train_reference(job, platform=platform)
+        assert scatterfit.train(job, platform=platform).model_digest == expected.model_digest
+
+
+def test_commands_on_a_copy_neither_read_nor_change_the_original(tmp_path, released_store):
+    run_id, _ = read_runs(released_store)["finished"]
+    with (
+        open_copy(released_store, tmp_path, "scatterfit") as original,
+        open_copy(released_store, tmp_path) as copy,
+    ):
+        expected_locations = list_locations(original, "")
+        scatterfit.prune_all(platform=copy)
+        assert list_locations(original, "") == expected_locations
+        damage_objects(copy, f"runs/{run_id}/versions/0002/", "corrupt")
+        assert not scatterfit.verify(run_id, platform=copy).is_valid
+        incomplete = replace(copy, store=replace(copy.store, buckets=("copy-0",)))
+        with pytest.raises(InvalidJobError, match="written to 2 buckets"):
+            scatterfit.prune_all(platform=incomplete)
+
+
+def test_restored_emulator_directory_keeps_its_etags(tmp_path):
+    location = Location("scatterfit-0", "logs/1.csv")
+    with open_local_emulator(tmp_path / "original", EMULATOR) as platform:
+        asyncio.run(Connection(platform).client.put(location, b"rows"))
+        expected = asyncio.run(Connection(platform).client.head(location))
+    shutil.copytree(tmp_path / "original/store/buckets", tmp_path / "restored/store/buckets")
+    with open_local_emulator(tmp_path / "restored", EMULATOR) as platform:
+        assert asyncio.run(Connection(platform).client.head(location)) == expected
