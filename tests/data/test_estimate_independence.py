@@ -116,3 +116,17 @@ def test_a_shard_reads_ahead_into_a_round_in_which_it_has_no_rows(monkeypatch):
         for shard_index in range(3)
     ]
     assert (sum(row_counts), min(row_counts)) == (400, 0)
+
+
+@pytest.mark.parametrize("order", [RowOrder(file_groups=(0, 1)), RowOrder(shuffles_blocks=True)])
+def test_the_round_count_does_not_affect_the_order_of_one_shard(order):
+    storage = MemoryStorage(encode_rows(900), encode_rows(300))
+    dataset = replace(create_reader(storage, config=CONFIG, order=order).dataset, is_resident=False)
+    orders = []
+    for round_count in (2, 5):
+        training = ResolvedTraining(shard_count=1, round_count=round_count, schedule="equal")
+        reader = RowReader(dataset, 1, storage)
+        rounds = (reader.read_round(training, index + 1, 0) for index in range(round_count))
+        orders.append([row for batches in rounds for row in list_rows(batches)])
+    assert orders[0] == orders[1]
+    assert len(orders[0]) == 1200

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from fractions import Fraction
 from itertools import accumulate, groupby, pairwise
 from typing import NamedTuple
@@ -16,6 +16,8 @@ STREAM_COUNT = 8
 """The blocks of a shuffled input that a task reads side by side."""
 WINDOW_SIZE = 16 << 20
 """The parsed bytes whose rows a mixed order permutes at a time."""
+MIN_SEQUENTIAL_WINDOW_COUNT = 64
+"""The rounds of one shard have whole windows, so that their number does not affect the order."""
 WINDOW_PART_COUNT = 32
 """The streams of a window are read in turn, in this many parts together."""
 MIN_WINDOW_STEP_COUNT = 4
@@ -93,7 +95,9 @@ class ReadPlan:
             is_whole = self._durations and not self._order.shuffles_blocks
             spanned = period if is_whole else _intersect(span, period)
             streams = self._create_streams(index, _locate_part(spanned, period))
-            windows += self._iterate_windows(streams, _intersect(interval, period), spanned)
+            for window in pairwise(self._list_window_bounds(_intersect(interval, period), spanned)):
+                ranges = [stream.list_ranges(*_locate_part(window, spanned)) for stream in streams]
+                windows.append(Window(ranges, math.floor(window[0] * 2**32)))
         return windows
 
     def count_groups(self) -> int:
@@ -110,15 +114,17 @@ class ReadPlan:
         blocks = [group.list_ranges(*part) for group in groups]
         return [Stream(r[index::count], self._durations) for r in blocks for index in range(count)]
 
-    def _iterate_windows(
-        self, streams: list[Stream], interval: Interval, span: Interval
-    ) -> Iterator[Window]:
-        length = interval[1] - interval[0]
-        count = math.ceil(length * self._window_count) if self._order.is_mixed else 1
-        positions = (interval[0] + length * index / count for index in range(count + 1))
-        for window in pairwise(positions):
-            ranges = [stream.list_ranges(*_locate_part(window, span)) for stream in streams]
-            yield Window(ranges, math.floor(window[0] * 2**32))
+    def _list_window_bounds(self, interval: Interval, span: Interval) -> Sequence[Fraction]:
+        if not self._order.is_mixed:
+            return interval
+        start, end = interval
+        total_count = self._window_count
+        if self._shard_count == 1:
+            start, end = span
+            total_count = max(total_count, Fraction(MIN_SEQUENTIAL_WINDOW_COUNT))
+        length = (end - start) / math.ceil((end - start) * total_count)
+        first, last = (math.ceil((position - start) / length) for position in interval)
+        return [start + length * index for index in range(first, last + 1)]
 
     def _create_group(self, ranges: list[FileRange]) -> Stream:
         blocks = self._permute_blocks(ranges) if self._order.shuffles_blocks else ranges

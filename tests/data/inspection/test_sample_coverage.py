@@ -207,3 +207,13 @@ def test_successive_releases_keep_file_order(name, is_shuffled):
     }
     dataset = inspect_tables(tables, "csv", replace(CONFIG, categorical=("ad", name))).dataset
     assert dataset.order.shuffles_blocks == is_shuffled
+
+
+@pytest.mark.parametrize("encoding", ENCODERS)
+def test_rows_of_a_filter_are_found_between_the_samples(monkeypatch, encoding):
+    content = ENCODERS[encoding](generate_table(200_000, second=np.arange(200_000)))
+    monkeypatch.setattr(f"{SAMPLING}.SMALL_INPUT_SIZE", len(content) - 1)
+    monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
+    config = replace(CONFIG, filter="second BETWEEN 100001 AND 100300")
+    inspection = inspect_contents({"part": content}, config)
+    assert inspection.dataset.summary.row_count == inspection.rows.row_count == 300

@@ -16,9 +16,6 @@ from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, is_concentrat
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.reader import RangeReader, list_whole_ranges
 
-COUNTED_SIZE_RATIO = 16
-"""Rows are counted up to this multiple of `SMALL_INPUT_SIZE`, downloaded or parsed."""
-
 
 class _Totals(NamedTuple):
     row_count: int
@@ -33,7 +30,7 @@ def is_countable(dataset: Dataset) -> bool:
     """Return whether `count_rows` is affordable and needed."""
     read_size = dataset.size * dataset.layout.read_fraction + len(dataset.files) * FIRST_READ_SIZE
     size = max(read_size, dataset.summary.row_count * dataset.parsed_row_size)
-    return not dataset.is_exact and size <= COUNTED_SIZE_RATIO * sampling.SMALL_INPUT_SIZE
+    return not dataset.is_exact and size <= sampling.COUNTED_SIZE_RATIO * sampling.SMALL_INPUT_SIZE
 
 
 def count_rows(dataset: Dataset, source: FileSource) -> tuple[Dataset, float]:

@@ -6,8 +6,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.formats.interface import Layout
 from scatterfit.data.inspection.sample_units import Unit
 
 MAX_HEAD_DEVIATION = 0.25
@@ -74,6 +76,25 @@ def scale_samples(
             scale *= _estimate_density_growth(parts, deep_samples)
         result.append([p._replace(scale=1 if has_draws and p.is_probe else scale) for p in parts])
     return result
+
+
+def average_layouts(typical: Layout, units: list[Unit], samples: list[list[RowSample]]) -> Layout:
+    """Return the means over all stored bytes, to which the costs of reading are proportional."""
+    size = math.fsum(unit.represented_size for unit in units)
+    unit_size = math.fsum(unit.represented_size * unit.layout.unit_size for unit in units) / size
+    row_counts = [math.fsum(s.scale * s.decoded_row_count for s in parts) for parts in samples]
+    if not any(row_counts):
+        return typical
+    text_sizes = (
+        count * unit.layout.row_size * unit.layout.expansion
+        for unit, count in zip(units, row_counts, strict=True)
+    )
+    return replace(
+        typical,
+        unit_size=round(unit_size),
+        row_size=size / math.fsum(row_counts),
+        expansion=math.fsum(text_sizes) / size if typical.expansion != 1 else 1,
+    )
 
 
 def _estimate_density_growth(head: list[RowSample], deep_samples: list[list[RowSample]]) -> float:
