@@ -1,9 +1,13 @@
-"""Keeps every AWS client away from real credentials, and lists skipped tests for `.ci/run`."""
+"""Isolates the tests from real credentials and from each other, and lists the skipped ones."""
 
+import contextlib
 import os
+import tempfile
 from pathlib import Path
 
-for name in [name for name in os.environ if name.startswith("AWS_")]:
+import pytest
+
+for name in [name for name in os.environ if name.startswith(("AWS_", "SCATTERFIT_PLATFORM"))]:
     del os.environ[name]
 os.environ.update(
     AWS_EC2_METADATA_DISABLED="true",
@@ -15,9 +19,33 @@ os.environ.update(
 )
 
 
+@pytest.fixture(scope="module", autouse=True)
+def isolate_module_directory(tmp_path_factory):
+    """Keep the emulator of a module's fixtures, which uses `./.scatterfit`, out of the checkout."""
+    with contextlib.chdir(tmp_path_factory.mktemp("module")):
+        yield
+
+
+@pytest.fixture(autouse=True)
+def isolate_test_directory():
+    """Give each test an empty working directory, so that no two tests share an emulator."""
+    with contextlib.chdir(tempfile.mkdtemp(dir=Path.cwd())):
+        yield
+
+
 def pytest_addoption(parser):
     help_text = "write the ids of the skipped tests and modules to this file, for `pytest @FILE`"
     parser.addoption("--skipped-ids", type=Path, metavar="FILE", help=help_text)
+    parser.addoption("--slow", action="store_true", help="also run the tests marked as slow")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: needs minutes or gigabytes, and runs with --slow")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("slow") and not item.config.getoption("--slow"):
+        pytest.skip("needs minutes or gigabytes: pass --slow")
 
 
 def pytest_terminal_summary(terminalreporter, config):
