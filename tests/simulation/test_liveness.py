@@ -200,3 +200,26 @@ def test_a_restarted_fleet_that_trains_ahead_of_a_refused_commit_makes_no_progre
     assert b"all workers died" in records[1].body
     assert b'"stalled"' in records[-1].body
     assert records[-1].time - output_time < 60 + 30
+
+
+@pytest.mark.parametrize("shard_count", [1, 4])
+@pytest.mark.parametrize("lifetime_seconds", [20, 45])
+def test_successors_that_train_ahead_of_a_refused_commit_make_no_progress(
+    shard_count, lifetime_seconds
+):
+    scenario = replace(
+        WITHOUT_RESUME,
+        shard_count=shard_count,
+        lifetime_seconds=lifetime_seconds,
+        workload=Workload(train_seconds=3),
+        faults=(Fault("internal_error", "manifests/0002.json", max_count=math.inf),),
+        fault_end_seconds=math.inf,
+        limits=LimitsConfig(stall_timeout_seconds=60),
+        timeout_seconds=400,
+    )
+    world = simulate(scenario)
+    writes = [r for r in world.history.requests if r.method == "create" and r.status == 200]
+    output_time = max(write.time for write in writes if "/versions/0002/" in write.key)
+    last_record = [write for write in writes if "/control/" in write.key][-1]
+    assert b'"stalled"' in last_record.body
+    assert last_record.time - output_time < 60 + 30

@@ -1,6 +1,8 @@
 """The `[store]` and `[function]` tables, and the platform file that holds both."""
 
+import re
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -66,6 +68,12 @@ class PlatformConfig(ConfigSection, frozen=True, kw_only=True):
     """Whether the function endpoint is an emulator, which reports the bill of each run."""
     has_emulated_store: bool = False
     """Whether the store is an emulator too. Plans then read copies of local files only once."""
+
+
+def is_loopback_endpoint(endpoint: str | None) -> bool:
+    """Return whether `endpoint` is on this machine, where no HTTP proxy can reach it."""
+    host = urlsplit(endpoint or "").hostname or ""
+    return bool(re.fullmatch(r"localhost|127(\.\d+){3}|::1", host))
 
 
 def get_function_name(function: FunctionConfig, memory_mb: int, lifetime_seconds: int) -> str:

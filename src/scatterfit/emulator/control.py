@@ -10,7 +10,7 @@ import fcntl
 import os
 import socket
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -63,11 +63,18 @@ class LaunchRequest(msgspec.Struct, kw_only=True):
     function_port: int = 0
 
 
+def create_private_directory(directory: Path) -> None:
+    """Create a directory for logs and credentials, or make an existing one private once."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not (ignore_path := directory / ".gitignore").exists():
+        directory.chmod(0o700)
+        ignore_path.write_text("*\n")
+
+
 def try_lock_directory(directory: Path) -> BinaryIO | None:
     """Return the lock that only one emulator on `directory` can hold, or None if it is taken."""
-    with suppress(FileExistsError):
-        directory.mkdir(mode=0o700, parents=True)
-        (directory / ".gitignore").write_text("*\n")  # It will hold logs and credentials.
+    if not directory.exists():
+        create_private_directory(directory)
     lock_file = (directory / "server.lock").open("ab")
     try:
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

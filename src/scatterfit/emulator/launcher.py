@@ -92,7 +92,7 @@ def serve_emulator(
 @contextlib.contextmanager
 def lock_emulator_directory(directory: Path) -> Iterator[None]:
     """Exclude other emulators from `directory`, and raise each `OSError` as `EmulatorError`."""
-    with _translate_os_errors(directory):
+    with translate_os_errors(directory):
         lock_file = control.try_lock_directory(directory)
         if lock_file is None:
             raise EmulatorError(f"an emulator already runs on {directory}")
@@ -101,7 +101,7 @@ def lock_emulator_directory(directory: Path) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _translate_os_errors(directory: Path) -> Iterator[None]:
+def translate_os_errors(directory: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -121,7 +121,7 @@ def _attach_client(
         is_automatic=True,
         external_credentials=external_credentials,
     )
-    with _translate_os_errors(directory):
+    with translate_os_errors(directory):
         connection, state, process = _connect_or_start(directory, request)
         if state.is_automatic and config not in (None, state.config):
             with connection:
@@ -136,7 +136,7 @@ def _attach_client(
                 connection.sendall(control.KEEP_RUNNING)
             yield state
         finally:
-            with _translate_os_errors(directory):
+            with translate_os_errors(directory):
                 _detach_client(connection, state.pid, process)
 
 

@@ -16,6 +16,7 @@ from scatterfit.config.platform import (
     FunctionConfig,
     StoreConfig,
     get_function_name,
+    is_loopback_endpoint,
 )
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation
@@ -165,6 +166,7 @@ class LambdaLauncher:
                     endpoint_url=self._function.endpoint,
                     config=botocore.config.Config(
                         max_pool_connections=CONCURRENCY,
+                        proxies={} if is_loopback_endpoint(self._function.endpoint) else None,
                         connect_timeout=5,
                         read_timeout=MAX_RESPONSE_SECONDS if is_synchronous else 20,
                         retries={

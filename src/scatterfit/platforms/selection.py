@@ -44,8 +44,9 @@ def open_platform(
     if isinstance(platform, PlatformConfig):
         platform = _add_credentials(platform)
         if _needs_local_functions(platform):
-            directory = LOCAL_DIRECTORY / "functions"
-            return open_local_functions(directory, config, platform, keep_running=keep_running)
+            return open_local_functions(
+                LOCAL_DIRECTORY, config, platform, keep_running=keep_running
+            )
     return nullcontext(create_platform(platform))
 
 

@@ -1,5 +1,6 @@
 """The Python API that operates on existing runs, from any machine that reaches the store."""
 
+import dataclasses
 import os
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -9,7 +10,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import map_concurrently, run_coroutine
-from scatterfit.errors import CorruptObjectError, ObjectMissingError
+from scatterfit.errors import CorruptObjectError, EmulatorError, ObjectMissingError, StoreError
+from scatterfit.errors import RunEndedError
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run
@@ -19,7 +21,12 @@ from scatterfit.service.runs.liveness import add_platform_failures, wait_for_wor
 from scatterfit.service.runs.logs import LogEntry, read_logs
 from scatterfit.service.runs.orphans import prune_orphans
 from scatterfit.service.runs.pruning import PruneResult, describe_skipped_run, prune_run
-from scatterfit.service.runs.reader import ModelVersion, list_version_numbers, wait_for_version
+from scatterfit.service.runs.reader import (
+    ModelVersion,
+    list_version_numbers,
+    wait_for_success,
+    wait_for_version,
+)
 from scatterfit.service.runs.status import RunResult, add_bill, describe_damaged_run, read_status
 from scatterfit.service.runs.verification import Verification, verify_run
 from scatterfit.storage.interface import Location
@@ -157,19 +164,36 @@ def iterate_versions(
 ) -> Iterator[ModelVersion]:
     """Yield each whole version of a run in order, and wait for those not yet committed.
 
-    Raises `VersionPrunedError` at a pruned version, and `RunEndedError` if the run stalls, fails
-    or is cancelled before its last version.
+    It ends normally only if the run has succeeded. It raises `VersionPrunedError` at a pruned
+    version, and `RunEndedError` after the last committed one if the run stalls, fails or is
+    cancelled.
     """
     with open_connection(platform) as connection:
         run = run_coroutine(connection.open_run(run_id))
         launcher = connection.platform.create_launcher()
         for number in list_version_numbers(run, first_version):
-            yield run_coroutine(wait_for_version(launcher, run, number))
+            version = run_coroutine(wait_for_version(launcher, run, number))
+            if number == run.spec.round_count:
+                try:
+                    evaluation = run_coroutine(wait_for_success(launcher, run))
+                except RunEndedError:
+                    yield version
+                    raise
+                version = dataclasses.replace(version, intercept=evaluation.intercept)
+            yield version
 
 
 async def read_billed_status(connection: Connection, run: Run) -> RunResult:
-    status = await read_current_status(connection, run)
-    return add_bill(status, await connection.platform.read_usage(run), connection.platform.prices)
+    return await add_available_bill(connection, run, await read_current_status(connection, run))
+
+
+async def add_available_bill(connection: Connection, run: Run, result: RunResult) -> RunResult:
+    """Add the bill to `result`, unless an outage leaves it unknown."""
+    try:
+        usage = await connection.platform.read_usage(run)
+    except (StoreError, EmulatorError):
+        return result
+    return add_bill(result, usage, connection.platform.prices)
 
 
 async def read_listed_status(connection: Connection, run: Run) -> RunResult:

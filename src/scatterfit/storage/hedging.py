@@ -1,17 +1,25 @@
 """Hedged requests: a request that is slower than about 95% of its peers is sent a second time."""
 
 import asyncio
+import contextvars
+import math
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.errors import StoreUnavailableError
 
 Result = TypeVar("Result")
 
 ATTEMPT_TIMEOUT_SECONDS = 10.0
+"""The time without progress after which a small request is abandoned."""
 MAX_HEDGE_FRACTION = 0.1
 MAX_HEDGE_BURST = 4.0
+ON_TRANSFER_PROGRESS: contextvars.ContextVar[Callable[[], None]] = contextvars.ContextVar(
+    "on_transfer_progress", default=lambda: None
+)
+"""A store calls this while it transfers a body, which restarts the timeout of the request."""
 
 
 class Hedger:
@@ -27,7 +35,15 @@ class Hedger:
 
     async def send(self, request: Callable[[], Coroutine[Any, Any, Result]], size: int) -> Result:
         """Return the first outcome of the idempotent `request`, which transfers `size` bytes."""
-        attempts = [asyncio.create_task(request())]
+        progress_time = -math.inf
+
+        def record_progress() -> None:
+            nonlocal progress_time
+            progress_time = get_monotonic_time()
+
+        context = contextvars.copy_context()
+        context.run(ON_TRANSFER_PROGRESS.set, record_progress)
+        attempts = [asyncio.create_task(request(), context=context)]
         self._pending_sizes.append(size)
         self._hedge_budget = min(MAX_HEDGE_BURST, self._hedge_budget + MAX_HEDGE_FRACTION)
         try:
@@ -42,12 +58,14 @@ class Hedger:
             self._delay_factor = min(50.0, self._delay_factor * self._growth)
             if self._hedge_budget >= 1:
                 self._hedge_budget -= 1
-                attempts.append(asyncio.create_task(request()))
+                attempts.append(asyncio.create_task(request(), context=context))
             timeout = ATTEMPT_TIMEOUT_SECONDS + 20 * transfer_seconds
-            await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-            for attempt in attempts:
-                if attempt.done():
-                    return attempt.result()
+            record_progress()
+            while (seconds := progress_time + timeout - get_monotonic_time()) > 0.001:
+                await asyncio.wait(attempts, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in attempts:
+                    if attempt.done():
+                        return attempt.result()
             raise StoreUnavailableError(f"the store did not respond within {timeout:.0f} s")
         finally:
             self._pending_sizes.remove(size)

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 from isal import isal_zlib
 from msgspec import structs
 
-from scatterfit.config.platform import Credentials, StoreConfig
+from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import ObjectNotFoundError, StoreError, StoreUnavailableError
@@ -131,6 +131,7 @@ class Uploader:
         config = Config(
             retries={"total_max_attempts": 1},
             max_pool_connections=PART_CONCURRENCY,
+            proxies={} if is_loopback_endpoint(endpoint) else None,
             ignore_configured_endpoint_urls=True,
             # A signed payload would add a SHA-256 of each part to its CRC-32.
             s3={

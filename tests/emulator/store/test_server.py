@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import subprocess
 import time
 
 import psutil
@@ -134,3 +135,16 @@ def test_client_reports_permanent_errors(server, credentials, monkeypatch):
     monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
     with pytest.raises(errors.InvalidJobError, match="needs credentials"):
         connect_store(server, None)
+
+
+def test_server_continues_after_its_processes_were_suspended(server, credentials):
+    children = psutil.Process(server.process.pid).children()
+    for child in children:
+        child.suspend()
+    with pytest.raises(subprocess.TimeoutExpired):
+        server.process.wait(0.5)
+    for child in children:
+        child.resume()
+    store = connect_store(server, credentials)
+    asyncio.run(store.create(LOCATION, b"12345"))
+    assert bytes(asyncio.run(store.get(LOCATION))) == b"12345"

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -80,10 +81,12 @@ class Ledger:
         self._records: defaultdict[str | None, dict[str, InvocationRecord]] = defaultdict(dict)
         self._file = path.open("a+b", buffering=0)
         contents = path.read_bytes()
-        complete_size = contents.rfind(b"\n") + 1  # A crash can leave a partial last line.
-        self._file.truncate(complete_size)
-        records = msgspec.json.Decoder(InvocationRecord).decode_lines(contents[:complete_size])
-        for record in records:
+        self._unwritten = bytearray(b"\n" if contents and not contents.endswith(b"\n") else b"")
+        for line in contents.splitlines():
+            try:
+                record = msgspec.json.decode(line, type=InvocationRecord)
+            except ValueError:  # A crash or a full disk can leave a partial line.
+                continue
             if record.outcome == "running":
                 record.outcome = "emulator_stopped"
             self._records[record.run_id][record.request_id] = record
@@ -102,8 +105,12 @@ class Ledger:
         return self._records.get(run_id, {}).get(request_id)
 
     def persist_record(self, record: InvocationRecord) -> None:
-        """Append `record` to the file, where it supersedes its earlier lines."""
-        self._file.write(msgspec.json.encode(record) + b"\n")
+        """Append `record` to the file, where it supersedes its earlier lines.
+
+        Bytes that the disk has no space for are written with a later record, or by `close`.
+        """
+        self._unwritten += msgspec.json.encode(record) + b"\n"
+        self._flush_records()
 
     def get_records(self, run_id: str | None) -> list[InvocationRecord]:
         """Return the records of `run_id`, or all records if it is None."""
@@ -112,4 +119,9 @@ class Ledger:
         return list(self._records.get(run_id, {}).values())
 
     def close(self) -> None:
+        self._flush_records()
         self._file.close()
+
+    def _flush_records(self) -> None:
+        with suppress(OSError):
+            del self._unwritten[: self._file.write(self._unwritten)]

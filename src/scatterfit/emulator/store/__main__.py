@@ -93,6 +93,16 @@ def _run_server_process(
         os._exit(1)
 
 
+def _wait_for_signal(receiver: socket.socket) -> int | None:
+    """Return the next signal that ends the server processes, or None for end of input."""
+    while receiver.fileno() in select.select([sys.stdin.fileno(), receiver.fileno()], [], [])[0]:
+        number = receiver.recv(1)[0]
+        # A child that stops or continues also causes SIGCHLD.
+        if number != signal.SIGCHLD or os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            return number
+    return None
+
+
 def _serve_until_signal(
     arguments: ServerArguments, listeners: list[socket.socket], receiver: socket.socket, offset: int
 ) -> int | None:
@@ -109,8 +119,7 @@ def _serve_until_signal(
     with contextlib.suppress(BrokenPipeError):
         endpoint = f"http://{arguments.host}:{listeners[0].getsockname()[1]}\n"
         os.write(sys.stdout.fileno(), endpoint.encode())
-    readable, _, _ = select.select([sys.stdin.fileno(), receiver.fileno()], [], [])
-    signal_number = receiver.recv(1)[0] if receiver.fileno() in readable else None
+    signal_number = _wait_for_signal(receiver)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     with lock_history(directory) if arguments.settings.record_history else contextlib.nullcontext():
         for pid in pids:

@@ -5,22 +5,21 @@ import dataclasses
 import math
 import time
 from importlib.util import find_spec
-from urllib.parse import urlsplit
 
 import psutil
 from msgspec.structs import replace
 
 from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.platform import is_loopback_endpoint
 from scatterfit.core.billing import Usage
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
+from scatterfit.errors import EmulatorError
 from scatterfit.planner.environment import Environment
 from scatterfit.platforms.aws.platform import AwsPlatform
 from scatterfit.platforms.interface import FleetReport
 from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
 from scatterfit.protocol.run import Run
-
-LOOPBACK_HOSTS = ("127.0.0.1", "localhost", "::1")
 
 
 class EmulatedPlatform(AwsPlatform):
@@ -37,7 +36,7 @@ class EmulatedPlatform(AwsPlatform):
             prices=self.prices,
         )
         endpoints = [self.function.endpoint, *self.config.store.bucket_endpoints.values()]
-        if all(urlsplit(url).hostname in LOOPBACK_HOSTS for url in endpoints if url):
+        if all(is_loopback_endpoint(url) for url in endpoints if url):
             return local
         return dataclasses.replace(local, core_count=None, machine_memory_mb=math.inf)
 
@@ -57,7 +56,10 @@ class EmulatedPlatform(AwsPlatform):
         credentials = self.config.credentials
         if not (endpoint and credentials):
             return None
-        usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)
+        try:
+            usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)
+        except EmulatorError:  # The state of a run follows from the store alone.
+            return None
         failures = [
             TimedFailure(record.end_time, create_invocation_failure(error, record.memory_mb))
             for record in usage.invocations

@@ -90,8 +90,10 @@ async def follow_run(
             with suppress(StoreError, TimeoutError):
                 await asyncio.wait_for(meter.write_final_entry(get_cost()), RECORD_TIMEOUT_SECONDS)
         return await correct_wall_seconds(run, describe_run(run, control, launcher.get_wall_time()))
-    except StoreUnavailableError as error:
-        cause = f"round {run.get_open_round_index()}: the store was unavailable: {error}"
+    except StoreError as error:
+        is_outage = isinstance(error, StoreUnavailableError)
+        failure = "was unavailable" if is_outage else "refused a request"
+        cause = f"round {run.get_open_round_index()}: the store {failure}: {error}"
     now = launcher.get_wall_time()
     result = describe_run(run, derive_stall(control, now, cause), now)
     if result.state == "succeeded":

@@ -1,15 +1,17 @@
 """Reads the versions of a run while it trains."""
 
 import asyncio
-from dataclasses import dataclass, replace
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.errors import InvalidJobError, RunEndedError
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.protocol.control import find_latest_control
-from scatterfit.protocol.manifest import Manifest
+from scatterfit.protocol.control import Control, find_latest_control
+from scatterfit.protocol.manifest import Evaluation, Manifest
+from scatterfit.protocol.outcome import has_succeeded, read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
@@ -29,7 +31,7 @@ class ModelVersion:
     """The parameters of each slice, as `Replica.load_slice` takes them."""
     run: Run
     intercept: InterceptFit | None = None
-    """Only in the last version of a run that has a result."""
+    """Only in the last version of a run that has succeeded."""
 
     def __repr__(self) -> str:
         return f"ModelVersion(run_id={self.manifest.run_id!r}, number={self.number})"
@@ -59,28 +61,47 @@ def list_version_numbers(run: Run, first_version: int = 1) -> range:
 
 
 async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> ModelVersion:
-    """Return a version as soon as it is committed. The last one also waits for its intercept.
+    """Return a version as soon as it is committed.
 
-    Raises `VersionPrunedError` if it is pruned, and `RunEndedError` if the run stalls, fails or
-    is cancelled without it. Like the run, it outlasts a store outage within the stall timeout.
+    Raises `VersionPrunedError` if it is pruned, and `RunEndedError` if the run ends without it.
+    """
+
+    async def is_committed(_: Control) -> bool:
+        return await run.read_commit(number) is not None
+
+    await _wait_until(launcher, run, is_committed)
+    return await read_version(run, number)
+
+
+async def wait_for_success(launcher: WorkerLauncher, run: Run) -> Evaluation:
+    """Return the result once the control log has accepted it, or raise `RunEndedError`."""
+
+    async def is_accepted(control: Control) -> bool:
+        await run.read_commit(run.topology.result_round_index)
+        return has_succeeded(run, control)
+
+    await _wait_until(launcher, run, is_accepted)
+    return await read_evaluation(run)
+
+
+async def _wait_until(
+    launcher: WorkerLauncher, run: Run, condition: Callable[[Control], Awaitable[bool]]
+) -> None:
+    """Raise `RunEndedError` if the run stalls, fails or is cancelled before `condition` holds.
+
+    Like the run, this outlasts a store outage within the stall timeout.
     """
     control = await find_latest_control(run)
     poll_count = 0
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
-    round_index = run.topology.result_round_index if number == run.spec.round_count else number
-    while (commit := await run.read_commit(round_index)) is None:
+    while not await condition(control):
         control = await find_latest_control(run, control)
         poll_count = poll_count + 1
         if control.state != "running" or poll_count % POLLS_PER_STATUS == 0:
             status = await read_status(run, launcher.get_wall_time())
-            if status.state not in ("running", "succeeded"):
-                if status.version >= number:
-                    break
+            if status.state not in ("running", "succeeded") and not await condition(control):
                 raise RunEndedError(
                     f"run {status.run_id} is {status.state} at version {status.version}: "
                     f"{status.reason}"
                 )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
-    evaluation = commit.manifest.evaluation if commit else None
-    intercept = evaluation.intercept if evaluation else None
-    return replace(await read_version(run, number), intercept=intercept)

@@ -165,7 +165,7 @@ class ClaimManager:
 
     def get_attempt_count(self, previous: Claim | None) -> int:
         """Return how many attempts on the index of `previous` have failed in the open round."""
-        if previous is None or previous.round_index < self._run.get_open_round_index():
+        if previous is None or previous.round_index < self._run.get_unconfirmed_round_index():
             return 0
         return previous.round_attempt_count
 
@@ -210,7 +210,7 @@ class ClaimManager:
             invocation_id=self._runtime.launcher_id,
             kind=kind,
             time=self._runtime.get_wall_time(),
-            round_index=self._run.get_open_round_index(),
+            round_index=self._run.get_unconfirmed_round_index(),
             round_attempt_count=1 if is_first_attempt else self.get_attempt_count(previous) + 1,
             is_eviction=is_eviction,
         )

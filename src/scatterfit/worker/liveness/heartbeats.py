@@ -83,10 +83,8 @@ class HeartbeatWriter:
         await self._supervisor.refresh()
         claim_manager = self._claim_manager
         progress = self._progress
-        round_index = self._run.get_open_round_index()
-        # A restarted fleet also repeats the tasks that run ahead of the commit.
-        control = self._supervisor.control
-        restart_count = control.get_restart_count(self._run.get_unconfirmed_round_index())
+        round_index = self._run.get_unconfirmed_round_index()
+        restart_count = self._supervisor.control.get_restart_count(round_index)
         attempt_count = max(
             map(claim_manager.get_attempt_count, claim_manager.held.values()), default=0
         )
@@ -96,7 +94,9 @@ class HeartbeatWriter:
             for claim in claim_manager.held.values()
         )
         is_retry = attempt_count > 1 or restart_count > 0 or is_successor
-        is_advancing = not is_failing and (progress.has_started_task or not is_retry)
+        # Training ahead of a commit is of no use for as long as that manifest cannot be written.
+        is_ahead = self._run.get_open_round_index() > round_index
+        is_advancing = not (is_failing or is_ahead) and (progress.has_started_task or not is_retry)
         is_blocked = self._run.client.get_retried_error() is not None
         seconds_since_outage = get_monotonic_time() - self._run.client.last_outage_time
         is_limited_by_store = is_blocked or seconds_since_outage < WINDOW_SECONDS
