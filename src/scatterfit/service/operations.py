@@ -10,8 +10,13 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import map_concurrently, run_coroutine
-from scatterfit.errors import CorruptObjectError, EmulatorError, ObjectMissingError, StoreError
-from scatterfit.errors import RunEndedError
+from scatterfit.errors import (
+    CorruptObjectError,
+    EmulatorError,
+    ObjectMissingError,
+    RunEndedError,
+    StoreError,
+)
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run, read_run

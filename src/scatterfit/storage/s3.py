@@ -13,10 +13,11 @@ import obstore.store
 from obstore import exceptions
 
 from scatterfit import errors
-from scatterfit.config.platform import Credentials, StoreConfig
+from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
+from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import (
     INTACT_BODY_ATTRIBUTE,
     Body,
@@ -31,6 +32,8 @@ if TYPE_CHECKING:
 
 MAX_JOINED_BYTES = 8 * 2**20
 """obstore sends a list of buffers without a copy, but takes the GIL to release each one."""
+MIN_CHUNK_BYTES = 2**16
+MAX_CHUNK_COUNT = 32
 REQUEST_TIMEOUT = timedelta(minutes=15)
 """A last resort: deadlines and hedging belong to the caller."""
 MAX_IDLE_CONNECTION_COUNT = 512
@@ -139,6 +142,20 @@ async def _list_tree(
     return [*objects, *await stream.collect_async()]
 
 
+async def _receive_body(result: "GetResult") -> Buffer:
+    """Receive the body in a few chunks, each of which shows that the transfer advances."""
+    size = result.range[1] - result.range[0]
+    if size <= MIN_CHUNK_BYTES:
+        return memoryview(await result.bytes_async())
+    body = memoryview(bytearray(size))
+    offset = 0
+    async for chunk in result.stream(max(MIN_CHUNK_BYTES, size // MAX_CHUNK_COUNT)):
+        body[offset : offset + len(chunk)] = chunk
+        offset += len(chunk)
+        ON_TRANSFER_PROGRESS.get()()
+    return body[:offset].toreadonly()
+
+
 class S3Store:
     """Implements `Store` with one attempt per call, for any bucket name.
 
@@ -178,7 +195,7 @@ class S3Store:
             result = await obstore.get_async(client, _validate_key(location.key), options=options)
             if self._config.is_plain_http(location.bucket):
                 self._record_protection(location.bucket, result)
-            return memoryview(await result.bytes_async())
+            return await _receive_body(result)
         return b""
 
     async def head(self, location: Location) -> ObjectInfo:
@@ -241,6 +258,10 @@ class S3Store:
             # Otherwise the variable AWS_ENDPOINT_URL_S3 would take precedence over `endpoint`.
             config["aws_endpoint_url_s3"] = endpoint
             options["allow_http"] = True
+            if is_loopback_endpoint(endpoint):
+                # Only an explicit proxy replaces that of the environment. This one is never used.
+                options["proxy_url"] = endpoint
+                options["proxy_excludes"] = "localhost,127.0.0.0/8,::1"
             if self._config.is_plain_http(bucket):
                 # Loading them takes 8 ms for each bucket. obstore's type stubs lack this key.
                 options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
