@@ -13,6 +13,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import uvloop
@@ -85,7 +86,11 @@ async def _serve_until_stopped(
         scheduler = await stack.enter_async_context(function_server.serve_requests(listener))
         scheduler.event = None if store is None else WatchdogEvent(store, state.function)
         attachments = Attachments(state, scheduler.probe_idle_seconds, stop_event)
-        server = await asyncio.start_unix_server(attachments.serve_client, sock=control_listener)
+        # The socket's address is an alias that was valid only while it was being bound.
+        options: dict[str, Any] = {"cleanup_socket": False} if sys.version_info >= (3, 13) else {}
+        server = await asyncio.start_unix_server(
+            attachments.serve_client, sock=control_listener, **options
+        )
         stack.callback(server.close)
         await attachments.wait_until_stopped()
 
