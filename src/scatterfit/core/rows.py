@@ -144,6 +144,8 @@ class RowBatch:
     """Shape (row_count, segment_count), C order, if the job has `data.segments`."""
     segment_indices: "NDArray[np.uint8] | None" = None
     """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
+    split_hashes: "NDArray[np.uint64] | None" = None
+    """Shape (row_count,), from the reader: `data.holdout_fraction` holds out the lowest ones."""
     segment_names: dict[int, str | None] | None = None
     """The text of the frequent `segment_hashes`, if `Columns.has_segment_names`."""
     value_samples: tuple[ValueSample, ...] = ()

@@ -11,6 +11,7 @@ from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
 SAMPLE_ROW_COUNT = 400_000
 FINGERPRINT_COUNT = 500_000
+MIN_PART_FINGERPRINT_COUNT = 1024
 MAX_TASK_SIZE = 32 << 20
 """The bytes of held-out rows that one task is expected to store at most."""
 MAX_ROUND_SIZE_RATIO = 2.5
@@ -29,9 +30,17 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     evaluated_fraction: float
     """The fraction of all rows that is held out and stored: at most `data.holdout_fraction`."""
     fingerprint_fraction: float
-    """The fraction of the distinct rows that is compared with a separate holdout."""
+    """The largest fraction of the distinct rows that is compared with a separate holdout."""
     task_size: int
     """The expected bytes that the largest task stores."""
+    shard_count: int = 1
+    is_split_in_file_order: bool = False
+    """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
+
+
+def get_max_fingerprint_count(part_count: int) -> int:
+    """Return how many distinct rows each of `part_count` parts of an input keeps for comparison."""
+    return max(2 * FINGERPRINT_COUNT // part_count, MIN_PART_FINGERPRINT_COUNT)
 
 
 def plan_set_aside(
@@ -56,4 +65,6 @@ def plan_set_aside(
         evaluated_fraction=evaluated_fraction,
         fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
         task_size=math.ceil(input_size * (evaluated_fraction + 1 / stride)),
+        shard_count=training.shard_count,
+        is_split_in_file_order=True,
     )

@@ -21,6 +21,7 @@ _ROW_ARRAY_NAMES = (
     "list_lengths",
     "segment_hashes",
     "segment_indices",
+    "split_hashes",
 )
 """The arrays of a batch whose first axis is the row."""
 

@@ -6,14 +6,15 @@ than those match each other, and they have the same labels. See journal/holdout-
 """
 
 import math
-from collections.abc import Iterable
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.fingerprints import compute_fingerprints, select_lowest
+from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
 from scatterfit.errors import InvalidInputError
 
 ROW_GROUP = np.dtype([("fingerprint", "<u8"), ("row_count", "<i8"), ("max_label", "<f4")])
@@ -23,23 +24,141 @@ MAX_COPIED_SHARE = 0.05
 DEVIATION_COUNT = 4
 MIN_EXPECTED_CONFLICT_COUNT = 10
 MAX_CONFLICT_RATIO = 0.1
+MIN_POSITIVE_MATCH_RATIO = 0.5
+"""Copied clicks match a training click as often as any row matches. Independent ones hardly do."""
 
 RowGroups = NDArray[np.void]
 
 
-def sample_row_groups(batch: RowBatch, features: FeatureSpec, fraction: float) -> RowGroups:
-    """Return the rows of `batch` whose fingerprints are in the sampled `fraction`."""
-    fingerprints = compute_fingerprints(batch, features)
-    rows = np.flatnonzero(select_lowest(fingerprints, fraction))
-    groups = np.ones(len(rows), ROW_GROUP)
-    groups["fingerprint"] = fingerprints[rows]
-    groups["max_label"] = batch.labels[rows]
-    return merge_row_groups([groups])
+class _EncodedGroups(msgspec.Struct, frozen=True, array_like=True):
+    groups: bytes
+    fraction: float
 
 
-def merge_row_groups(parts: Iterable[RowGroups]) -> RowGroups:
-    """Return one group per fingerprint, in ascending order."""
-    groups = np.concatenate([np.empty(0, ROW_GROUP), *parts])
+class EncodedSample(msgspec.Struct, frozen=True, array_like=True):
+    """The stored form of an `OverlapSample`."""
+
+    rows: _EncodedGroups
+    positives: _EncodedGroups
+
+
+class _GroupSample:
+    """The groups in the lowest `fraction`, which is halved until at most `max_count` remain."""
+
+    def __init__(self, fraction: float, max_count: int) -> None:
+        self.fraction = fraction
+        self._max_count = max_count
+        self._parts = [np.empty(0, ROW_GROUP)]
+        self._count = 0
+
+    def add_rows(self, fingerprints: Fingerprints, labels: NDArray[np.float32]) -> None:
+        rows = np.flatnonzero(select_lowest(fingerprints, self.fraction))
+        groups = np.ones(len(rows), ROW_GROUP)
+        groups["fingerprint"] = fingerprints[rows]
+        groups["max_label"] = labels[rows]
+        self._add_groups(groups)
+
+    def add_encoded(self, other: _EncodedGroups) -> None:
+        self.fraction = min(self.fraction, other.fraction)
+        self._add_groups(np.frombuffer(other.groups, ROW_GROUP))
+
+    def encode_groups(self) -> _EncodedGroups:
+        return _EncodedGroups(self.merge_groups().tobytes(), self.fraction)
+
+    def merge_groups(self) -> RowGroups:
+        """Return one group per fingerprint, in ascending order."""
+        groups = _select_groups(_merge_row_groups(np.concatenate(self._parts)), self.fraction)
+        while len(groups) > self._max_count:
+            self.fraction /= 2
+            groups = _select_groups(groups, self.fraction)
+        self._parts = [groups]
+        self._count = len(groups)
+        return groups
+
+    def _add_groups(self, groups: RowGroups) -> None:
+        if len(groups):
+            self._parts.append(groups)
+            self._count += len(groups)
+        if self._count > 1.5 * self._max_count:
+            self.merge_groups()
+
+
+class OverlapSample:
+    """Up to `max_count` distinct rows of an input, and a further sample of its positive rows.
+
+    It depends only on the rows, and not on their order or their division into batches.
+    """
+
+    def __init__(self, fraction: float, max_count: int) -> None:
+        """At most `fraction` of the distinct rows are sampled. With 0, the sample stays empty."""
+        self.rows = _GroupSample(fraction, max_count)
+        self.positives = _GroupSample(float(fraction > 0), max_count // 2)
+
+    def add_rows(self, batch: RowBatch, features: FeatureSpec) -> None:
+        if self.rows.fraction:
+            fingerprints = compute_fingerprints(batch, features)
+            self.rows.add_rows(fingerprints, batch.labels)
+            is_positive = batch.labels > 0
+            self.positives.add_rows(fingerprints[is_positive], batch.labels[is_positive])
+
+    def add_encoded(self, other: EncodedSample) -> None:
+        """Add the sample of other rows of the same input."""
+        self.rows.add_encoded(other.rows)
+        self.positives.add_encoded(other.positives)
+
+    def encode_sample(self) -> EncodedSample:
+        return EncodedSample(self.rows.encode_groups(), self.positives.encode_groups())
+
+
+class _Matches(NamedTuple):
+    """The distinct holdout rows that have the features of a rare training row."""
+
+    train_labels: NDArray[np.float32]
+    holdout_labels: NDArray[np.float32]
+    compared_count: int
+    excess_share: float
+    """The share of the holdout rows that match, beyond that of independent rows."""
+
+
+def check_overlap(train: OverlapSample, holdout: OverlapSample, size_ratio: float) -> None:
+    """Raise `InvalidInputError` if the holdout, with `size_ratio` times the rows, has copies."""
+    matches = _match_groups(train.rows, holdout.rows, size_ratio)
+    labels = matches.holdout_labels
+    conflict_count = np.count_nonzero(labels != matches.train_labels)
+    expected_count = np.count_nonzero(labels != np.roll(matches.train_labels, 1))
+    has_same_labels = conflict_count <= MAX_CONFLICT_RATIO * expected_count
+    if expected_count < MIN_EXPECTED_CONFLICT_COUNT:
+        positives = _match_groups(train.positives, holdout.positives, size_ratio)
+        has_same_labels &= positives.excess_share >= MIN_POSITIVE_MATCH_RATIO * matches.excess_share
+    if matches.excess_share > MAX_COPIED_SHARE and has_same_labels:
+        raise InvalidInputError(
+            f"data.holdout repeats rows of data.train: {len(labels) - conflict_count} of "
+            f"{matches.compared_count} distinct rows that were compared have the features and the "
+            "label of a training row, so the metrics would overstate the model; remove those rows "
+            "from one of the inputs, or use data.holdout_fraction"
+        )
+
+
+def _match_groups(train: _GroupSample, holdout: _GroupSample, size_ratio: float) -> _Matches:
+    merged = train.merge_groups(), holdout.merge_groups()
+    fraction = min(train.fraction, holdout.fraction)
+    trained, held = (_select_groups(groups, fraction) for groups in merged)
+    indices = np.searchsorted(trained["fingerprint"], held["fingerprint"])
+    rows = np.flatnonzero(indices < len(trained))
+    matches = trained[indices[rows]]
+    is_match = matches["fingerprint"] == held["fingerprint"][rows]
+    is_match &= matches["row_count"] <= MAX_COPY_COUNT
+    matches = matches[is_match]
+    excess_count = _count_excess_matches(trained["row_count"], matches["row_count"], size_ratio)
+    share = excess_count / max(int(held["row_count"].sum()), 1)
+    return _Matches(matches["max_label"], held["max_label"][rows[is_match]], len(held), share)
+
+
+def _select_groups(groups: RowGroups, fraction: float) -> RowGroups:
+    return groups[select_lowest(groups["fingerprint"], fraction)]
+
+
+def _merge_row_groups(groups: RowGroups) -> RowGroups:
     if len(groups) <= 1:
         return groups
     groups = groups.take(np.argsort(groups["fingerprint"], kind="stable"))
@@ -48,31 +167,6 @@ def merge_row_groups(parts: Iterable[RowGroups]) -> RowGroups:
     merged["row_count"] = np.add.reduceat(groups["row_count"], starts)
     merged["max_label"] = np.maximum.reduceat(groups["max_label"], starts)
     return merged
-
-
-def check_overlap(train: RowGroups, holdout: RowGroups, size_ratio: float) -> None:
-    """Raise `InvalidInputError` if the holdout, with `size_ratio` times the rows, has copies."""
-    indices = np.searchsorted(train["fingerprint"], holdout["fingerprint"])
-    rows = np.flatnonzero(indices < len(train))
-    matches = train[indices[rows]]
-    is_match = matches["fingerprint"] == holdout["fingerprint"][rows]
-    is_match &= matches["row_count"] <= MAX_COPY_COUNT
-    matches = matches[is_match]
-    excess_count = _count_excess_matches(train["row_count"], matches["row_count"], size_ratio)
-    labels = holdout["max_label"][rows[is_match]]
-    conflict_count = np.count_nonzero(labels != matches["max_label"])
-    expected_conflict_count = np.count_nonzero(labels != np.roll(matches["max_label"], 1))
-    if (
-        excess_count > MAX_COPIED_SHARE * holdout["row_count"].sum()
-        and expected_conflict_count >= MIN_EXPECTED_CONFLICT_COUNT
-        and conflict_count <= MAX_CONFLICT_RATIO * expected_conflict_count
-    ):
-        raise InvalidInputError(
-            f"data.holdout repeats rows of data.train: {len(matches) - conflict_count} of "
-            f"{len(holdout)} distinct rows that were compared have the features and the label of a "
-            "training row, so the metrics would overstate the model; remove those rows from one "
-            "of the inputs, or use data.holdout_fraction"
-        )
 
 
 def _count_excess_matches(

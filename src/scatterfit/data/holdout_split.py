@@ -6,6 +6,7 @@ includes the preceding rows. See journal/holdout-fraction.md.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,7 +20,7 @@ from scatterfit.kernels.decorators import kernel
 CONTEXT_ROW_COUNT = 4
 MAX_ROW_COPY_COUNT = 32
 MAX_CONTEXT_COPY_COUNT = 2
-"""Further occurrences within a task are a frequent value and not copies: each gets its own hash."""
+"""Further occurrences in a sequence are a frequent value and not copies: each gets its own hash."""
 CACHE_SET_COUNT = 2**14
 MAX_INDEPENDENT_REPEAT_SHARE = 0.05
 MAX_FEW_VALUE_COUNT = 2000
@@ -53,7 +54,7 @@ def has_independent_repeats(fingerprints: Fingerprints, labels: NDArray[np.float
 
 
 class SplitHasher:
-    """Hashes the consecutive batches of one task. The rows with the lowest hashes are held out."""
+    """Hashes a sequence of batches in file order. The rows with the lowest hashes are held out."""
 
     def __init__(self, features: FeatureSpec) -> None:
         assert features.holdout_key is not None
@@ -62,11 +63,32 @@ class SplitHasher:
         self._state = np.zeros(2, np.uint64)
         self._counters = np.zeros((CACHE_SET_COUNT, 4), np.uint64)
 
-    def hash_rows(self, batch: RowBatch) -> Fingerprints:
-        """The result does not depend on how the task's rows are divided into batches."""
+    def reset_state(self) -> None:
+        """Begin another sequence."""
+        self._state.fill(0)
+        self._counters.fill(0)
+
+    def add_hashes(self, batch: RowBatch) -> RowBatch:
+        """Return `batch` with `split_hashes`, which do not depend on the division into batches."""
         hashes = compute_fingerprints(batch, self._features, set(self._key.hash_keys))
         _add_context(hashes, self._key.has_context, self._state, self._counters)
-        return hashes
+        return replace(batch, split_hashes=hashes)
+
+
+def select_held_out(batch: RowBatch, fraction: float) -> NDArray[np.bool_]:
+    """Return which rows a `data.holdout_fraction` of `fraction` holds out."""
+    return select_lowest(_get_split_hashes(batch), fraction)
+
+
+def select_always_held_out(batch: RowBatch, fraction: float) -> NDArray[np.bool_]:
+    """Like `select_held_out`, without frequent rows, whose side depends on the sequence's start."""
+    return select_held_out(batch, fraction) & (_get_split_hashes(batch) % np.uint64(2) == 0)
+
+
+def _get_split_hashes(batch: RowBatch) -> Fingerprints:
+    hashes = batch.split_hashes if batch.row_count else np.empty(0, np.uint64)
+    assert hashes is not None
+    return hashes
 
 
 @kernel
@@ -74,7 +96,8 @@ def _add_context(
     hashes: Fingerprints, has_context: bool, state: NDArray[np.uint64], counters: NDArray[np.uint64]
 ) -> None:
     """`state` is a hash of the last rows and one of all rows. `counters` is a two-way LRU cache:
-    each set has two pairs of a hash and its number of occurrences."""
+    each set has two pairs of a hash and its number of occurrences. The lowest bit of a result,
+    which `select_lowest` ignores, is set for a frequent row."""
     context_hash = state[0]
     running_hash = state[1]
     max_count = np.uint64(MAX_CONTEXT_COPY_COUNT if has_context else MAX_ROW_COPY_COUNT)
@@ -92,6 +115,9 @@ def _add_context(
             counters[index, 3] = counters[index, 1]
         counters[index, 0] = value
         counters[index, 1] = count + np.uint64(1)
-        hashes[row] = value if count < max_count else mix_bits(running_hash)
+        if count < max_count:
+            hashes[row] = value & ~np.uint64(1)
+        else:
+            hashes[row] = mix_bits(running_hash) | np.uint64(1)
     state[0] = context_hash
     state[1] = running_hash

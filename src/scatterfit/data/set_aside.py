@@ -16,17 +16,11 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.set_aside import SetAsidePlan
+from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.fingerprints import select_lowest
-from scatterfit.data.holdout_overlap import (
-    ROW_GROUP,
-    RowGroups,
-    merge_row_groups,
-    sample_row_groups,
-)
-from scatterfit.data.holdout_split import SplitHasher
+from scatterfit.data.holdout_overlap import EncodedSample, OverlapSample
+from scatterfit.data.holdout_split import select_held_out
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 """The data type, the shape and the bytes of each array."""
@@ -44,7 +38,7 @@ class SetAsideRows:
     pair up to each sampled row, and the task's totals. They are free of the sample's noise."""
     holdout: RowBatch | None
     """Rows of `data.holdout_fraction`, which no task has trained on."""
-    row_groups: RowGroups
+    overlap_sample: EncodedSample
     """Training rows for the comparison with a separate holdout."""
 
 
@@ -57,7 +51,6 @@ class RowSplitter:
         self._plan = plan
         self._features = get_features(data)
         self._holdout_fraction = data.holdout_fraction or 0.0
-        self._hasher = SplitHasher(self._features) if self._holdout_fraction else None
         self._shard_index = shard_index
         self._round_index = len(history) + 1
         # With one shard, this makes the sample independent of the number of rounds.
@@ -66,7 +59,8 @@ class RowSplitter:
         self._running_weights: list[NDArray[np.int64]] = []
         self._total_weights = np.zeros((1, 2), np.int64)
         self._holdout: list[RowBatch] = []
-        self._row_groups: list[RowGroups] = []
+        max_count = get_max_fingerprint_count(plan.shard_count)
+        self._overlap_sample = OverlapSample(plan.fingerprint_fraction, max_count)
         self.is_first_epoch = self._round_index <= plan.round_count
         """Later epochs leave out the held-out rows again, and set nothing aside."""
 
@@ -76,27 +70,26 @@ class RowSplitter:
 
     def split_batch(self, batch: RowBatch) -> RowBatch:
         """Return the rows to train on among the task's next rows."""
-        if self._hasher is not None:
-            hashes = self._hasher.hash_rows(batch)
+        if self._holdout_fraction:
+            is_evaluated = select_held_out(batch, self._plan.evaluated_fraction)
+            is_trained = ~select_held_out(batch, self._holdout_fraction)
+            batch = dataclasses.replace(batch, split_hashes=None)
             if self.is_first_epoch:
-                is_evaluated = select_lowest(hashes, self._plan.evaluated_fraction)
                 _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
-            is_trained = ~select_lowest(hashes, self._holdout_fraction)
             batch = select_rows(batch, np.flatnonzero(is_trained))
         if self.is_first_epoch:
             sampled_rows = self._choose_sample(batch.row_count)
             _append_rows(self._sample, batch, sampled_rows)
             self._sum_weights(batch, sampled_rows)
-            if fraction := self._plan.fingerprint_fraction:
-                self._row_groups.append(sample_row_groups(batch, self._features, fraction))
+            self._overlap_sample.add_rows(batch, self._features)
         return batch
 
     def encode_rows(self) -> bytes:
         """Return what was set aside, for `decode_set_aside`."""
-        row_groups = merge_row_groups(self._row_groups).tobytes()
+        overlap_sample = self._overlap_sample.encode_sample()
         batches = map(_encode_batches, (self._sample, self._holdout))
         weights = np.concatenate([*self._running_weights, self._total_weights]).tobytes()
-        return msgspec.msgpack.encode((self._round_index, *batches, row_groups, weights))
+        return msgspec.msgpack.encode((self._round_index, *batches, overlap_sample, weights))
 
     def _sum_weights(self, batch: RowBatch, sampled_rows: NDArray[np.int64]) -> None:
         ends = np.append(sampled_rows + 1, batch.row_count)
@@ -133,13 +126,12 @@ class RowSplitter:
 
 
 def decode_set_aside(data: Buffer) -> SetAsideRows:
-    round_index, sample, holdout, row_groups, weights = msgspec.msgpack.decode(
-        data, type=tuple[int, _EncodedBatch, _EncodedBatch, bytes, bytes]
+    round_index, sample, holdout, overlap_sample, weights = msgspec.msgpack.decode(
+        data, type=tuple[int, _EncodedBatch, _EncodedBatch, EncodedSample, bytes]
     )
-    groups = np.frombuffer(row_groups, ROW_GROUP)
     running_weights = np.frombuffer(weights, np.int64).reshape(-1, 2)
     return SetAsideRows(
-        round_index, _decode_batch(sample), running_weights, _decode_batch(holdout), groups
+        round_index, _decode_batch(sample), running_weights, _decode_batch(holdout), overlap_sample
     )
 
 

@@ -1,111 +1,194 @@
-"""A bounded sample of a run's holdout, decoded once for each of several sets of features."""
+"""A bounded sample of a run's holdout, decoded once for each of one or two sets of features."""
 
-from collections.abc import Callable, Iterator, Sequence
-from fractions import Fraction
-from itertools import pairwise, product
-from operator import methodcaller
-from random import Random
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.input_files import FileSource
+from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
-from scatterfit.core.schedule import count_rounds
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.files.reading import map_ahead
-from scatterfit.data.fingerprints import select_lowest
-from scatterfit.data.holdout_split import SplitHasher
-from scatterfit.data.reader import RowReader
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.holdout_split import SplitHasher, select_always_held_out, select_held_out
+from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
+from scatterfit.nightly.comparison_ranges import MAX_SKIPPED_SIZE, limit_gaps, sample_ranges
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.spec import RunSpec
 
 MAX_SAMPLE_SIZE = 256 << 20
 """The approximate bytes of the kept rows, for one set of features."""
 MAX_DECODED_ROW_COUNT = 12_000_000
-PART_COUNT = 24
+MAX_ESTIMATE_RATIO = 2
+"""A range that has more than this multiple of its estimated rows is truncated."""
 READER_COUNT = 4
-MIN_COMMON_ROW_COUNT = 500
-"""With fewer rows that all sets hold out, those of the first are used. That favours the others."""
+MIN_UNSEEN_ROW_COUNT = 500
 
 FeatureSet = tuple[DataConfig, RowOptions]
-Part = Callable[[RowReader], Iterator[RowBatch]]
+Mask = NDArray[np.bool_]
+
+
+class IncumbentSplit(NamedTuple):
+    """What is known about the rows of the candidate's files that the incumbent has trained on."""
+
+    fraction: float = 0.0
+    """Its `data.holdout_fraction`, or 0 if its hashes cannot be computed from the files."""
+    file_indices: frozenset[int] = frozenset()
+    """The files that were its training input too."""
+    has_same_files: bool = False
+
+    def select_held_out(self, batch: RowBatch, file_index: int) -> Mask:
+        """`batch` has the `split_hashes` of the incumbent's features."""
+        if not self.fraction:
+            return np.zeros(batch.row_count, np.bool_)
+        if file_index in self.file_indices and not self.has_same_files:
+            return select_always_held_out(batch, self.fraction)
+        return select_held_out(batch, self.fraction)
+
+
+def describe_incumbent_split(spec: RunSpec, files: Sequence[InputFile]) -> IncumbentSplit:
+    """Return how the run of `spec` has used the candidate's training `files`."""
+    train = msgspec.json.decode(spec.inputs, type=Inputs).train
+    trained = {(file.name, file.size) for file in train.files}
+    indices = frozenset(i for i, file in enumerate(files) if (file.name, file.size) in trained)
+    key = get_features(train.config).holdout_key
+    fraction = 0.0
+    if key and spec.set_aside:
+        is_mixed = train.order.is_mixed and not spec.set_aside.is_split_in_file_order
+        fraction = 0.0 if is_mixed and key.has_context else train.config.holdout_fraction or 0.0
+    return IncumbentSplit(fraction, indices, len(indices) == len(files) == len(trained))
+
+
+class _FileSample(NamedTuple):
+    batches: list[RowBatch]
+    """The candidate's holdout rows, for each set of features."""
+    is_held_out: Mask
+    """Which of them the incumbent holds out too."""
+    is_trained_file: bool
 
 
 def sample_same_rows(
-    dataset: Dataset,
-    training: ResolvedTraining,
-    feature_sets: Sequence[FeatureSet],
-    source: FileSource,
+    dataset: Dataset, feature_sets: Sequence[FeatureSet], source: FileSource, split: IncumbentSplit
 ) -> list[list[RowBatch]]:
-    """Return the first rows of evenly spaced parts: for each set, one batch per part.
+    """Return the rows of spaced ranges: for each set, one batch per file.
 
-    The first set is that of `dataset`. Under `data.holdout_fraction`, the parts are training
-    tasks, and the rows that every set holds out take part. Raises `InvalidInputError` if a
-    file lacks a column, or if a row is malformed for only some of the sets.
+    The first set is that of `dataset`, and the last one is the incumbent's. Under
+    `data.holdout_fraction`, rows that the incumbent has trained on are left out, unless fewer than
+    `MIN_UNSEEN_ROW_COUNT` would remain. Raises `InvalidInputError` if a file lacks a column, or if
+    a row is malformed for only one of the sets.
     """
-    fraction = dataset.config.holdout_fraction
-    requests = [
-        dataset.request._replace(config=config, columns=get_columns(config, options))
-        for config, options in feature_sets
-    ]
-    readers = [RowReader(dataset, training.shard_count, source, request) for request in requests]
-    row_size = dataset.parsed_row_size + max(request.columns.record_size for request in requests)
-    row_size -= dataset.columns.record_size
-    max_row_count = min(MAX_DECODED_ROW_COUNT, int(MAX_SAMPLE_SIZE / row_size / (fraction or 1)))
-    is_whole = dataset.summary.row_count <= max_row_count
-    parts = _list_tasks(training, is_whole) if fraction else _list_intervals(is_whole)
-    part_row_count = 2 * max_row_count if is_whole else max_row_count // len(parts)
-
-    def read_part(part: Part) -> tuple[list[RowBatch], NDArray[np.bool_]]:
-        """Return the rows that the first set holds out, and which of them all sets hold out."""
-        masks: list[NDArray[np.bool_]] = []
-        results: list[RowBatch] = []
-        for reader, request in zip(readers, requests, strict=True):
-            features = get_features(request.config)
-            hasher = SplitHasher(features) if fraction and features.holdout_key else None
-            mask = np.zeros(0, np.bool_)
-            selected = []
-            for batch in _limit_rows(part(reader), part_row_count):
-                start = len(mask)
-                mask = np.append(mask, _select_held_out(batch, hasher, fraction or 1))
-                indices = np.flatnonzero((masks[0] if masks else mask)[start : len(mask)])
-                selected.append(select_rows(batch, indices))
-            masks.append(mask)
-            results.append(collect_batches(selected, request.columns))
-            is_aligned = len(mask) == len(masks[0])
-            if not (is_aligned and np.array_equal(results[-1].labels, results[0].labels)):
-                names = describe_files(dataset.files)
-                raise InvalidInputError(f"{names}: rows are malformed for only one of the models")
-        return results, np.logical_and.reduce(masks)[masks[0]]
-
-    samples = list(map_ahead(read_part, parts, READER_COUNT))
-    has_common_rows = sum(is_common.sum() for _, is_common in samples) >= MIN_COMMON_ROW_COUNT
-    selections = (
-        [select_rows(batch, is_common) for batch in batches] if has_common_rows else batches
-        for batches, is_common in samples
+    sampler = _Sampler(dataset, feature_sets, source, split)
+    samples = sampler.read_files()
+    # Another file may be a compacted copy of a trained one, so the hashes are the better evidence.
+    choices = (
+        [sample.is_held_out for sample in samples],
+        [sample.is_held_out | (not sample.is_trained_file) for sample in samples],
     )
-    return [list(batches) for batches in zip(*selections, strict=True)]
+    rows = [sample.batches for sample in samples]
+    for masks in choices if dataset.config.holdout_fraction else ():
+        if sum(map(np.count_nonzero, masks)) >= MIN_UNSEEN_ROW_COUNT:
+            rows = [
+                [select_rows(batch, mask) for batch in batches]
+                for batches, mask in zip(rows, masks, strict=True)
+            ]
+            break
+    return [list(batches) for batches in zip(*rows, strict=True)]
 
 
-def _list_tasks(training: ResolvedTraining, is_whole: bool) -> list[Part]:
-    tasks = list(product(range(1, count_rounds(training, 1) + 1), range(training.shard_count)))
-    if not is_whole:
-        tasks = Random(0).sample(tasks, min(PART_COUNT, len(tasks)))
-    return [methodcaller("read_round", training, *task) for task in tasks]
+class _Sampler:
+    def __init__(
+        self,
+        dataset: Dataset,
+        feature_sets: Sequence[FeatureSet],
+        source: FileSource,
+        split: IncumbentSplit,
+    ) -> None:
+        self._dataset = dataset
+        self._source = source
+        self._split = split
+        self._fraction = dataset.config.holdout_fraction
+        self._requests = [
+            dataset.request._replace(config=config, columns=get_columns(config, options))
+            for config, options in feature_sets
+        ]
+        self._hashers = [
+            SplitHasher(features) if dataset.is_exact and features.holdout_key else None
+            for features in (request.columns.features for request in self._requests)
+        ]
+        """The files of a small input are hashed as one sequence."""
+        row_size = max(request.columns.record_size for request in self._requests)
+        row_size += dataset.parsed_row_size - dataset.columns.record_size
+        row_count = min(MAX_DECODED_ROW_COUNT, MAX_SAMPLE_SIZE / row_size / (self._fraction or 1))
+        self._files = sample_ranges(dataset, row_count / dataset.summary.row_count)
+        size = sum(part.size for part in chain.from_iterable(self._files))
+        self._max_rows_per_byte = MAX_ESTIMATE_RATIO * row_count / size
 
+    def read_files(self) -> list[_FileSample]:
+        if any(self._hashers):
+            return list(map(self._read_file, self._files))
+        return list(map_ahead(self._read_file, self._files, READER_COUNT))
 
-def _list_intervals(is_whole: bool) -> list[Part]:
-    """Random starts give all times of day, where evenly spaced ones could alias with the files."""
-    generator = Random(0)
-    count = 1 if is_whole else PART_COUNT
-    starts = [
-        Fraction(index + generator.random() * (not is_whole)) / count for index in range(count)
-    ]
-    return [methodcaller("read_rows", interval) for interval in pairwise([*starts, Fraction(1)])]
+    def _read_file(self, ranges: list[FileRange]) -> _FileSample:
+        file_index = ranges[0].file_index
+        candidate, *others = self._requests
+        masks = [np.zeros(0, np.bool_)]
+        selected = []
+        for batch in self._iterate_rows(0, ranges):
+            is_held_out = select_held_out(batch, self._fraction) if self._fraction else None
+            masks.append(np.ones(batch.row_count, np.bool_) if is_held_out is None else is_held_out)
+            selected.append(select_rows(batch, masks[-1]))
+        batches = [collect_batches(selected, candidate.columns)]
+        if others:
+            batches.append(self._read_same_rows(ranges, np.concatenate(masks), batches[0]))
+        split = self._split if self._fraction else IncumbentSplit()
+        mask = split.select_held_out(batches[-1], file_index)
+        return _FileSample(batches, mask, file_index in split.file_indices)
+
+    def _read_same_rows(self, ranges: list[FileRange], mask: Mask, rows: RowBatch) -> RowBatch:
+        """Return `rows`, which `mask` selects from `ranges`, with the incumbent's features."""
+        row_count = 0
+        selected = []
+        for batch in self._iterate_rows(1, ranges):
+            indices = np.flatnonzero(mask[row_count : row_count + batch.row_count])
+            selected.append(select_rows(batch, indices))
+            row_count += batch.row_count
+        result = collect_batches(selected, self._requests[1].columns)
+        if row_count != len(mask) or not np.array_equal(result.labels, rows.labels):
+            names = describe_files(self._dataset.files)
+            raise InvalidInputError(f"{names}: rows are malformed for only one of the models")
+        return result
+
+    def _iterate_rows(self, set_index: int, ranges: list[FileRange]) -> Iterator[RowBatch]:
+        hasher = self._hashers[set_index]
+        for part, batches in self._iterate_ranges(self._requests[set_index], ranges):
+            if self._dataset.is_exact:
+                yield from map(hasher.add_hashes, batches) if hasher else batches
+            else:
+                yield from _limit_rows(batches, 1 + int(self._max_rows_per_byte * part.size))
+
+    def _iterate_ranges(
+        self, request: RowRequest, ranges: list[FileRange]
+    ) -> Iterator[tuple[FileRange, Iterator[RowBatch]]]:
+        """A file that can be decoded only from its start is decoded once."""
+        reader = RangeReader(self._dataset.files, request, self._source)
+        if ranges[-1].start:
+            cursor = reader.open_cursor(ranges[0]._replace(start=0, end=0))
+            layout = cursor.describe_layout()
+            if layout.unit_size >= self._dataset.files[ranges[0].file_index].size:
+                if layout.is_streamed:
+                    ranges = limit_gaps(ranges, MAX_SKIPPED_SIZE // len(self._files))
+                cursor.prefetch_until(ranges[-1].end)
+                yield from ((part, cursor.read_rows(part.start, part.end)) for part in ranges)
+                return
+        for part in ranges:
+            yield part, reader.open_cursor(part).read_rows(part.start, part.end)
 
 
 def _limit_rows(batches: Iterator[RowBatch], row_count: int) -> Iterator[RowBatch]:
@@ -114,11 +197,3 @@ def _limit_rows(batches: Iterator[RowBatch], row_count: int) -> Iterator[RowBatc
         row_count -= batch.row_count
         if row_count <= 0:
             return
-
-
-def _select_held_out(
-    batch: RowBatch, hasher: SplitHasher | None, fraction: float
-) -> NDArray[np.bool_]:
-    if hasher is None:
-        return np.ones(batch.row_count, np.bool_)
-    return select_lowest(hasher.hash_rows(batch), fraction)

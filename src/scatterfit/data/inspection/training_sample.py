@@ -10,8 +10,8 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.fingerprints import compute_fingerprints, select_lowest
-from scatterfit.data.holdout_split import SplitHasher, has_independent_repeats
+from scatterfit.data.fingerprints import compute_fingerprints
+from scatterfit.data.holdout_split import SplitHasher, has_independent_repeats, select_held_out
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.sampling import RowSample
 from scatterfit.data.mixing import order_rows
@@ -28,6 +28,8 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
     features = get_features(train.config)
     generator = np.random.RandomState(0)
     rows, samples = _extend_samples(train, inspection, row_count)
+    if train.config.holdout_fraction and rows.split_hashes is None:
+        rows = SplitHasher(features).add_hashes(rows)
     if train.order.is_mixed:
         file_row_counts = [0] * len(train.files)
         for sample in samples:
@@ -35,8 +37,7 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
         rows = select_rows(rows, order_rows(rows, file_row_counts, train.order))
     is_selected = generator.random_sample(rows.row_count) * rows.row_count < row_count
     if train.config.holdout_fraction:
-        hashes = SplitHasher(features).hash_rows(rows)
-        is_selected &= ~select_lowest(hashes, train.config.holdout_fraction)
+        is_selected &= ~select_held_out(rows, train.config.holdout_fraction)
     if not is_selected.all():
         rows = select_rows(rows, np.flatnonzero(is_selected))
     return _gather_copies(rows, features, generator)

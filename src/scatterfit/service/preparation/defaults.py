@@ -5,12 +5,9 @@ import logging
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, PlannedJob, ResolvedJob
-from scatterfit.config.model import ResolvedTraining
 from scatterfit.config.section import extend_section
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.features.columns import get_features
-from scatterfit.errors import InvalidJobError
 from scatterfit.models.defaults import resolve_model
 from scatterfit.planner.choice import choose_shard_count, choose_workers
 from scatterfit.planner.environment import Environment
@@ -32,24 +29,10 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
         model, training = resolve_model(job.model, training, train.summary)
         return extend_section(job, ResolvedJob, model=model, training=training)
 
-    resolved = resolve_tables(
+    return resolve_tables(
         job.training.shard_count
         or choose_shard_count(resolve_tables, profile_inputs(Inputs(train, None)))
     )
-    _check_epochs(resolved.training, train)
-    return resolved
-
-
-def _check_epochs(training: ResolvedTraining, train: Dataset) -> None:
-    """Epochs with other rounds mix the rows differently, and so would hold out other rows."""
-    key = get_features(train.config).holdout_key
-    is_order_needed = key and key.has_context and train.order.is_mixed and not train.is_resident
-    if is_order_needed and training.round_count % training.epoch_count:
-        raise InvalidJobError(
-            f"training.round_count is {training.round_count}, but data.holdout_fraction needs a "
-            f"multiple of training.epoch_count = {training.epoch_count} for mixed rows whose "
-            "features have few values"
-        )
 
 
 def log_unused_workers(worker_count: int | None, shard_count: int) -> None:

@@ -1,0 +1,69 @@
+"""Gives rows their `split_hashes` while they are still in file order. Imports no kernel.
+
+A hash can depend on the preceding rows. That dependence ends at fixed offsets of the file, so no
+task, epoch or mixed order can move a row to the other side of `data.holdout_fraction`.
+"""
+
+from collections.abc import Iterator
+
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.files.content import Content
+from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
+
+SPLIT_BLOCK_SIZE = 1 << 20
+"""The stored bytes that are hashed as one sequence. A range is decoded from its block's start."""
+
+
+def open_split_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
+    """Like `open_cursor`. Batches have `split_hashes` if the request holds out rows."""
+    if not _is_split(request):
+        return open_cursor(content, request, start, end)
+    return _SplitCursor(open_cursor(content, request, _get_block_start(start), end), request)
+
+
+def hash_as_one_sequence(rows: RowBatch, request: RowRequest) -> RowBatch:
+    """Return all `rows` of a small input with hashes that depend on neither format nor files."""
+    if not _is_split(request):
+        return rows
+    from scatterfit.data.holdout_split import SplitHasher
+
+    return SplitHasher(request.columns.features).add_hashes(rows)
+
+
+class _SplitCursor:
+    def __init__(self, cursor: Cursor, request: RowRequest) -> None:
+        from scatterfit.data.holdout_split import SplitHasher
+
+        self._cursor = cursor
+        self._hasher = SplitHasher(request.columns.features)
+        self._offset = 0
+        """The end of the rows that were hashed."""
+
+    def prefetch_until(self, end: int) -> None:
+        self._cursor.prefetch_until(end)
+
+    def describe_layout(self) -> Layout:
+        return self._cursor.describe_layout()
+
+    def read_rows(self, start: int, end: int) -> Iterator[RowBatch]:
+        from scatterfit.data.batches import select_rows
+
+        self._offset = max(self._offset, _get_block_start(start))
+        for batch in self._read_until(start):
+            yield select_rows(batch, slice(0))
+        yield from self._read_until(end)
+
+    def _read_until(self, end: int) -> Iterator[RowBatch]:
+        while (start := self._offset) < end:
+            if start == _get_block_start(start):
+                self._hasher.reset_state()
+            self._offset = min(end, _get_block_start(start) + SPLIT_BLOCK_SIZE)
+            yield from map(self._hasher.add_hashes, self._cursor.read_rows(start, self._offset))
+
+
+def _is_split(request: RowRequest) -> bool:
+    return bool(request.config.holdout_fraction and request.columns.features.holdout_key)
+
+
+def _get_block_start(offset: int) -> int:
+    return offset - offset % SPLIT_BLOCK_SIZE
