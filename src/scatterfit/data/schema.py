@@ -45,6 +45,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     absent_keys: tuple[str, ...] = ()
     """The optional columns that a job with a filter reads in expressions, and that no row at the
     start of these JSON lines has."""
+    usual_keys: tuple[str, ...] = ()
+    """The required keys of the weight and the filter that most of the first JSON records have."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

@@ -2,10 +2,12 @@
 
 import json
 import re
+from collections import Counter
 from collections.abc import Iterator
+from itertools import islice
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import list_input_names
+from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.data.schema import (
     find_partition_values,
     format_names,
@@ -14,6 +16,8 @@ from scatterfit.data.schema import (
     list_source_names,
 )
 from scatterfit.errors import InvalidInputError
+
+FIRST_ROW_COUNT = 256
 
 _DECODER = json.JSONDecoder(parse_int=str)
 _NEXT_RECORD = re.compile(r"\n|\}(?=(?:\s|\\n)*\{)")
@@ -48,6 +52,36 @@ def find_absent_keys(
             "the key is rare, or only some files have it, list it in data.optional_columns"
         )
     return tuple(absent_names)
+
+
+def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ...]:
+    """Return `Schema.usual_keys` of the file that starts with `head`."""
+    names = list_filter_keys(config) + list_weight_keys(config)
+    keys = {key for key in names if not is_optional(key, config)}
+    keys.difference_update(find_partition_values(name, names))
+    if not keys:
+        return ()
+    rows = list(islice(_iterate_rows(head.decode(errors="replace")), FIRST_ROW_COUNT))
+    counts: Counter[str] = Counter()
+    for row in rows:
+        paths: dict[str, bool] = {}
+        _add_paths(row, paths)
+        counts.update(keys.intersection(paths))
+    return tuple(sorted(key for key, count in counts.items() if 2 * count > len(rows)))
+
+
+def list_filter_keys(config: DataConfig) -> list[str]:
+    """Return the columns of the input on which `data.filter` depends."""
+    return list_input_names(list_steps(config, (), has_filter=True))
+
+
+def list_weight_keys(config: DataConfig) -> list[str]:
+    """Return the columns of the input on which `data.weight` depends."""
+    if config.weight is None:
+        return []
+    if config.weight not in config.derived:
+        return [config.weight]
+    return list_input_names(list_steps(config, [config.weight], has_filter=False))
 
 
 def _iterate_rows(text: str) -> Iterator[object]:

@@ -62,6 +62,7 @@ class JsonDecoder:
         absent_names: Collection[str] = (),
         hashed_keys: Sequence[str] = (),
         parser: TextParser | None = None,
+        watched_names: Collection[str] = (),
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`."""
         self._parser = parser
@@ -71,8 +72,10 @@ class JsonDecoder:
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names
+        self._watched_names = [name for name in names if name in watched_names]
         self._unquoted_names: set[str] = set()
         """The columns of the current batch that have a value other than a JSON string."""
+        self._absences: dict[str, NDArray[np.bool_]] = {}
 
     def decode_text(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
@@ -106,9 +109,16 @@ class JsonDecoder:
         columns = self._decode_columns(window, dict(zip(keys, spans[:, :count], strict=True)))
         return DecodedRows(offsets[:count], hashes, skipped_count, size, error), columns
 
+    def get_absences(self) -> Mapping[str, NDArray[np.bool_]]:
+        """Return for each of `watched_names` which records of the last batch lack it."""
+        return self._absences
+
     def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
         columns = self._decode_members(text, members, self._tree, self._list_names)
+        for name in self._watched_names:
+            is_null = columns[name].is_null().to_numpy(zero_copy_only=False)
+            self._absences[name] = is_null & _find_absences(text, members, self._tree, name)
         for name, value in self._defaults.items():
             defaults = pc.if_else(members[name] == 0, pa.scalar(value, pa.large_string()), None)
             columns[name] = _coalesce_arrays(columns[name], defaults)
@@ -169,6 +179,21 @@ class JsonDecoder:
         if has_unquoted:
             self._unquoted_names.add(name)
         return pa.Array.from_buffers(pa.large_string(), len(values), [*map(pa.py_buffer, buffers)])
+
+
+def _find_absences(
+    text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, name: str
+) -> NDArray[np.bool_]:
+    """Return which objects lack the column `name`, unless it is inside an array."""
+    path = tree.paths[name]
+    is_absent: NDArray[np.bool_] = members[path] == 0
+    key, dot, _ = path.partition(".")
+    if dot:
+        child = tree.children[key]
+        spans = np.empty((len(child.keys), len(is_absent)), np.int64)
+        json_kernels.scan_objects(text, members[key], child.table, spans)
+        is_absent &= _find_absences(text, dict(zip(child.keys, spans, strict=True)), child, name)
+    return is_absent
 
 
 def find_lines_end(text: Buffer, stop: int, is_final: bool) -> int:

@@ -1,6 +1,7 @@
 """Parses text through Arrow, for JSON lines and for jobs that need more than plain columns."""
 
 import dataclasses
+import sys
 from collections.abc import Callable, Mapping
 from functools import cache, partial
 
@@ -25,6 +26,7 @@ from scatterfit.data.schema import (
     list_source_names,
     resolve_columns,
 )
+from scatterfit.data.text.json_key_gaps import KeyGapDetector
 from scatterfit.data.text.json_lines import JsonDecoder, find_lines_end
 from scatterfit.data.text.parser import DecodedRows, Parser, TextParser, create_tokenizer
 
@@ -118,8 +120,28 @@ def _create_stages(
             columns,
             {key: 2 * index for index, key in enumerate(keys)},
         ),
+        schema.usual_keys,
     )
-    return decoder.decode_text, converter
+    return partial(_decode_json, decoder, converter, KeyGapDetector(name, config)), converter
+
+
+def _decode_json(
+    decoder: JsonDecoder,
+    converter: TableConverter,
+    detector: KeyGapDetector,
+    text: Buffer,
+    stop: int,
+    is_final: bool,
+    max_skipped_count: int,
+) -> DecodedColumns:
+    rows, arrays = decoder.decode_text(text, stop, is_final, max_skipped_count)
+
+    def convert_rows(part: slice) -> RowBatch:
+        hashes = rows.hashes[part].copy() if rows.hashes.shape[1] else None
+        return converter.convert_batch(pa.record_batch(arrays)[part], sys.maxsize, hashes)
+
+    detector.check_batch(decoder.get_absences(), convert_rows)
+    return rows, arrays
 
 
 def _create_plain_parser(

@@ -1,0 +1,56 @@
+"""Refuses JSON records from which a key of the weight or the filter has disappeared."""
+
+from collections.abc import Callable, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.text.json_keys import list_filter_keys, list_weight_keys
+from scatterfit.errors import InvalidInputError
+
+MAX_GAP_ROW_COUNT = 1000
+"""So many consecutive records do not lack a usual key by chance."""
+
+
+class KeyGapDetector:
+    """Counts the consecutive records that are dropped, or have the weight 1, for lack of a key."""
+
+    def __init__(self, file_name: str, config: DataConfig) -> None:
+        self._file_name = file_name
+        self._filter_keys = list_filter_keys(config)
+        self._weight_keys = list_weight_keys(config)
+        self._gap_sizes: dict[str, int] = {}
+        """By key, the records of the gap in which the previous batch has ended."""
+
+    def check_batch(
+        self, absences: Mapping[str, NDArray[np.bool_]], convert_rows: Callable[[slice], RowBatch]
+    ) -> None:
+        """`absences` has for each key which records of the next batch lack it."""
+        for key, is_absent in absences.items():
+            if not len(is_absent):
+                continue
+            previous_size = self._gap_sizes.pop(key, 0)
+            bounds = np.flatnonzero(np.diff(is_absent, prepend=False, append=False))
+            starts, ends = bounds[::2], bounds[1::2]
+            sizes = ends - starts + previous_size * (starts == 0)
+            for index in np.flatnonzero((sizes > MAX_GAP_ROW_COUNT) | (ends == len(is_absent))):
+                rows = convert_rows(slice(int(starts[index]), int(ends[index])))
+                self._check_gap(key, int(sizes[index]), rows)
+
+    def _check_gap(self, key: str, size: int, rows: RowBatch) -> None:
+        has_default_weights = rows.weights is not None and bool((rows.weights == 1).all())
+        if key in self._filter_keys and not rows.row_count:
+            effect = "data.filter drops them"
+        elif key in self._weight_keys and rows.row_count and has_default_weights:
+            effect = "they have the weight 1"
+        else:
+            return
+        if size > MAX_GAP_ROW_COUNT:
+            raise InvalidInputError(
+                f"{self._file_name}: most of the first rows have the key {key!r}, but more than "
+                f"{MAX_GAP_ROW_COUNT} consecutive rows lack it, so {effect}. If that is intended, "
+                "list the key in data.optional_columns"
+            )
+        self._gap_sizes[key] = size
