@@ -117,6 +117,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
+    clock_names: tuple[str, ...] = ()
+    """The numeric fields whose last bin has all rows that follow the training rows."""
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""

@@ -34,6 +34,10 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     task_size: int
     """The expected bytes that the largest task stores."""
     shard_count: int = 1
+    mean_weight: float = 1.0
+    """A row with a multiple of this weight is that many times as likely to be sampled."""
+    class_weight_ratio: float = 1.0
+    """`InputSummary.class_weight_ratio`."""
     is_split_in_file_order: bool = False
     """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
 
@@ -57,6 +61,7 @@ def plan_set_aside(
     input_size *= min(1, MAX_ROUND_SIZE_RATIO / round_count)
     input_size = max(input_size, row_count * row_size * float(get_pilot_fraction(training)))
     stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
+    sampled_fraction = min(1, (1 if data.weight is None else 2) / stride)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
     return SetAsidePlan(
         round_count=round_count,
@@ -64,7 +69,9 @@ def plan_set_aside(
         unit_weight=summary.unit_weight,
         evaluated_fraction=evaluated_fraction,
         fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
-        task_size=math.ceil(input_size * (evaluated_fraction + 1 / stride)),
+        task_size=math.ceil(input_size * (evaluated_fraction + sampled_fraction)),
         shard_count=training.shard_count,
+        mean_weight=summary.mean_weight or 1.0,
+        class_weight_ratio=summary.class_weight_ratio,
         is_split_in_file_order=True,
     )

@@ -32,7 +32,7 @@ class SetAsideRows:
 
     round_index: int
     sample: RowBatch | None
-    """A uniform sample of the rows that the task has trained on."""
+    """A sample of the rows that the task has trained on. Its weights make it uniform."""
     running_weights: NDArray[np.int64]
     """The relative weight of all trained rows and of the positive ones, times `LOSS_SCALE`: a
     pair up to each sampled row, and the task's totals. They are free of the sample's noise."""
@@ -78,8 +78,7 @@ class RowSplitter:
                 _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
             batch = select_rows(batch, np.flatnonzero(is_trained))
         if self.is_first_epoch:
-            sampled_rows = self._choose_sample(batch.row_count)
-            _append_rows(self._sample, batch, sampled_rows)
+            sampled_rows = self._add_sample(batch)
             self._sum_weights(batch, sampled_rows)
             self._overlap_sample.add_rows(batch, self._features)
         return batch
@@ -109,20 +108,39 @@ class RowSplitter:
         self._running_weights.append(running_weights[:-1])
         self._total_weights = running_weights[-1:]
 
-    def _choose_sample(self, row_count: int) -> NDArray[np.int64]:
-        """Return one pseudorandom row of every `sample_stride`. A fixed one could alias."""
+    def _add_sample(self, batch: RowBatch) -> NDArray[np.int64]:
+        """Sample one pseudorandom row of every `sample_stride`, and return the indices.
+
+        A few heavy rows can decide a weighted mean. So a row with k times the mean weight is k
+        times as likely to be sampled, and then has a k-th of its weight.
+        """
         stride = self._plan.sample_stride
         start = self._row_index
-        self._row_index += row_count
+        self._row_index += batch.row_count
+        rows = self._choose_rows(start, self._row_index) - start
+        if batch.weights is None:
+            rows = rows[(rows >= 0) & (rows < batch.row_count)]
+        else:
+            indices = np.arange(batch.row_count)
+            distances = (indices - rows[(start % stride + indices) // stride]) % stride
+            ratios = batch.weights.astype(np.float64) / self._plan.mean_weight
+            factors = np.floor(ratios).clip(1, stride).astype(np.float32)
+            rows = np.flatnonzero(distances < factors)
+            batch = dataclasses.replace(batch, weights=batch.weights / factors)
+        _append_rows(self._sample, batch, rows)
+        return rows
+
+    def _choose_rows(self, start: int, end: int) -> NDArray[np.int64]:
+        """Return a row of each stratum that the rows overlap. A fixed offset could alias."""
+        stride = self._plan.sample_stride
+        strata = np.arange(start // stride, -(-end // stride))
         if stride == 1:
-            return np.arange(row_count)
-        strata = np.arange(start // stride, -(-self._row_index // stride))
+            return strata
         offsets = [
             xxhash.xxh3_64_intdigest(stratum.to_bytes(8), self._shard_index) % stride
             for stratum in strata.tolist()
         ]
-        rows = strata * stride + np.array(offsets, np.int64) - start
-        return rows[(rows >= 0) & (rows < row_count)]
+        return strata * stride + np.array(offsets, np.int64)
 
 
 def decode_set_aside(data: Buffer) -> SetAsideRows:

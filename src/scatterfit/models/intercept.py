@@ -12,11 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.intercept import InterceptBasis, InterceptFit
+from scatterfit.kernels.arithmetic import compute_log
 from scatterfit.models.logit_sums import LogitTotals
 from scatterfit.models.metrics import compute_probabilities
 
 SCORED_ROW = np.dtype(
     [(name, "<f4") for name in ("logit", "weight", "stratum_weight", "stratum_positive_weight")]
+    + [("is_positive", "?")]
 )
 """A sampled training row. Its stratum is all training rows since the previous sampled one."""
 
@@ -47,10 +49,16 @@ class _Cells(NamedTuple):
     observed: Reals
     expected: Reals
     """The positives that the model predicts if it is calibrated on all rows."""
+    excess_variances: Reals
+    """The variance of `observed - expected` beyond that of unweighted rows."""
 
 
 def fit_intercept(
-    rows: NDArray[Any], positive_count: int, holdout: LogitTotals, is_holdout_separate: bool
+    rows: NDArray[Any],
+    positive_count: int,
+    holdout: LogitTotals,
+    is_holdout_separate: bool,
+    class_weight_ratio: float = 1.0,
 ) -> InterceptFit | None:
     """Return the fit for `SCORED_ROW` rows in input order, or None if they lack a class.
 
@@ -61,6 +69,7 @@ def fit_intercept(
     if not 0 < rate < 1 or not rows["weight"].any():
         return None
     offset = solve_offset(rows["logit"], rows["weight"], rate)
+    correction = _estimate_unseen_correction(rows, rate, offset, class_weight_ratio)
     basis: InterceptBasis = "all rows"
     calibration_range = (1.0, 1.0)
     later_rows = holdout if is_holdout_separate and holdout.weights[1].any() else None
@@ -71,13 +80,13 @@ def fit_intercept(
             mature_rows = rows[: len(rows) * cell_count // CELL_COUNT]
             mature_rate = _compute_click_rate(mature_rows)
             offset = solve_offset(mature_rows["logit"], mature_rows["weight"], mature_rate)
-        elif change := _estimate_lasting_change(cells, later_rows, offset):
+        elif change := _estimate_lasting_change(cells, later_rows, offset + correction):
             basis = "last rows" if later_rows is None else "holdout"
             offset = solve_offset(rows["logit"], rows["weight"], rate * (1 + change))
         cells = _sum_cells(rows, positive_count, offset) or cells
         calibration_range = _measure_range(cells, cell_count)
     return InterceptFit(
-        offset=offset,
+        offset=offset + correction,
         basis=basis,
         training_calibration_before=_predict_rate(rows["logit"], rows["weight"], 0) / rate,
         holdout_calibration_before=_compute_calibration(holdout, 0),
@@ -107,6 +116,22 @@ def solve_holdout_offset(holdout: LogitTotals) -> float:
     return solve_offset(logits, weights, rate) if rate else 0.0
 
 
+def _estimate_unseen_correction(
+    rows: NDArray[Any], rate: float, offset: float, class_weight_ratio: float
+) -> float:
+    """Return what new rows need in addition to the `offset` that calibrates the training rows.
+
+    Training has moved each row's own logit toward its label, in proportion to its weight. These
+    moves cancel in the mean only if both classes are weighted alike. So the negative weights are
+    scaled to those of the positives, which multiplies the true odds by a known factor.
+    """
+    if class_weight_ratio == 1:
+        return 0.0
+    weights = rows["weight"] * np.where(rows["is_positive"], 1, class_weight_ratio)
+    logits = rows["logit"] - np.float32(compute_log(class_weight_ratio))
+    return solve_offset(logits, weights, rate / (rate + class_weight_ratio * (1 - rate))) - offset
+
+
 def _sum_cells(rows: NDArray[Any], positive_count: int, offset: float) -> _Cells | None:
     """Return None if a cell has no weight, as in an input with fewer rows than cells."""
 
@@ -122,7 +147,11 @@ def _sum_cells(rows: NDArray[Any], positive_count: int, offset: float) -> _Cells
     if not (weights * predictions).all():
         return None
     observed = scale * sum_by_cell(rows["stratum_positive_weight"])
-    return _Cells(weights, observed, weights * predictions / sample_weights)
+    expected = weights * predictions / sample_weights
+    row_scale = _sum_values(rows["stratum_weight"]) / _sum_values(rows["weight"])
+    errors = scale * (rows["stratum_positive_weight"] - rows["weight"] * probabilities * row_scale)
+    excess_variances = sum_by_cell(errors * errors) - np.maximum(observed, expected)
+    return _Cells(weights, observed, expected, np.maximum(excess_variances, 0))
 
 
 def _count_mature_cells(cells: _Cells) -> int:
@@ -130,7 +159,10 @@ def _count_mature_cells(cells: _Cells) -> int:
     quarter = slice(-CELL_COUNT // 4, None)
     level = _sum_values(cells.observed[quarter]) / _sum_values(cells.expected[quarter])
     expected = level * cells.expected[-1]
-    if cells.observed[-1] + DEVIATION_COUNT * math.sqrt(expected) > IMMATURE_RATIO * expected:
+    share = cells.expected[-1] / _sum_values(cells.expected[quarter])
+    variance = expected + cells.excess_variances[-1]
+    variance += share * share * _sum_values(cells.excess_variances[quarter])
+    if cells.observed[-1] + DEVIATION_COUNT * math.sqrt(variance) > IMMATURE_RATIO * expected:
         return CELL_COUNT
     changes = _list_changes(cells)
     low, _ = _get_usual_range(changes)
@@ -143,7 +175,8 @@ def _estimate_lasting_change(cells: _Cells, holdout: LogitTotals | None, offset:
     changes = _list_changes(cells)
     slope = changes[-1] - changes[-1 - WINDOW_CELL_COUNT]
     last_change = float(changes[-1] + EXTRAPOLATED_WINDOW_COUNT * slope)
-    if abs(last_change) * math.sqrt(_sum_windows(cells.expected)[-1]) <= DEVIATION_COUNT:
+    variance = _sum_windows(cells.expected + cells.excess_variances)[-1]
+    if abs(last_change) * _sum_windows(cells.expected)[-1] <= DEVIATION_COUNT * math.sqrt(variance):
         return 0.0
     limit = _measure_novelty(last_change, changes) - 2 * _measure_abrupt_change(cells)
     change = _limit_change(last_change, limit)
@@ -169,7 +202,7 @@ def _measure_range(cells: _Cells, cell_count: int) -> tuple[float, float]:
     """Return the lowest and the highest calibration that a window has beyond its noise."""
     observed = _sum_windows(cells.observed[:cell_count])
     expected = _sum_windows(cells.expected[:cell_count])
-    noise = DEVIATION_COUNT * np.sqrt(expected)
+    noise = DEVIATION_COUNT * np.sqrt(expected + _sum_windows(cells.excess_variances[:cell_count]))
     low = (expected / np.maximum(observed - noise, expected)).min()
     high = (expected / np.minimum(observed + noise, expected)).max()
     return float(low), float(high)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.features.clocks import find_clock_names
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
 from scatterfit.data.features.profiles import profile_fields
@@ -15,13 +16,15 @@ MAX_PROFILE_ROW_COUNT = 16_384
 
 
 def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) -> Dataset:
-    """Return `train` with `profiles` and `segments`, and note constant and shifted fields."""
+    """Return `train` with profiles, segments and clocks, and note constant and shifted fields."""
     features = get_features(train.config)
     profiles = profile_fields(features, subsample_rows(rows))
     if any(profile.distinct_count <= 1 for profile in profiles):
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
     segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
-    features = replace(features, profiles=profiles, segments=segments)
+    separate_rows = None if train.config.holdout_fraction else holdout_rows
+    clock_names = find_clock_names(features, rows, separate_rows)
+    features = replace(features, profiles=profiles, segments=segments, clock_names=clock_names)
     note_constant_fields(features, train.is_exact)
     if holdout_rows:
         ShiftDetector(features).note_shifts(subsample_rows(holdout_rows), "the holdout")
