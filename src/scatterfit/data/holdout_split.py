@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
+from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import kernel
 

@@ -16,8 +16,9 @@ from scatterfit.data.alignment import list_file_ends, locate_task
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
 from scatterfit.data.files.reading import ReadAhead
-from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
+from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.plan import ReadPlan, Window
+from scatterfit.data.split_cursor import hash_as_one_sequence, open_split_cursor
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -62,7 +63,7 @@ class RangeReader:
             content = open_content(self._read_cached_head(file))
         else:
             content = open_content(read_head(file, self._source))
-        return open_cursor(content, self._request, start, end)
+        return open_split_cursor(content, self._request, start, end)
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""
@@ -127,6 +128,7 @@ class RowReader:
     ) -> None:
         """With a `request` for other features, the rows and their order stay the same."""
         request = request or dataset.request
+        self._request = request
         self._columns = request.columns
         self._is_counted = dataset.is_exact and request == dataset.request
         """Other features may find other rows malformed."""
@@ -230,6 +232,8 @@ class RowReader:
                         f"{describe_files(dataset.files)}: the input changed after it was "
                         f"inspected ({dataset.summary.row_count} to {rows.row_count} rows)"
                     )
+                if dataset.is_exact:
+                    rows = hash_as_one_sequence(rows, self._request)
                 row_counts = [sum(batch.row_count for batch in batches) for batches in contents]
                 self._resident_rows = ResidentRows(rows, row_counts, dataset.order)
             return self._resident_rows
