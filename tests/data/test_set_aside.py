@@ -11,7 +11,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.set_aside import MAX_TASK_SIZE, SAMPLE_ROW_COUNT, plan_set_aside
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.holdout_split import choose_holdout_key
+from scatterfit.data.holdout_split import SplitHasher, choose_holdout_key
 from scatterfit.data.set_aside import RowSplitter, decode_set_aside
 
 DATA = DataConfig(train=(), categorical=("user",))
@@ -23,7 +23,9 @@ def create_batch(values, labels=None):
     if labels is None:
         labels = np.random.default_rng(1).random(len(values)) < 0.3
     hashes = (values.astype(np.uint32) * np.uint32(0x9E3779B1))[:, None]
-    return RowBatch(np.float32(labels), hashes, weights=np.arange(len(values), dtype=np.float32))
+    batch = RowBatch(np.float32(labels), hashes, weights=np.arange(len(values), dtype=np.float32))
+    key = choose_holdout_key(get_features(DATA), [batch], None)
+    return SplitHasher(replace(get_features(DATA), holdout_key=key)).add_hashes(batch)
 
 
 def create_splitter(batch, fraction=None, history=(), **changes):
@@ -31,6 +33,7 @@ def create_splitter(batch, fraction=None, history=(), **changes):
     features = replace(get_features(DATA), holdout_key=key)
     data = replace(DATA, holdout_fraction=fraction, features=features)
     plan = plan_set_aside(data, TRAINING, InputSummary(1, 0, batch.row_count, 0.3), 12, True)
+    plan = replace(plan, mean_weight=float(batch.weights.max()))
     return RowSplitter(replace(plan, **changes), data, 0, history)
 
 
@@ -47,7 +50,9 @@ def test_rows_do_not_depend_on_the_batches(value_count, seed):
     batch = create_batch(random.integers(0, value_count, 3000))
     results = set()
     for bounds in ([], [0, 0, 3000], np.sort(random.integers(0, 3000, 50)), range(0, 3000, 7)):
-        splitter = create_splitter(batch, 0.2, sample_stride=13, fingerprint_fraction=0.5)
+        splitter = create_splitter(
+            batch, 0.2, sample_stride=13, fingerprint_fraction=0.5, mean_weight=500.0
+        )
         parts = (select_rows(batch, rows) for rows in np.split(np.arange(3000), bounds))
         trained = concatenate_batches(list(splitter.split_batches(parts)))
         results.add((trained.weights.tobytes(), splitter.encode_rows()))
@@ -72,6 +77,17 @@ def test_sample_is_uniform_for_periodic_rows_and_continues_across_rounds():
     tail = select_rows(batch, slice(1234, None))
     tail_sample = split_rows(tail, history=[Statistics(1234)], sample_stride=10)[1].sample.weights
     assert np.array_equal(tail_sample, sample[sample >= 1234])
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_sample_of_heavy_tailed_weights_has_their_sum(seed):
+    weights = np.random.default_rng(seed).permutation(np.float32(1e6 / np.arange(1, 50_001) ** 1.3))
+    batch = RowBatch(
+        np.zeros(50_000, np.float32), np.zeros((50_000, 1), np.uint32), weights=weights
+    )
+    sample = split_rows(batch, sample_stride=20, mean_weight=float(weights.mean()))[1].sample
+    assert 20 * sample.weights.sum() == pytest.approx(weights.sum(), rel=0.01)
+    assert sample.row_count < 2 * 50_000 / 20
 
 
 @pytest.mark.parametrize("order", ["random", "sorted", "periodic"])

@@ -159,8 +159,8 @@ def _count_mature_cells(cells: _Cells) -> int:
     quarter = slice(-CELL_COUNT // 4, None)
     level = _sum_values(cells.observed[quarter]) / _sum_values(cells.expected[quarter])
     expected = level * cells.expected[-1]
-    share = cells.expected[-1] / _sum_values(cells.expected[quarter])
-    variance = expected + cells.excess_variances[-1]
+    share = min(expected, cells.expected[-1]) / _sum_values(cells.expected[quarter])
+    variance = expected + level * level * cells.excess_variances[-1]
     variance += share * share * _sum_values(cells.excess_variances[quarter])
     if cells.observed[-1] + DEVIATION_COUNT * math.sqrt(variance) > IMMATURE_RATIO * expected:
         return CELL_COUNT
