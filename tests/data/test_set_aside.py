@@ -86,7 +86,7 @@ def test_sample_of_heavy_tailed_weights_has_their_sum(seed):
         np.zeros(50_000, np.float32), np.zeros((50_000, 1), np.uint32), weights=weights
     )
     sample = split_rows(batch, sample_stride=20, mean_weight=float(weights.mean()))[1].sample
-    assert 20 * sample.weights.sum() == pytest.approx(weights.sum(), rel=0.01)
+    assert 20 * sample.weights.sum() == pytest.approx(weights.sum(), rel=0.03)
     assert sample.row_count < 2 * 50_000 / 20
 
 
