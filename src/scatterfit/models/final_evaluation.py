@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
@@ -23,17 +24,12 @@ from scatterfit.core.model import (
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_shard_interval, sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
-from scatterfit.core.set_aside import SetAsidePlan
+from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.features.clocks import advance_clocks
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
-from scatterfit.data.holdout_overlap import (
-    ROW_GROUP,
-    RowGroups,
-    check_overlap,
-    merge_row_groups,
-    sample_row_groups,
-)
+from scatterfit.data.holdout_overlap import EncodedSample, OverlapSample, check_overlap
 from scatterfit.data.set_aside import SetAsideRows
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.composite import get_intercept_learner
@@ -52,8 +48,8 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     holdout_sums: bytes
     holdout_row_count: int
     sample_loss: SampleLoss | None
-    train_row_groups: bytes
-    holdout_row_groups: bytes
+    train_overlap_sample: EncodedSample
+    holdout_overlap_sample: EncodedSample
     scored_rows: dict[int, bytes]
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
 
@@ -79,19 +75,18 @@ class Evaluator:
         features = get_features(self.data)
         samples: dict[int, RowBatch] = {}
         running_weights: list[NDArray[np.int64]] = []
-        train_groups: list[RowGroups] = []
-        holdout_groups: list[RowGroups] = []
+        train_sample = self._create_overlap_sample(self.training.shard_count)
+        holdout_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_row_count = 0
 
         def select_holdout(item: SetAsideRows | RowBatch) -> RowBatch | None:
             if isinstance(item, SetAsideRows):
-                train_groups.append(item.row_groups)
+                train_sample.add_encoded(item.overlap_sample)
                 running_weights.append(item.running_weights)
                 if item.sample is not None:
                     samples[item.round_index] = item.sample
-                return item.holdout
-            if self.plan and (fraction := self.plan.fingerprint_fraction):
-                holdout_groups.append(sample_row_groups(item, features, fraction))
+                return item.holdout and advance_clocks(item.holdout, features)
+            holdout_sample.add_rows(item, features)
             return item
 
         def iterate_holdout() -> Iterator[RowBatch]:
@@ -107,9 +102,9 @@ class Evaluator:
             bytes(holdout_sums),
             holdout_row_count,
             measure_sample_loss(replica, checked) if checked else None,
-            merge_row_groups(train_groups).tobytes(),
-            merge_row_groups(holdout_groups).tobytes(),
-            _score_samples(replica, samples, running_weights),
+            train_sample.encode_sample(),
+            holdout_sample.encode_sample(),
+            _score_samples(replica, features, samples, running_weights),
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -122,17 +117,17 @@ class Evaluator:
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
         if self.data.holdout_fraction and not holdout_row_count:
             raise InvalidInputError("data.holdout_fraction selects no row: raise it")
-        check_overlap(
-            merge_row_groups(np.frombuffer(s.train_row_groups, ROW_GROUP) for s in shards),
-            merge_row_groups(np.frombuffer(s.holdout_row_groups, ROW_GROUP) for s in shards),
-            holdout_row_count / max(totals.row_count, 1),
-        )
+        self._check_overlap(shards, holdout_row_count / max(totals.row_count, 1))
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
         if len(rows := self._order_scored_rows(shards)):
             holdout = sum_totals(sums)
             fit = fit_intercept(
-                rows, totals.positive_count, holdout, not self.data.holdout_fraction
+                rows,
+                totals.positive_count,
+                holdout,
+                not self.data.holdout_fraction,
+                self.plan.class_weight_ratio if self.plan else 1.0,
             )
             offset = fit.offset if fit else 0.0
             holdout = holdout.shift_logits(offset)
@@ -148,6 +143,18 @@ class Evaluator:
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
         return FinalEvaluation(model.compute_metrics(sums), bins, segments, None)
 
+    def _create_overlap_sample(self, part_count: int) -> OverlapSample:
+        fraction = self.plan.fingerprint_fraction if self.plan else 0.0
+        return OverlapSample(fraction, get_max_fingerprint_count(part_count))
+
+    def _check_overlap(self, shards: Sequence[ShardEvaluation], size_ratio: float) -> None:
+        train_sample = self._create_overlap_sample(1)
+        holdout_sample = self._create_overlap_sample(1)
+        for shard in shards:
+            train_sample.add_encoded(shard.train_overlap_sample)
+            holdout_sample.add_encoded(shard.holdout_overlap_sample)
+        check_overlap(train_sample, holdout_sample, size_ratio)
+
     def _order_scored_rows(self, shards: Sequence[ShardEvaluation]) -> NDArray[Any]:
         """Return the rows of all tasks in input order, which differs from that of the rounds."""
         parts = sorted(
@@ -159,7 +166,10 @@ class Evaluator:
 
 
 def _score_samples(
-    replica: Replica, samples: dict[int, RowBatch], running_weights: Sequence[NDArray[np.int64]]
+    replica: Replica,
+    features: FeatureSpec,
+    samples: dict[int, RowBatch],
+    running_weights: Sequence[NDArray[np.int64]],
 ) -> dict[int, bytes]:
     """A stratum continues into the shard's next round, so the round count does not affect it."""
     learner = get_intercept_learner(replica)
@@ -172,7 +182,8 @@ def _score_samples(
     )
     ends[-1] = starts[-1]
     rows = np.empty(batch.row_count, SCORED_ROW)
-    rows["logit"] = learner.compute_logits(batch)
+    rows["logit"] = learner.compute_logits(advance_clocks(batch, features))
+    rows["is_positive"] = batch.labels > 0
     rows["weight"] = 1 if batch.weights is None else batch.weights
     rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T
     parts = np.split(rows, np.cumsum([sample.row_count for sample in samples.values()])[:-1])

@@ -19,7 +19,7 @@ from scatterfit.models.logit_sums import sum_totals
 from scatterfit.models.metrics import derive_metrics
 from scatterfit.models.pytorch.user_code import check_comparable_sources
 from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
-from scatterfit.nightly.comparison_rows import sample_same_rows
+from scatterfit.nightly.comparison_rows import describe_incumbent_split, sample_same_rows
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.outcome import read_evaluation
@@ -51,18 +51,27 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     if not _has_same_features(job, other_job):
         config = combine_configs(holdout.config, other_job.data)
         feature_sets.append((config, get_row_options(other_job.model)))
+    split = describe_incumbent_split(incumbent.spec, holdout.files)
     with ThreadBridge() as bridge:
         source = StoreFileSource(candidate.client, bridge)
-        samples = await asyncio.to_thread(
-            sample_same_rows, holdout, job.training, feature_sets, source
-        )
+        samples = await asyncio.to_thread(sample_same_rows, holdout, feature_sets, source, split)
     new = await _evaluate_run(candidate, samples[0])
     old = await _evaluate_run(incumbent, samples[-1])
     ratio = None
     if new.refitted_loss and old.refitted_loss:
         ratio = new.refitted_loss / old.refitted_loss
     standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
-    return Comparison(new.metrics, old.metrics, ratio, standard_error)
+    exact_metrics = (await read_evaluation(candidate)).metrics
+    old_metrics = _extrapolate_calibration(old.metrics, new.metrics, exact_metrics)
+    return Comparison(new.metrics, old_metrics, ratio, standard_error)
+
+
+def _extrapolate_calibration(incumbent: Metrics, sampled: Metrics, exact: Metrics) -> Metrics:
+    """Remove the error of the sample's click rate, which the candidate's two metrics show."""
+    if not (incumbent.calibration and sampled.calibration and exact.calibration):
+        return incumbent
+    calibration = incumbent.calibration * (exact.calibration / sampled.calibration)
+    return msgspec.structs.replace(incumbent, calibration=calibration)
 
 
 def _has_same_features(job: Job, other: Job) -> bool:
