@@ -142,11 +142,11 @@ def test_rare_clicks_tell_copies_from_daily_rows_of_the_same_users(is_copy, monk
         assert scatterfit.train_reference(create_job("train", "holdout")).metrics.auc < 0.7
 
 
-@pytest.mark.parametrize("incumbent_fraction", [0.2, 0.01])
+@pytest.mark.parametrize("incumbent_fraction", [0.2, 0.002])
 def test_gate_does_not_score_the_incumbent_on_its_rows_of_shared_days(tmp_path, incumbent_fraction):
     """The labels are noise, so only memorized rows give an AUC above 0.5."""
     for day in range(4):
-        table = generate_table(8000, 8000, day)
+        table = generate_table(24_000, 24_000, day)
         write_tables(**{f"day{day}": table.set_column(0, "label", shuffle_rows(table)["label"])})
     registry = {"warm_start": False, "max_normalized_entropy": 2.0, "min_incumbent_auc": 0.99}
 

@@ -82,7 +82,8 @@ def select_held_out(batch: RowBatch, fraction: float) -> NDArray[np.bool_]:
 
 def select_always_held_out(batch: RowBatch, fraction: float) -> NDArray[np.bool_]:
     """Like `select_held_out`, without frequent rows, whose side depends on the sequence's start."""
-    return select_held_out(batch, fraction) & (_get_split_hashes(batch) % np.uint64(2) == 0)
+    is_rare: NDArray[np.bool_] = _get_split_hashes(batch) % np.uint64(2) == 0
+    return select_held_out(batch, fraction) & is_rare
 
 
 def _get_split_hashes(batch: RowBatch) -> Fingerprints:
