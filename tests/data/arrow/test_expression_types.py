@@ -223,3 +223,8 @@ def test_size_limit_knows_every_notation(text):
 @pytest.mark.parametrize("text", ["printf('%d*%d %%*', x, x)", "format('{{{}}}{}', x, x)"])
 def test_format_without_a_width_argument_is_allowed(text):
     assert load_feature(text).data.derived == {"y": text}
+
+
+@pytest.mark.xfail(strict=True, reason="the engine evaluates both operands of a nested AND")
+def test_cast_that_no_row_reaches_is_not_evaluated(tmp_path):
+    assert count_values(write_values(tmp_path, "parquet", [1]), "NOT (x IS NULL AND 'NA')") == 1

@@ -3,7 +3,11 @@
 import asyncio
 import datetime
 import os
+import random
 import re
+import uuid
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,8 +20,13 @@ from pyiceberg.transforms import DayTransform, MonthTransform
 import scatterfit
 from scatterfit.data.files import delta
 from scatterfit.data.files.listing import list_local_files
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, StoreError
 from scatterfit.service.preparation.inputs import select_inputs
+from scatterfit.service.preparation.listing import list_input_files
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
+from tests.data.arrow.test_expression_parity import train_model
 
 
 @pytest.fixture(autouse=True)
@@ -209,3 +218,69 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
     ids = [snapshot.snapshot_id for snapshot in table.snapshots()]
     table.maintenance.expire_snapshots().by_ids([*ids[:2], *ids[3:-1]]).commit()
     assert read_row_ids("table") == list(range(9))
+
+
+@pytest.mark.parametrize("is_delta", [True, False])
+@pytest.mark.parametrize(
+    ("values", "is_restored"),
+    [
+        (range(16), True),
+        ([datetime.date(2026, 3, 1 + index // 2) for index in range(16)], True),
+        ([datetime.datetime(2037 if i == 7 else 2026, 3, 1, i) for i in range(16)], True),
+        ([(17 + index // 2) % 24 for index in range(16)], False),
+    ],
+)
+def test_rewritten_file_keeps_its_position_if_a_column_follows_time(values, is_restored, is_delta):
+    rows = pa.table({"row_id": [float(index) for index in range(16)], "value": values})
+    table = None if is_delta else create_iceberg_table("table", rows.schema)
+    append_rows = partial(write_deltalake, "table", mode="append") if is_delta else table.append
+    for start in range(0, 16, 2):
+        append_rows(rows[start : start + 2])
+    (table or DeltaTable("table")).delete("row_id = 2")
+    expected_ids = [0, 1, *range(3, 16)] if is_restored else [0, 1, *range(4, 16), 3]
+    assert read_row_ids("table") == expected_ids
+
+
+@pytest.mark.xfail(strict=True, reason="only the catalog knows that it has rejected a commit")
+def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
+    table = create_iceberg_table("table", create_row(0).schema)
+    table.append(create_row(0))
+    write_metadata = table.catalog._write_metadata
+
+    def write_and_fail(*arguments, **options):
+        write_metadata(*arguments, **options)
+        raise ConnectionError("the catalog is unavailable")
+
+    monkeypatch.setattr(table.catalog, "_write_metadata", write_and_fail)
+    with suppress(ConnectionError):
+        table.overwrite(create_row(1))
+    assert read_row_ids("table") == table.refresh().scan().to_arrow()["row_id"].to_pylist()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        f"20260301_120000_00001_abcde-{uuid.UUID(int=1)}",
+        pytest.param("a", marks=pytest.mark.xfail(strict=True, reason="it equals a plain input")),
+    ],
+)
+def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
+    class RestrictedStore(MemoryStore):
+        async def list_objects(self, prefix):
+            if not prefix.key.startswith("table/data/"):
+                raise StoreError("AccessDenied")
+            return await super().list_objects(prefix)
+
+    client = StoreClient(RestrictedStore(), random.Random(0))
+    for key in ("metadata/v1.metadata.json", f"data/{name}.parquet"):
+        asyncio.run(client.put(Location("logs", f"table/{key}"), b"content"))
+    with pytest.raises(InvalidInputError, match="may not list s3://logs/table/metadata/"):
+        asyncio.run(list_input_files(["s3://logs/table/data/"], client))
+
+
+def test_partition_values_of_a_table_stay_distinct():
+    rows = pa.table({"label": [0, 1] * 50, "version": ["2.1", "2.10"] * 50})
+    write_deltalake("table", rows, partition_by=["version"])
+    train_model("table", "model", categorical=["version"])
+    low, high = scatterfit.load_model("model").predict(rows[:2])
+    assert low < high

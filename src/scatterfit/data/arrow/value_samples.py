@@ -11,7 +11,7 @@ from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
 from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
 from scatterfit.data.features.notations import WHOLE_NUMBER
-from scatterfit.data.schema import ColumnPath
+from scatterfit.data.schema import ColumnPath, find_partition_values
 
 
 def sample_values(
@@ -44,5 +44,9 @@ def sample_values(
         if file_format == "jsonl":  # JSON has one type of number, in which 7.0 is 7.
             is_whole = records[:, 0] & WHOLE_NUMBER != 0
             records[is_whole, 2] = records[is_whole, 1]
-        file_name = "" if isinstance(sources.get(name), str) else context.file_name
+        # A table presents a partition value as a stored column.
+        is_partition = isinstance(sources.get(name), str) or (
+            config.table_schemas and find_partition_values(context.file_name, [name])
+        )
+        file_name = "" if is_partition else context.file_name
         yield ValueSample(name, is_numeric, file_name, records)

@@ -20,6 +20,7 @@ from scatterfit.data.files.snapshots import (
     FileSystem,
     LiveFile,
     Snapshot,
+    ValueRange,
     read_whole_file,
     resolve_location,
 )
@@ -58,8 +59,27 @@ def read_snapshot(root: str, file_system: FileSystem) -> Snapshot:
             reason = str(error).replace(f"{directory}/", root).partition("\n")[0]
             raise InvalidInputError(f"{root}: cannot read the Delta Lake log: {reason}") from None
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
-    rows = actions.drop_columns(statistics).to_pylist()
-    return Snapshot([_convert_action(row, root) for row in rows], schema)
+    files = [_convert_action(row, root) for row in actions.drop_columns(statistics).to_pylist()]
+    if not any(file.partition for file in files):
+        files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
+    return Snapshot(files, schema)
+
+
+def _list_ranges(actions: pa.Table) -> list[dict[str, ValueRange]]:
+    """Return `LiveFile.ranges` for each action."""
+    columns = actions.flatten()
+    ranges: list[dict[str, ValueRange]] = [{} for _ in range(len(actions))]
+    for field in columns.schema:
+        prefix, _, name = field.name.partition(".")
+        is_time = pa.types.is_temporal(field.type)
+        has_bounds = prefix == "min" and f"max.{name}" in columns.column_names
+        if has_bounds and (is_time or pa.types.is_integer(field.type)):
+            kind = f"int{field.type.bit_width}"
+            bounds = (columns[f"{key}.{name}"].cast(kind).to_pylist() for key in ("min", "max"))
+            for file_ranges, lower, upper in zip(ranges, *bounds, strict=True):
+                if None not in (lower, upper):
+                    file_ranges[name] = ValueRange(lower, upper, is_time)
+    return ranges
 
 
 def _copy_log(log_directory: str, destination: Path, file_system: FileSystem) -> None:

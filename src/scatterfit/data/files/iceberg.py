@@ -21,7 +21,7 @@ from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
-from pyiceberg.types import DateType, TimestampType, TimestamptzType
+from pyiceberg.types import DateType, IntegerType, LongType, TimestampType, TimestamptzType
 
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
@@ -29,6 +29,7 @@ from scatterfit.data.files.snapshots import (
     FileSystem,
     LiveFile,
     Snapshot,
+    ValueRange,
     read_whole_file,
     resolve_location,
 )
@@ -189,7 +190,18 @@ class _EntryConverter:
         }
         partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
         commit_order = (number, self._snapshot_ranks[entry.snapshot_id])
-        return LiveFile(name, file.file_size_in_bytes, partition, commit_order, feature, bounds)
+        ranges = {} if partition or bounds else dict(self._iterate_ranges(file))
+        size = file.file_size_in_bytes
+        return LiveFile(name, size, partition, commit_order, feature, bounds, ranges)
+
+    def _iterate_ranges(self, file: DataFile) -> Iterator[tuple[str, ValueRange]]:
+        for field in self._schema.fields:
+            kind = field.field_type
+            bounds = [(b or {}).get(field.field_id) for b in (file.lower_bounds, file.upper_bounds)]
+            is_time = isinstance(kind, DateType | TimestampType | TimestamptzType)
+            if all(bounds) and (is_time or isinstance(kind, IntegerType | LongType)):
+                lower, upper = (int.from_bytes(b or b"", "little", signed=True) for b in bounds)
+                yield field.name, ValueRange(lower, upper, is_time)
 
     def _get_key(self, field: PartitionField) -> str | None:
         """Return the current name of a partition field, or None if it was removed."""

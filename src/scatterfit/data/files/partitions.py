@@ -4,7 +4,6 @@ The directories of a file say little: a writer may omit or hash them, and they c
 table's partition fields. So `key=value` in a pattern selects by the values in the table's metadata.
 """
 
-import re
 import struct
 from collections.abc import Hashable, Iterator, Sequence
 from contextlib import suppress
@@ -15,27 +14,13 @@ from functools import cache
 from itertools import takewhile
 from urllib.parse import unquote, unquote_plus
 
-from scatterfit.data.files.patterns import get_natural_sort_key, has_wildcard, strip_directory
+from scatterfit.data.files.patterns import has_wildcard, strip_directory
 from scatterfit.data.files.snapshots import LiveFile, Snapshot
 from scatterfit.data.schema import format_partition_value, parse_partitions
 from scatterfit.errors import InvalidInputError
 
 _ANY_PATH = {"*", "**", "data", "*.parquet"}
 _NULL_SPELLINGS = (format_partition_value(None), "null")
-_TIME_UNITS = (
-    "y|year",
-    "m|month",
-    "week",
-    "d|day|date|dt|ds",
-    "h|hr|hour",
-    "minute",
-    "time|timestamp|ts",
-)
-_WORD_BOUNDARY = re.compile(r"_|(?<=[a-z])(?=[A-Z])")
-_DATE_VALUE = re.compile(
-    r"\d{4}-\d\d-\d\d.*"
-    r"|(19|20)\d\d([_/.]?)(0[1-9]|1[0-2])\2(0[1-9]|[12]\d|3[01])([-T_/ ]?[0-2]\d[\d:]*)?"
-)
 
 
 def is_partition_pattern(patterns: Sequence[str], directory: str) -> bool:
@@ -148,20 +133,3 @@ def _parse_value(text: str | None, type_name: str | None) -> Hashable:
         if type_name in ("float", "double"):
             return struct.pack(type_name[0], float(text))
     return text.lower() if type_name == "bool" else text
-
-
-def get_time_order(file: LiveFile) -> tuple[object, ...]:
-    """Time partitions come first, because a rewritten file is newer than its rows."""
-    partition = {key: lower for key, (lower, _) in file.bounds.items()} | file.partition
-    values = {key: value or "" for key, value in partition.items()}
-    dates = [value for value in values.values() if _DATE_VALUE.fullmatch(value)]
-    times = [values[key] for key in _list_time_keys(tuple(values))]
-    time_key = get_natural_sort_key("/".join(dates + times))
-    return time_key, file.commit_order, get_natural_sort_key(file.name)
-
-
-@cache
-def _list_time_keys(keys: tuple[str, ...]) -> list[str]:
-    """Return the keys that are named like a unit of time, the longest unit first."""
-    words = [(key, word.lower()) for key in keys for word in _WORD_BOUNDARY.split(key)]
-    return [key for unit in _TIME_UNITS for key, word in words if re.fullmatch(unit, word)]

@@ -11,7 +11,7 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.partitions import PartitionIndex, get_time_order, is_partition_pattern
+from scatterfit.data.files.partitions import PartitionIndex, is_partition_pattern
 from scatterfit.data.files.patterns import get_listing_prefix, get_natural_sort_key, strip_directory
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.sidecars import has_sidecar_name, is_sidecar
@@ -24,6 +24,7 @@ from scatterfit.data.files.table_formats import (
     TableFormat,
     find_tables,
 )
+from scatterfit.data.files.table_order import sort_live_files
 from scatterfit.data.schema import format_partition_value, parse_partitions
 from scatterfit.errors import InvalidInputError
 
@@ -161,7 +162,7 @@ class FileSelector:
             self._open_tables[table] = self._open_table(table)
         open_table = self._open_tables[table]
         live_files = [file for path in paths for file in open_table.partitions.select_files(path)]
-        live_files.sort(key=get_time_order)
+        live_files = sort_live_files(live_files)
         for file in live_files:
             if file.unsupported_feature:
                 raise InvalidInputError(

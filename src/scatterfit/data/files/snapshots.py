@@ -27,6 +27,14 @@ class FileSystem(FileSource, Protocol):
         """Return the file `name`. Raises `InvalidInputError` if it does not exist."""
 
 
+class ValueRange(NamedTuple):
+    """The lowest and highest value of a column in one file. A time counts units since the epoch."""
+
+    lower: int
+    upper: int
+    is_time: bool
+
+
 class LiveFile(NamedTuple):
     """A data file of a table's current snapshot."""
 
@@ -41,6 +49,8 @@ class LiveFile(NamedTuple):
     """What the file's rows cannot be read without. It matters only if the file is selected."""
     bounds: Mapping[str, tuple[str, str]] = {}
     """The lowest and highest value of time partition fields that are newer than the file."""
+    ranges: Mapping[str, ValueRange] = {}
+    """For a file without a partition, the bounds of its integer, date and timestamp columns."""
 
 
 class Snapshot(NamedTuple):
