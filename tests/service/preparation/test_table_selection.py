@@ -224,7 +224,7 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
 @pytest.mark.parametrize(
     ("values", "is_restored"),
     [
-        (range(16), True),
+        (range(10**6, 10**6 + 16), True),
         ([datetime.date(2026, 3, 1 + index // 2) for index in range(16)], True),
         ([datetime.datetime(2037 if i == 7 else 2026, 3, 1, i) for i in range(16)], True),
         ([(17 + index // 2) % 24 for index in range(16)], False),

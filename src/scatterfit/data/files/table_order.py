@@ -11,6 +11,8 @@ from scatterfit.data.files.snapshots import LiveFile, ValueRange
 
 MIN_ADVANCING_SHARE = 2 / 3
 """A column follows time if this share of the files lies entirely above an earlier one in it."""
+MAX_CYCLIC_VALUE = 86_400
+"""The second of the day has the highest values of the usual parts of a time."""
 
 _TIME_UNITS = (
     "y|year",
@@ -61,9 +63,9 @@ def _follows_time(ranges: Sequence[ValueRange]) -> bool:
     """An integer must look like a serial number, because an hour or a day starts again."""
     min_uppers = accumulate((r.upper for r in ranges[:-1]), min)
     count = sum(r.lower > upper for r, upper in zip(ranges[1:], min_uppers, strict=True))
-    bounds = (bound for r in sorted(ranges) for bound in (r.lower, r.upper))
-    is_unique = ranges[0].is_time or all(first < second for first, second in pairwise(bounds))
-    return is_unique and count >= MIN_ADVANCING_SHARE * len(ranges)
+    is_disjoint = all(first.upper < second.lower for first, second in pairwise(sorted(ranges)))
+    is_serial = is_disjoint and max(ranges).upper > MAX_CYCLIC_VALUE
+    return (ranges[0].is_time or is_serial) and count >= MIN_ADVANCING_SHARE * len(ranges)
 
 
 def _order_ranges(ranges: Sequence[ValueRange]) -> list[int]:
