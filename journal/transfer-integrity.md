@@ -41,8 +41,8 @@ it, so the emulator uses `anycrc`.
 
 S3 has no checksum of an arbitrary range, and users' files have none that we wrote. Over plain HTTP
 a range is therefore read until two consecutive reads have the same XXH3-128. The reads are
-sequential and only the digest is kept, so memory stays the same. A listing is repeated too, because
-a bit in a key or a size drops rows without an error.
+sequential and only the digest is kept, so memory stays the same. Every listing is repeated too, because
+a bit in a key or a size drops rows or invents records: see `bugs/listing-bit-error-adds-missing-input.md`.
 
 | How the emulator counts as protected | Outcome |
 | --- | --- |

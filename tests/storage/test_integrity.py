@@ -16,6 +16,7 @@ from scatterfit.errors import StoreUnavailableError
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
 from scatterfit.storage.s3 import S3Store
 from tests.minio import start_minio
 from tests.proxy import flip_bit, start_proxy
@@ -104,3 +105,27 @@ def test_emulator_without_bit_errors_and_tls_need_no_confirmation(connect_emulat
     assert not client.store.needs_confirmation("main")
     for endpoint in (None, "https://127.0.0.1:1"):
         assert not create_client(endpoint, generate_credentials()).store.needs_confirmation("main")
+
+
+@pytest.mark.parametrize("change", [{"key": "a/6"}, {"key": "a/1"}, {"size": 9}, {"etag": ""}])
+@pytest.mark.parametrize("altered_index", range(3))
+@pytest.mark.parametrize("has_writer", [False, True])
+def test_listing_is_confirmed_while_objects_change(change, altered_index, has_writer):
+    class UnprotectedStore(MemoryStore):
+        def needs_confirmation(self, bucket):
+            return True
+
+        async def list_objects(self, prefix):
+            if has_writer:
+                await self.put(Location("main", "a/heartbeat"), b"1")
+            objects = await super().list_objects(prefix)
+            if client.usage.requests.list == altered_index:
+                objects[1] = objects[1]._replace(**change)
+            return objects
+
+    client = StoreClient(UnprotectedStore(), Random(0))
+    for key in ("a/1", "a/2", "a/heartbeat"):
+        asyncio.run(client.put(Location("main", key), b"1"))
+    expected = [info for _, info in client.store.objects.values()]
+    *records, heartbeat = asyncio.run(client.list_objects(Location("main", "a/")))
+    assert (records, heartbeat.key) == (expected[:2], "a/heartbeat")

@@ -129,9 +129,16 @@ class StoreClient:
         await self.retry(lambda: self._uploads.send(send_request, len(data)))
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        objects = await self._retry_batch(lambda: self.store.list_objects(prefix))
-        self.usage.requests.list += 1 + len(objects) // 1000
-        return objects
+        """Return the objects under `prefix`, sorted by key. They are not altered in transit.
+
+        If the store does not protect its responses, two listings must agree, or a third decides.
+        """
+        objects = await self._list_once(prefix)
+        if not self.store.needs_confirmation(prefix.bucket):
+            return objects
+        if (repeated := await self._list_once(prefix)) == objects:
+            return objects
+        return _select_majority([objects, repeated, await self._list_once(prefix)])
 
     async def delete(self, locations: Iterable[Location]) -> None:
         keys_by_bucket: dict[str, list[str]] = {}
@@ -214,6 +221,11 @@ class StoreClient:
 
         return await self.retry(send_request)
 
+    async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
+        objects = await self._retry_batch(lambda: self.store.list_objects(prefix))
+        self.usage.requests.list += 1 + len(objects) // 1000
+        return objects
+
     async def _head_once(self, location: Location) -> ObjectInfo | None:
         async def send_request() -> ObjectInfo | None:
             try:
@@ -223,3 +235,16 @@ class StoreClient:
                 return None
 
         return await self._downloads.send(send_request, 0)
+
+
+def _select_majority(listings: Iterable[list[ObjectInfo]]) -> list[ObjectInfo]:
+    """Return the keys that two of three listings have, each with its median entry.
+
+    Whole listings may never agree, because other processes create, replace and delete objects.
+    """
+    entries: dict[str, list[ObjectInfo]] = {}
+    for listing in listings:
+        for info in listing:
+            entries.setdefault(info.key, []).append(info)
+    groups = (sorted(g, key=lambda info: (info.modified_time, info)) for g in entries.values())
+    return sorted(group[len(group) // 2] for group in groups if len(group) > 1)

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache, partial
 from itertools import chain, compress
@@ -34,7 +34,7 @@ from scatterfit.errors import (
 from scatterfit.platforms.selection import PLATFORM_VARIABLE
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.service.preparation.frames import FRAME_PREFIX, describe_frame_file
-from scatterfit.storage.client import MAX_CONFIRMATION_COUNT, StoreClient
+from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, ObjectInfo
 
 URL_PREFIX = "s3://"
@@ -122,20 +122,14 @@ class _ObjectLister:
             if not (has_wildcard(key) or key.endswith("/") or create_metadata_listing(url)):
                 names[f"{URL_PREFIX}{bucket}/{key[: key.rfind('/') + 1]}"].add(url)
 
-        async def list_files(directory: str) -> list[InputFile]:
-            files = await _list_directory(self._client, directory)
-            # An empty object may be the marker of a directory.
-            return [file for file in files if file.size and file.name in names[directory]]
-
         async def add_directory(directory: str) -> None:
             seconds = SIBLING_TIMEOUT_SECONDS_PER_URL * len(names[directory])
             # The credentials may allow reading the objects, but not listing them.
             with suppress(InvalidInputError, TimeoutError):
                 async with asyncio.timeout(SIBLING_TIMEOUT_SECONDS + seconds):
-                    files = await _confirm_listing(
-                        self._client, directory, partial(list_files, directory)
-                    )
-                    self.siblings.update((file.name, file) for file in files)
+                    files = await _list_directory(self._client, directory)
+                # An empty object may be the marker of a directory.
+                self.siblings |= {f.name: f for f in files if f.size and f.name in names[directory]}
 
         directories = [name for name in names if len(names[name]) >= MIN_SIBLING_COUNT]
         await map_concurrently(add_directory, directories, LISTING_CONCURRENCY)
@@ -144,7 +138,7 @@ class _ObjectLister:
         if listing := create_metadata_listing(url):
             return listing
         bucket, pattern = _split_url(url)
-        files = await _confirm_listing(self._client, url, lambda: self._list_files(url))
+        files = await self._list_files(url)
         by_name = {file.name: file for file in files}
         return Listing(
             url, f"{URL_PREFIX}{bucket}/", pattern, by_name, is_single_file=url in by_name
@@ -216,8 +210,7 @@ class _StoreFileSystem:
         return self._source.read_file(file, start, end)
 
     def list_directory(self, directory: str) -> dict[str, InputFile]:
-        list_files = partial(_list_directory, self._client, directory)
-        files = self._bridge.run(_confirm_listing(self._client, directory, list_files))
+        files = self._bridge.run(_list_directory(self._client, directory))
         return {file.name: file for file in files}
 
     def describe_file(self, name: str) -> InputFile:
@@ -225,27 +218,6 @@ class _StoreFileSystem:
         if file is None:
             raise InvalidInputError(f"{name}: the table refers to this file, which does not exist")
         return file
-
-
-async def _confirm_listing(
-    client: StoreClient, url: str, list_files: Callable[[], Awaitable[list[InputFile]]]
-) -> list[InputFile]:
-    """Return the result of `list_files`. An altered key or size would silently drop rows."""
-    files = await list_files()
-    if not files:
-        return files
-    sample = max(files, key=lambda file: file.size)
-    if client.store.needs_confirmation(sample.bucket):
-        # Only the response to a GET tells whether the store is the emulator.
-        await client.get(Location(sample.bucket, sample.path), range(1))
-    if not client.store.needs_confirmation(sample.bucket):
-        return files
-    for _ in range(MAX_CONFIRMATION_COUNT):
-        previous_files = set(files)
-        files = await list_files()
-        if previous_files.issubset(files):  # New files may arrive at any time.
-            return files
-    raise StoreUnavailableError(f"{url}: consecutive listings differ")
 
 
 async def _find_object(client: StoreClient, url: str) -> InputFile | None:

@@ -1,0 +1,11 @@
+# A bit error in a listing refused a healthy night
+
+**Found by:** a model that tested the core under faults independently.
+
+**Symptom:** The gate compared with a model 3 that never existed, and stored a refusal.
+
+**Cause:** Over plain HTTP, only the listings of inputs were confirmed, and not those of records.
+
+**Fix:** Every listing is confirmed: see `listing-bit-error-adds-missing-input.md`.
+
+**Test:** `test_listing_is_confirmed_while_objects_change` in `tests/storage/test_integrity.py`.
