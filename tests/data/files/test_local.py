@@ -13,3 +13,15 @@ def test_file_that_changed_size_is_rejected(tmp_path):
     (tmp_path / "day_0").write_bytes(b"abcde")
     with pytest.raises(InvalidInputError, match="day_0: the file changed"):
         storage.read_file(file, 1, 3)
+
+
+def test_file_that_was_replaced_by_one_of_the_same_size_is_rejected(tmp_path):
+    path = tmp_path / "day_0"
+    path.write_bytes(b"abcd")
+    (file,) = list_local_files(str(path))
+    listed_time = path.stat().st_ctime_ns
+    while path.stat().st_ctime_ns == listed_time:  # File times have the resolution of a tick.
+        (tmp_path / "next").write_bytes(b"dcba")
+        (tmp_path / "next").replace(path)
+    with pytest.raises(InvalidInputError, match="day_0: the file changed"):
+        LocalStorage().read_file(file, 1, 3)

@@ -1,5 +1,6 @@
 """Input files on the local file system."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -22,13 +23,14 @@ class LocalStorage:
     """A `FileSource` that reads each file at its `path`."""
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        path = Path(file.path)
-        with translate_os_errors(file.name), path.open("rb") as stream:
+        with translate_os_errors(file.name), Path(file.path).open("rb") as stream:
             stream.seek(start)
             data = stream.read(end - start)
-            size = path.stat().st_size
-        if size != file.size or len(data) != end - start:
+            status = os.fstat(stream.fileno())
+        is_modified = file.change_time not in (0, status.st_ctime_ns)
+        if is_modified or status.st_size != file.size or len(data) != end - start:
             raise InvalidInputError(
-                f"{file.name}: the file changed after it was listed ({file.size} to {size} bytes)"
+                f"{file.name}: the file changed after it was listed ({file.size} to "
+                f"{status.st_size} bytes)"
             )
         return data
