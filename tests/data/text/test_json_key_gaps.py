@@ -1,0 +1,54 @@
+"""A key of the weight or the filter that disappears within a file of JSON records."""
+
+import json
+
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidInputError
+
+
+def train_records(directory, first, later, later_count=1500, **data):
+    """2,000 records have the members `first`, the next ones `later`, and the last 10 `first`."""
+    members = [first] * 2000 + [later] * later_count + [first] * 10
+    records = ({"label": i % 2, "user": i % 7} | extra for i, extra in enumerate(members))
+    path = directory / "clicks.jsonl"
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    job = {
+        "data": {"train": path, "categorical": ["user"], **data},
+        "model": {"type": "linear", "parameter_count": 1000},
+        "training": {"tune": False},
+    }
+    return scatterfit.train_reference(job).row_count
+
+
+@pytest.mark.parametrize("batch_size", [4000, 2 << 20])
+@pytest.mark.parametrize(
+    ("first", "later", "data", "key"),
+    [
+        ({"weight": 10}, {"sample_weight": 10}, {"weight": "weight"}, "weight"),
+        ({"rate": 0.1}, {}, {"weight": "w", "derived": {"w": "1 / rate"}}, "rate"),
+        ({"log": {"weight": 10}}, {"log": {"w": 10}}, {"weight": "log.weight"}, "log.weight"),
+        ({"log": {"weight": 10}}, {}, {"weight": "log.weight"}, "log.weight"),
+        ({"is_bot": False}, {}, {"filter": "NOT is_bot"}, "is_bot"),
+    ],
+)
+def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, data, key):
+    monkeypatch.setattr("scatterfit.data.text.table_parser.BATCH_TEXT_SIZE", batch_size)
+    with pytest.raises(InvalidInputError, match=rf"clicks\.jsonl: .* key '{key}'"):
+        train_records(tmp_path, first, later, **data)
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "data", "expected_count"),
+    [
+        ({"weight": 10}, {"weight": None}, {"weight": "weight"}, 3510),
+        ({"weight": 10}, {}, {"weight": "weight", "later_count": 1000}, 3010),
+        ({"weight": 10}, {}, {"weight": "weight", "optional_columns": ["weight"]}, 3510),
+        ({"weight": 10, "kind": 1}, {"kind": 2}, {"weight": "weight", "filter": "kind = 1"}, 2010),
+        ({"is_bot": False}, {}, {"filter": "NOT coalesce(is_bot, false)"}, 3510),
+        ({"is_bot": False}, {}, {"filter": "NOT is_bot", "optional_columns": ["is_bot"]}, 2010),
+    ],
+)
+def test_harmless_or_declared_absence_is_accepted(tmp_path, first, later, data, expected_count):
+    assert train_records(tmp_path, first, later, **data) == expected_count
