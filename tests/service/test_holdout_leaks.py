@@ -1,5 +1,8 @@
 """A holdout gives the metrics of independent rows, or is refused."""
 
+import re
+from contextlib import nullcontext
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -8,7 +11,7 @@ from pyarrow import csv, parquet
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.errors import InvalidInputError
 from tests.jobs import INSTANT_EMULATOR
 
 REFUSAL = "data.holdout repeats rows of data.train"
@@ -129,14 +132,35 @@ def test_holdout_fraction_that_selects_no_row_is_refused():
         scatterfit.train_reference(job)
 
 
-def test_epochs_that_would_hold_out_different_rows_are_refused(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
-    write_tables(train=generate_table(5000, 1000))
-    job = create_job("train", shuffle=True)
-    job["training"] |= {"epoch_count": 3}
-    with pytest.raises(InvalidJobError, match=r"needs a multiple of training\.epoch_count = 3"):
-        scatterfit.train_reference(job)
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_rare_clicks_tell_copies_from_daily_rows_of_the_same_users(is_copy, monkeypatch):
+    monkeypatch.setattr("scatterfit.core.set_aside.FINGERPRINT_COUNT", 2000)
+    train, new = (generate_table(100_000, 10**9, seed, click_rate=0.002) for seed in (0, 1))
+    holdout = train if is_copy else train.set_column(0, "label", new["label"])
+    write_tables(train=train, holdout=holdout[:20_000])
+    with pytest.raises(InvalidInputError, match=REFUSAL) if is_copy else nullcontext():
+        assert scatterfit.train_reference(create_job("train", "holdout")).metrics.auc < 0.7
+
+
+@pytest.mark.parametrize("incumbent_fraction", [0.2, 0.002])
+def test_gate_does_not_score_the_incumbent_on_its_rows_of_shared_days(tmp_path, incumbent_fraction):
+    """The labels are noise, so only memorized rows give an AUC above 0.5."""
+    for day in range(4):
+        table = generate_table(24_000, 24_000, day)
+        write_tables(**{f"day{day}": table.set_column(0, "label", shuffle_rows(table)["label"])})
+    registry = {"warm_start": False, "max_normalized_entropy": 2.0, "min_incumbent_auc": 0.99}
+
+    def train_days(days, fraction):
+        job = create_job([f"day{day}" for day in days], shuffle=True)
+        job["data"]["holdout_fraction"] = fraction
+        job["registry"] = registry | {"max_first_positive_rate": 0.9}
+        return scatterfit.train(job, platform=platform).promotion
+
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        assert train_days(range(3), incumbent_fraction).failures == ()
+        failures = train_days(range(1, 4), 0.2).failures
+    auc = re.search(r"incumbent's AUC on this holdout is ([.\d]+)", " ".join(failures))[1]
+    assert float(auc) == pytest.approx(0.5, abs=0.04)
 
 
 def test_gate_does_not_favour_an_incumbent_that_held_out_other_rows(tmp_path):

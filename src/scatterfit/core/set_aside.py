@@ -11,6 +11,7 @@ from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
 SAMPLE_ROW_COUNT = 400_000
 FINGERPRINT_COUNT = 500_000
+MIN_PART_FINGERPRINT_COUNT = 1024
 MAX_TASK_SIZE = 32 << 20
 """The bytes of held-out rows that one task is expected to store at most."""
 MAX_ROUND_SIZE_RATIO = 2.5
@@ -29,9 +30,21 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     evaluated_fraction: float
     """The fraction of all rows that is held out and stored: at most `data.holdout_fraction`."""
     fingerprint_fraction: float
-    """The fraction of the distinct rows that is compared with a separate holdout."""
+    """The largest fraction of the distinct rows that is compared with a separate holdout."""
     task_size: int
     """The expected bytes that the largest task stores."""
+    shard_count: int = 1
+    mean_weight: float = 1.0
+    """A row with a multiple of this weight is that many times as likely to be sampled."""
+    class_weight_ratio: float = 1.0
+    """`InputSummary.class_weight_ratio`."""
+    is_split_in_file_order: bool = False
+    """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
+
+
+def get_max_fingerprint_count(part_count: int) -> int:
+    """Return how many distinct rows each of `part_count` parts of an input keeps for comparison."""
+    return max(2 * FINGERPRINT_COUNT // part_count, MIN_PART_FINGERPRINT_COUNT)
 
 
 def plan_set_aside(
@@ -48,6 +61,7 @@ def plan_set_aside(
     input_size *= min(1, MAX_ROUND_SIZE_RATIO / round_count)
     input_size = max(input_size, row_count * row_size * float(get_pilot_fraction(training)))
     stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
+    sampled_fraction = min(1, (1 if data.weight is None else 2) / stride)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
     return SetAsidePlan(
         round_count=round_count,
@@ -55,5 +69,9 @@ def plan_set_aside(
         unit_weight=summary.unit_weight,
         evaluated_fraction=evaluated_fraction,
         fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
-        task_size=math.ceil(input_size * (evaluated_fraction + 1 / stride)),
+        task_size=math.ceil(input_size * (evaluated_fraction + sampled_fraction)),
+        shard_count=training.shard_count,
+        mean_weight=summary.mean_weight or 1.0,
+        class_weight_ratio=summary.class_weight_ratio,
+        is_split_in_file_order=True,
     )
