@@ -19,7 +19,7 @@ from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.label_counts import check_trained_labels
+from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
 from scatterfit.core.model import (
     Contribution,
     Metrics,
@@ -99,6 +99,8 @@ def run_reference(
         instance, training, grid, read_train, read_holdout, thread_count, train.config, plan
     )
     check_trained_labels(model, training, result.history)
+    if base is None:  # A warm start keeps the rate of its base.
+        check_assumed_rate(model, training, result.history, summary.positive_rate)
     return result
 
 

@@ -1,22 +1,13 @@
 import pytest
 
-from scatterfit.config.features import FieldProfile
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.nightly.input_checks import TrainingInput, list_input_failures
+from scatterfit.nightly.input_checks import Presence, TrainingInput, list_input_failures
 
 
 def create_input(row_count=1000, path_count=1, missing_share=None):
     if missing_share is None:
-        return TrainingInput(row_count, path_count, ())
-    profile = FieldProfile(
-        name="user",
-        row_count=10_000,
-        missing_share=missing_share,
-        distinct_count=0,
-        frequent_hashes=b"",
-        frequent_share=0.0,
-    )
-    return TrainingInput(row_count, path_count, (profile,))
+        return TrainingInput(row_count, path_count, {})
+    return TrainingInput(row_count, path_count, {"user": Presence(1 - missing_share, 10_000)})
 
 
 @pytest.mark.parametrize(

@@ -150,6 +150,12 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
         """The fields of the columns of `RowBatch.list_lengths`."""
         return tuple(field for field in self.fields if field.is_list)
 
+    @property
+    def cross_only_names(self) -> tuple[str, ...]:
+        """The members of crosses that are no fields: the columns of `RowBatch.has_members`."""
+        names = {field.name for field in self.fields}
+        return tuple(sorted({name for field in self.fields for name in field.members} - names))
+
 
 def create_column_fields(names: Sequence[str], numeric_count: int) -> list[Field]:
     """Return a field for each column, the numeric ones first, with its index as its hash key."""

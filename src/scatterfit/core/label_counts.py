@@ -1,4 +1,4 @@
-"""The refusal of training labels that have only one class. Imports no kernel."""
+"""The refusal of training labels with one class or an unexpected rate. Imports no kernel."""
 
 from collections.abc import Iterable, Sequence
 
@@ -10,6 +10,10 @@ from scatterfit.errors import InvalidInputError
 LABEL_BIT_COUNT = 24
 """Labels are float32, which represents integers of this many bits exactly."""
 LABEL_MASK = (1 << LABEL_BIT_COUNT) - 1
+MAX_RATE_ERROR_FACTOR = 8
+MIN_COMPARED_RATE = 1e-4
+"""Training treats all lower rates alike."""
+MIN_COMPARED_COUNT = 50
 
 
 def compute_label_bits(labels: Iterable[int]) -> int:
@@ -37,6 +41,27 @@ def check_label_counts(
             f"all {row_count} training rows have the label {int(positive_rate)}"
             f"{' or the weight 0' if is_weighted else ''}, but a binary model needs both classes; "
             f"check data.label{', data.weight' if is_weighted else ''} and data.train"
+        )
+
+
+def check_assumed_rate(
+    model: ModelConfig, training: ResolvedTraining, history: Sequence[Statistics], rate: float
+) -> None:
+    """Raise `InvalidInputError` if the first epoch contradicts the positive `rate` of the sample.
+
+    The bias and the step limits follow from that rate, so the model would be worse.
+    """
+    totals = sum_first_epoch(history, training)
+    if model.task != "binary" or len(history) < count_rounds(training, 1) or not totals.weight_sum:
+        return
+    exact_rate = totals.positive_weight_sum / totals.weight_sum
+    low, high = sorted((rate, exact_rate))
+    low = max(low, MIN_COMPARED_RATE, MIN_COMPARED_COUNT / totals.row_count)
+    if high > MAX_RATE_ERROR_FACTOR * low:
+        raise InvalidInputError(
+            f"{exact_rate:.3%} of the training rows are positive, but training was set up for the "
+            f"{rate:.3%} of the sample, so a small part of data.train has most rows of one label; "
+            "write the logs in time order, if necessary under one directory for each label"
         )
 
 

@@ -146,6 +146,8 @@ class RowBatch:
     """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
     split_hashes: "NDArray[np.uint64] | None" = None
     """Shape (row_count,), from the reader: `data.holdout_fraction` holds out the lowest ones."""
+    has_members: "NDArray[np.bool_] | None" = None
+    """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
     segment_names: dict[int, str | None] | None = None
     """The text of the frequent `segment_hashes`, if `Columns.has_segment_names`."""
     value_samples: tuple[ValueSample, ...] = ()

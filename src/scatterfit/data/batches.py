@@ -21,6 +21,7 @@ _ROW_ARRAY_NAMES = (
     "list_lengths",
     "segment_hashes",
     "segment_indices",
+    "has_members",
     "split_hashes",
 )
 """The arrays of a batch whose first axis is the row."""
@@ -34,6 +35,7 @@ def create_empty_batch(columns: Columns) -> RowBatch:
 
     list_count = columns.list_count
     segment_count = columns.segment_count
+    member_count = len(columns.features.cross_only_names)
     has_values = columns.options.has_numeric_values
     return RowBatch(
         labels=create_array(np.float32),
@@ -43,6 +45,7 @@ def create_empty_batch(columns: Columns) -> RowBatch:
         list_lengths=create_array(np.int32, list_count) if list_count else None,
         list_hashes=create_array(np.uint32) if list_count else None,
         segment_hashes=create_array(np.uint32, segment_count) if segment_count else None,
+        has_members=create_array(np.bool_, member_count) if member_count else None,
     )
 
 

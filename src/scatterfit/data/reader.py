@@ -57,7 +57,7 @@ class RangeReader:
         file_index, start, end = file_range
         file = self._files[file_index]
         layout = self._layout
-        if layout.is_streamed and end > WHOLE_FILE_SIZE and (start == 0 or layout.unit_size):
+        if layout.is_streamed and end > WHOLE_FILE_SIZE and start <= layout.unit_size:
             content = stream_content(file, self._source, end)
         elif file_range.size < file.size > WHOLE_FILE_SIZE:
             content = open_content(self._read_cached_head(file))

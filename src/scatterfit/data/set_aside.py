@@ -19,11 +19,21 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.presence import PresenceCounter
 from scatterfit.data.holdout_overlap import EncodedSample, OverlapSample
 from scatterfit.data.holdout_split import select_held_out
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 """The data type, the shape and the bytes of each array."""
+
+
+class _EncodedRows(msgspec.Struct, array_like=True):
+    round_index: int
+    sample: _EncodedBatch
+    holdout: _EncodedBatch
+    overlap_sample: EncodedSample
+    running_weights: bytes
+    present_counts: dict[str, int] = {}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,6 +50,8 @@ class SetAsideRows:
     """Rows of `data.holdout_fraction`, which no task has trained on."""
     overlap_sample: EncodedSample
     """Training rows for the comparison with a separate holdout."""
+    present_counts: dict[str, int]
+    """For each column, the number of trained rows that have a value."""
 
 
 class RowSplitter:
@@ -61,6 +73,7 @@ class RowSplitter:
         self._holdout: list[RowBatch] = []
         max_count = get_max_fingerprint_count(plan.shard_count)
         self._overlap_sample = OverlapSample(plan.fingerprint_fraction, max_count)
+        self._presence = PresenceCounter(self._features)
         self.is_first_epoch = self._round_index <= plan.round_count
         """Later epochs leave out the held-out rows again, and set nothing aside."""
 
@@ -80,15 +93,18 @@ class RowSplitter:
         if self.is_first_epoch:
             sampled_rows = self._add_sample(batch)
             self._sum_weights(batch, sampled_rows)
+            self._presence.add_rows(batch)
             self._overlap_sample.add_rows(batch, self._features)
         return batch
 
     def encode_rows(self) -> bytes:
         """Return what was set aside, for `decode_set_aside`."""
         overlap_sample = self._overlap_sample.encode_sample()
-        batches = map(_encode_batches, (self._sample, self._holdout))
+        sample, holdout = map(_encode_batches, (self._sample, self._holdout))
         weights = np.concatenate([*self._running_weights, self._total_weights]).tobytes()
-        return msgspec.msgpack.encode((self._round_index, *batches, overlap_sample, weights))
+        counts = self._presence.get_counts()
+        rows = _EncodedRows(self._round_index, sample, holdout, overlap_sample, weights, counts)
+        return msgspec.msgpack.encode(rows)
 
     def _sum_weights(self, batch: RowBatch, sampled_rows: NDArray[np.int64]) -> None:
         ends = np.append(sampled_rows + 1, batch.row_count)
@@ -144,12 +160,14 @@ class RowSplitter:
 
 
 def decode_set_aside(data: Buffer) -> SetAsideRows:
-    round_index, sample, holdout, overlap_sample, weights = msgspec.msgpack.decode(
-        data, type=tuple[int, _EncodedBatch, _EncodedBatch, EncodedSample, bytes]
-    )
-    running_weights = np.frombuffer(weights, np.int64).reshape(-1, 2)
+    rows = msgspec.msgpack.decode(data, type=_EncodedRows)
     return SetAsideRows(
-        round_index, _decode_batch(sample), running_weights, _decode_batch(holdout), overlap_sample
+        rows.round_index,
+        _decode_batch(rows.sample),
+        np.frombuffer(rows.running_weights, np.int64).reshape(-1, 2),
+        _decode_batch(rows.holdout),
+        rows.overlap_sample,
+        rows.present_counts,
     )
 
 

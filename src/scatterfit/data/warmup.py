@@ -1,6 +1,7 @@
 """Compilation of the data kernels ahead of the first read. Each has exactly one signature."""
 
 from scatterfit.core.rows import Columns
+from scatterfit.data.features.presence import PresenceCounter
 from scatterfit.data.schema import create_criteo_schema
 from scatterfit.data.text.parser import TERMINATOR, TextParser, view_bytes
 
@@ -9,7 +10,8 @@ _COLUMNS = Columns(field_count=2, numeric_count=1)
 
 def compile_kernels() -> None:
     """Compile the kernels that Criteo text needs, or load them from the cache."""
-    TextParser(create_criteo_schema(2), _COLUMNS).parse_text(b"\n", 1, is_final=True)
+    rows, _ = TextParser(create_criteo_schema(2), _COLUMNS).parse_text(b"\n", 1, is_final=True)
+    PresenceCounter(_COLUMNS.features).add_rows(rows)
 
 
 def compile_other_kernels() -> None:

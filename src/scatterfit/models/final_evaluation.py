@@ -1,5 +1,6 @@
 """What the evaluation round computes, on workers and in the reference: per shard, then combined."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -52,6 +53,7 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     holdout_overlap_sample: EncodedSample
     scored_rows: dict[int, bytes]
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
+    present_counts: dict[str, int]
 
 
 class FinalEvaluation(NamedTuple):
@@ -78,10 +80,12 @@ class Evaluator:
         train_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_row_count = 0
+        present_counts = Counter[str]()
 
         def select_holdout(item: SetAsideRows | RowBatch) -> RowBatch | None:
             if isinstance(item, SetAsideRows):
                 train_sample.add_encoded(item.overlap_sample)
+                present_counts.update(item.present_counts)
                 running_weights.append(item.running_weights)
                 if item.sample is not None:
                     samples[item.round_index] = item.sample
@@ -105,6 +109,7 @@ class Evaluator:
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
             _score_samples(replica, features, samples, running_weights),
+            present_counts,
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -163,6 +168,14 @@ class Evaluator:
             for round_index, rows in shard.scored_rows.items()
         )
         return np.frombuffer(b"".join(rows for _, rows in parts), SCORED_ROW)
+
+
+def sum_present_counts(payloads: Sequence[Buffer]) -> dict[str, int]:
+    """Return `Evaluation.present_counts`, given the results of `Evaluator.evaluate_shard`."""
+    counts = Counter[str]()
+    for payload in payloads:
+        counts.update(msgspec.msgpack.decode(payload, type=ShardEvaluation).present_counts)
+    return dict(counts)
 
 
 def _score_samples(

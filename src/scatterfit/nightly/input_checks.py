@@ -4,32 +4,43 @@ After a warm start, a model that saw little or incomplete input still scores clo
 """
 
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from scatterfit.config.features import FieldProfile
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import Statistics, sum_statistics
+from scatterfit.data.schema import fold_name
 
 MIN_EXPECTED_VALUE_COUNT = 50
-"""A profile is a sample, in which a field with fewer expected values may be missing by chance."""
+"""A field with fewer expected values may be missing by chance."""
+
+
+class Presence(NamedTuple):
+    """The share of `row_count` rows in which a column has a value."""
+
+    share: float
+    row_count: int
 
 
 class TrainingInput(NamedTuple):
     row_count: int
     path_count: int
     """The length of `data.train`, in which a date range counts once per day."""
-    profiles: tuple[FieldProfile, ...]
-    """Empty in a run of release 0.1.0."""
+    presences: Mapping[str, Presence]
+    """By column name. Empty in a run of release 0.1.0."""
 
 
-def describe_training_input(job: Job, history: Sequence[Statistics]) -> TrainingInput:
-    return TrainingInput(
-        row_count=sum_statistics(history).row_count // (job.training.epoch_count or 1),
-        path_count=len(list_patterns(job.data.train)),
-        profiles=job.data.features.profiles if job.data.features else (),
-    )
+def describe_training_input(
+    job: Job, history: Sequence[Statistics], present_counts: Mapping[str, int] | None = None
+) -> TrainingInput:
+    """A stored run without `present_counts` has only the profiles of its sample."""
+    row_count = sum_statistics(history).row_count // (job.training.epoch_count or 1)
+    profiles = job.data.features.profiles if job.data.features else ()
+    presences = {p.name: Presence(1 - p.missing_share, p.row_count) for p in profiles}
+    if present_counts:
+        presences = {key: Presence(n / row_count, row_count) for key, n in present_counts.items()}
+    return TrainingInput(row_count, len(list_patterns(job.data.train)), presences)
 
 
 def list_input_failures(
@@ -48,20 +59,19 @@ def list_input_failures(
             f"the run has {candidate.row_count:,} training rows where the last promoted models "
             f"have {usual_row_count:,.0f}, and registry.min_row_ratio = {config.min_row_ratio:g}"
         )
-    previous_profiles = {profile.name: profile for profile in promoted[-1].profiles}
-    for profile in candidate.profiles:
-        previous = previous_profiles.get(profile.name)
-        if previous is not None and _has_lost_values(profile, previous, config.min_presence_ratio):
+    previous_presences = {fold_name(name): value for name, value in promoted[-1].presences.items()}
+    for name, presence in candidate.presences.items():
+        previous = previous_presences.get(fold_name(name))
+        if previous is not None and _has_lost_values(presence, previous, config.min_presence_ratio):
             failures.append(
-                f"the field {profile.name!r} is missing in {profile.missing_share:.1%} of the "
-                f"training rows where the incumbent has {previous.missing_share:.1%}, and "
+                f"the field {name!r} is missing in {1 - presence.share:.1%} of the "
+                f"training rows where the incumbent has {1 - previous.share:.1%}, and "
                 f"registry.min_presence_ratio = {config.min_presence_ratio:g}"
             )
     return failures
 
 
-def _has_lost_values(profile: FieldProfile, previous: FieldProfile, min_ratio: float) -> bool:
-    previous_share = 1 - previous.missing_share
-    expected_count = previous_share * min(profile.row_count, previous.row_count)
-    is_lower = 1 - profile.missing_share < min_ratio * previous_share
+def _has_lost_values(presence: Presence, previous: Presence, min_ratio: float) -> bool:
+    expected_count = previous.share * min(presence.row_count, previous.row_count)
+    is_lower = presence.share < min_ratio * previous.share
     return is_lower and expected_count >= MIN_EXPECTED_VALUE_COUNT

@@ -20,6 +20,8 @@ class Evaluation(msgspec.Struct, frozen=True):
     segments: tuple[SegmentMetrics, ...] = ()
     intercept: InterceptFit | None = None
     """The digest and all metrics are those of the last version with this offset."""
+    present_counts: dict[str, int] = {}
+    """For each column, the rows of one epoch that have a value. Empty if they were not counted."""
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -40,6 +40,7 @@ from scatterfit.data.features.lists import (
     wrap_in_lists,
 )
 from scatterfit.data.features.notations import get_value_mask
+from scatterfit.data.features.presence import list_missing_hashes
 from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
@@ -144,6 +145,7 @@ class RowHasher:
                         values[:, index] = self._convert_numbers(field.name)
         lists = list(map(self._hash_list_field, context.features.list_fields))
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
+        members = list(map(self._mark_present, context.features.cross_only_names))
         return RowBatch(
             labels,
             rows,
@@ -152,6 +154,7 @@ class RowHasher:
             list_lengths=list_lengths,
             list_hashes=list_hashes,
             segment_hashes=self._hash_segments(),
+            has_members=np.stack(members, axis=1) if members else None,
         )
 
     def _convert_labels(self) -> NDArray[np.float32]:
@@ -201,6 +204,12 @@ class RowHasher:
         if not config.segments or not self._context.has_label:
             return None
         return np.stack([self._hash_shared(name) for name in config.segments], axis=1)
+
+    def _mark_present(self, name: str) -> NDArray[np.bool_]:
+        if is_list_type(self._arrays[name].type):
+            return get_list_lengths(self._arrays[name]) > 0
+        missing = list_missing_hashes(self._context.features, name, SHARED_HASH_KEY)
+        return np.isin(self._hash_shared(name), np.array(missing, np.uint32), invert=True)
 
     def _hash_shared(self, name: str) -> Hashes:
         if name not in self._shared_hashes:

@@ -62,7 +62,7 @@ def scan_files(
     ranges = [r for ranges in map_ahead(scan_file, wholes, SCANNER_COUNT) for r in ranges]
     rate = sum(r.positive_count for r in ranges) / max(1, sum(r.row_count for r in ranges))
     result = []
-    for label, group in groupby(ranges, lambda r: _choose_label(r, rate)):
+    for label, group in groupby(ranges, lambda r: _choose_label([r], rate, r.label)):
         members = list(group)
         log_odds = -sum(r.row_count for r in members) * math.log((rate if label else 1 - rate) or 1)
         for _, equal in groupby(members, lambda r: (r.file_range[0], r.time_hash, not r.row_count)):
@@ -71,14 +71,23 @@ def scan_files(
             counts = (sum(row_counts), sum(positive_counts))
             kept_label = label if log_odds >= MIN_LOG_ODDS else None
             result.append(ScannedRange(file_range, kept_label, hashes[0], *counts))
-    return result
+    labels = {
+        file_index: _choose_label(list(group), rate, None)
+        for file_index, group in groupby(result, lambda r: r.file_range.file_index)
+    }
+    return [r._replace(label=labels[r.file_range[0]]) if r.label is None else r for r in result]
 
 
-def _choose_label(scanned: ScannedRange, positive_rate: float) -> int | None:
+def _choose_label(
+    ranges: list[ScannedRange], positive_rate: float, default: int | None
+) -> int | None:
+    """Return the rarer label if it is concentrated in `ranges`."""
     label = int(positive_rate < 0.5)
-    count = scanned.positive_count if label else scanned.row_count - scanned.positive_count
+    row_count = sum(r.row_count for r in ranges)
+    positive_count = sum(r.positive_count for r in ranges)
+    count = positive_count if label else row_count - positive_count
     rate = min(positive_rate, 1 - positive_rate)
-    return label if is_concentrated(count, scanned.row_count, rate) else scanned.label
+    return label if is_concentrated(count, row_count, rate) else default
 
 
 def hash_times(rows: RowBatch, time_indices: Sequence[int]) -> NDArray[np.uint32]:

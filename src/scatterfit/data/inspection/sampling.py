@@ -110,7 +110,7 @@ class Sampler:
             del self._efforts[0]
 
     def read_longer_samples(
-        self, request: RowRequest, row_count: float, are_units_sorted: bool = False
+        self, request: RowRequest, row_count: float, are_units_sorted: bool
     ) -> list[RowSample]:
         """After `read_samples`, decode up to about `row_count` rows that all have one scale."""
         units = self._choose_units(request, 1, 2 * row_count / SAMPLE_COUNT)

@@ -13,7 +13,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.holdout_split import SplitHasher, has_independent_repeats, select_held_out
 from scatterfit.data.inspection.files import Inspection
-from scatterfit.data.inspection.sampling import RowSample
+from scatterfit.data.inspection.sample_scales import RowSample
 from scatterfit.data.mixing import order_rows
 
 MIN_KEPT_FRACTION = 1 / 4
@@ -47,11 +47,12 @@ def _extend_samples(
     train: Dataset, inspection: Inspection, row_count: int
 ) -> tuple[RowBatch, list[RowSample]]:
     rows = inspection.rows
-    if train.is_exact or rows.row_count >= row_count:
+    if train.is_exact:
         return rows, inspection.samples
     kept_fraction = rows.row_count / (rows.row_count + rows.excluded_row_count)
     decoded_count = row_count / max(kept_fraction, MIN_KEPT_FRACTION)
-    samples = inspection.sampler.read_longer_samples(train.request, decoded_count)
+    is_sorted = bool(train.order.ranges) or train.order.shuffles_blocks
+    samples = inspection.sampler.read_longer_samples(train.request, decoded_count, is_sorted)
     return collect_batches([sample.rows for sample in samples], train.columns), samples
 
 

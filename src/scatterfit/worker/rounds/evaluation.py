@@ -59,11 +59,13 @@ class EvaluationRound(Round):
         self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
     ) -> Evaluation:
         from scatterfit.models.composite import apply_intercept  # Loads Numba.
+        from scatterfit.models.final_evaluation import sum_present_counts
 
         evaluator = self._create_evaluator()
         metrics, bins, segments, intercept = evaluator.combine_shards(self._worker.model, payloads)
         digest = apply_intercept(replica, intercept).compute_digest()
-        return Evaluation(digest, metrics, bins, skipped_row_count, segments, intercept)
+        counts = sum_present_counts(payloads)
+        return Evaluation(digest, metrics, bins, skipped_row_count, segments, intercept, counts)
 
     def _create_evaluator(self) -> "Evaluator":
         from scatterfit.models.final_evaluation import Evaluator  # Loads Numba.

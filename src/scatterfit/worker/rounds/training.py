@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
-from scatterfit.core.label_counts import check_trained_labels
+from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
 from scatterfit.core.model import Contribution, Replica, SliceState
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
@@ -170,6 +170,9 @@ class TrainingRound(Round):
             coverage = check_complete(get_common_coverage(headers), spec.shard_count)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
+        rate = spec.set_aside.positive_rate if spec.set_aside else None
+        if rate is not None and not spec.job.warm_start_run:  # That keeps the rate of its base.
+            check_assumed_rate(spec.job.model, spec.job.training, history, rate)
         assert self._parent is not None
         sizes = get_max_payload_sizes(headers)
         return self._operations.create_manifest(

@@ -1,0 +1,66 @@
+"""Counts the training rows in which each column has a value, for the gate."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.features import FeatureSpec, Field
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
+from scatterfit.data.features.profiles import hash_flag, hash_text
+from scatterfit.kernels.decorators import kernel
+
+
+def list_missing_hashes(features: FeatureSpec, name: str, hash_key: int) -> list[int]:
+    """Return the hashes of a categorical column's empty value and of its kept null markers."""
+    kept_notations = features.get_value_rules(name).kept_notations
+    markers = [marker for marker in MISSING_NOTATIONS if marker.decode() in kept_notations]
+    mask = get_value_mask(features, name, refuses_lists=False)
+    return [hash_text(hash_key, text, mask) for text in (b"", *markers)]
+
+
+class PresenceCounter:
+    """Counts the rows of one task."""
+
+    def __init__(self, features: FeatureSpec) -> None:
+        self._features = features
+        pairs = [
+            (index, missing_hash)
+            for index, field in enumerate(features.scalar_fields)
+            for missing_hash in _list_field_missing_hashes(features, field)
+        ]
+        self._pairs = np.array(pairs, np.uint32).reshape(-1, 2)
+        self._counts = np.zeros(len(features.fields), np.int64)
+        self._member_counts = np.zeros(len(features.cross_only_names), np.int64)
+
+    def add_rows(self, batch: RowBatch) -> None:
+        """An empty list is a missing value."""
+        scalar_count = batch.hashes.shape[1]
+        self._counts[:scalar_count] += batch.row_count
+        hashes = np.require(batch.hashes, requirements=("C", "W"))
+        _subtract_missing(hashes, self._pairs, self._counts)
+        if batch.list_lengths is not None:
+            self._counts[scalar_count:] += np.count_nonzero(batch.list_lengths, axis=0)
+        if batch.has_members is not None:
+            self._member_counts += np.count_nonzero(batch.has_members, axis=0)
+
+    def get_counts(self) -> dict[str, int]:
+        """Return the counts by column name. A cross has none, but each of its members does."""
+        pairs = zip(self._features.fields, self._counts.tolist(), strict=True)
+        members = zip(self._features.cross_only_names, self._member_counts.tolist(), strict=True)
+        return {field.name: count for field, count in pairs if not field.members} | dict(members)
+
+
+def _list_field_missing_hashes(features: FeatureSpec, field: Field) -> list[int]:
+    if field.kind == "categorical":
+        return list_missing_hashes(features, field.name, field.hash_key)
+    return [hash_flag(field, None)] if field.kind == "numeric" else []
+
+
+@kernel
+def _subtract_missing(
+    hashes: NDArray[np.uint32], pairs: NDArray[np.uint32], counts: NDArray[np.int64]
+) -> None:
+    """Each of `pairs` is the index of a field and a hash that is no value in it."""
+    for row in range(len(hashes)):
+        for pair in range(len(pairs)):
+            counts[pairs[pair, 0]] -= hashes[row, pairs[pair, 0]] == pairs[pair, 1]
