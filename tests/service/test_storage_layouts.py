@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import scatterfit
+from scatterfit.errors import InvalidInputError
 from tests.data.inspection.test_sample_coverage import ENCODERS
 from tests.invocations import check_no_failed_invocations
 from tests.jobs import INSTANT_EMULATOR
@@ -118,3 +119,20 @@ def test_layouts_above_the_real_thresholds(comparison, tmp_path, monkeypatch, la
         comparison.check_training(tmp_path, shard_count=3)
     finally:
         shutil.rmtree(tmp_path)  # pytest would keep the gigabytes.
+
+
+def test_a_run_fails_if_its_counts_contradict_the_sampled_click_rate(tmp_path, monkeypatch):
+    for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
+        monkeypatch.setattr(f"scatterfit.data.inspection.sampling.{name}", value)
+    indices = np.arange(30_000)
+    clicks = (indices % 100 == 0) | ((indices > 5000) & (indices < 10_000))
+    table = pa.table({"label": clicks.astype(int), "ad": indices // 1000})
+    write_logs(tmp_path, {"logs": table}, ["csv"])
+    job = {"data": {"train": tmp_path / "logs", "categorical": ["ad"]}}
+    job |= {"training": {"tune": False}, "emulator": INSTANT_EMULATOR}
+    message = f"{clicks.mean():.3%} of the training rows are positive"
+    result = scatterfit.train(job)
+    assert (result.state, result.exit_status) == ("failed", 2)
+    assert message in result.reason
+    with pytest.raises(InvalidInputError, match=message):
+        scatterfit.train_reference(job)

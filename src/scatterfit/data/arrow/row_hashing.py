@@ -145,7 +145,7 @@ class RowHasher:
                         values[:, index] = self._convert_numbers(field.name)
         lists = list(map(self._hash_list_field, context.features.list_fields))
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
-        members = list(map(self._mark_present, context.features.cross_only_names))
+        masks = list(map(self._mark_present, context.features.cross_only_names))
         return RowBatch(
             labels,
             rows,
@@ -154,7 +154,7 @@ class RowHasher:
             list_lengths=list_lengths,
             list_hashes=list_hashes,
             segment_hashes=self._hash_segments(),
-            has_members=np.stack(members, axis=1) if members else None,
+            has_members=np.stack(masks, axis=1) if masks else None,
         )
 
     def _convert_labels(self) -> NDArray[np.float32]:
