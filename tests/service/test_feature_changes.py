@@ -137,5 +137,5 @@ def test_released_chain_continues_without_one_of_its_columns(tmp_path):
         job = scatterfit.load_job(EXPECTED["nightly_job"] | {"data": data}, NEXT_DATE)
         scatterfit.train_reference(job, tmp_path / "new", platform=platform)
     features = scatterfit.load_model(tmp_path / "new").description.data.features
-    assert features.version == 3
+    assert features.version == 4
     assert [field.hash_key for field in features.fields] == [0, 1, 4, 2]
