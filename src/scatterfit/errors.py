@@ -9,6 +9,10 @@ class ScatterfitError(Exception):
 
     exit_status = 1
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickle without calling `__init__`, whose parameters may differ from `args`."""
+        return Exception.__new__, (type(self), *self.args), vars(self)
+
 
 class InvalidJobError(ScatterfitError):
     """A job file, platform file or argument is invalid."""

@@ -126,9 +126,26 @@ def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
     except RuntimeError:
         pass
     else:
-        with concurrent.futures.ThreadPoolExecutor(1) as executor:
-            return executor.submit(asyncio.run, coroutine).result()
+        return _run_in_thread(coroutine)
     return asyncio.run(coroutine)
+
+
+def _run_in_thread(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """An interrupt of the calling thread cancels `coroutine`, and waits for its cleanup."""
+    interruption: concurrent.futures.Future[None] = concurrent.futures.Future()
+
+    async def run_until_interrupted() -> Result:
+        task = asyncio.create_task(coroutine)
+        asyncio.wrap_future(interruption).add_done_callback(lambda _: task.cancel())
+        return await task
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        outcome = executor.submit(asyncio.run, run_until_interrupted())
+        try:
+            return outcome.result()
+        finally:
+            if not outcome.done():
+                interruption.set_result(None)
 
 
 @atexit.register

@@ -49,12 +49,10 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         # If no column is needed, one still gives the number of rows.
         return ColumnSelector(names, name, config, selected_names).column_names or names[:1]
 
-    polars = sys.modules.get("polars")
-    if polars and isinstance(frame, polars.DataFrame):
-        # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
-        return frame[select_names(frame.columns)].to_arrow().to_reader()
-    pandas = sys.modules.get("pandas")
-    if pandas and isinstance(frame, pandas.DataFrame):
+    paths = get_features(config).object_paths
+    if _is_data_frame(frame, "polars"):
+        return _convert_polars_frame(frame[select_names(frame.columns)], paths).to_reader()
+    if _is_data_frame(frame, "pandas"):
         index_names = [key for key in frame.index.names if key and key not in frame]
         frame = frame.reset_index(index_names) if index_names else frame
     elif not isinstance(frame, Mapping):
@@ -64,7 +62,6 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
     # Other columns may hold objects that Arrow cannot convert.
     names = select_names(list(map(str, frame)))
-    paths = get_features(config).object_paths
     arrays = {
         str(key): _convert_column(frame[key], _select_paths(paths, key))
         for key in frame
@@ -88,6 +85,21 @@ def check_object_paths(batch: pa.RecordBatch, features: FeatureSpec, has_express
     paths = {path for path in paths if has_expressions or path.endswith("MAP")}
     if not paths.issubset(features.object_paths):
         raise ObjectPathError(paths)
+
+
+def _is_data_frame(frame: Any, library: str) -> bool:
+    """This imports nothing. Another thread may be in the middle of importing `library`."""
+    return isinstance(frame, getattr(sys.modules.get(library), "DataFrame", ()))
+
+
+def _convert_polars_frame(frame: Any, paths: Sequence[str]) -> pa.Table:
+    # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
+    table = frame.to_arrow()
+    for index, column in enumerate(frame.get_columns()):
+        if column.dtype == sys.modules["polars"].Object:  # Polars exports their addresses.
+            array = _convert_column(column.to_list(), _select_paths(paths, column.name))
+            table = table.set_column(index, column.name, array)
+    return table
 
 
 def _iterate_object_paths(array: pa.Array) -> Iterator[str]:
