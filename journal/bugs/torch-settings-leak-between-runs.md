@@ -1,0 +1,14 @@
+# One builder's PyTorch settings changed a later run
+
+**Found by:** a model that tested concurrent runs independently.
+
+**Symptom:** After a module had called `torch.set_float32_matmul_precision`, a `dcn` job in the same warm process got
+another digest.
+
+**Cause:** Only the thread count and the deterministic mode were set before a computation.
+
+**Fix:** A builder is imported and called under PyTorch's defaults. The settings that it leaves apply only while its own
+module computes, and the caller's are restored afterwards. Code that replaces PyTorch's own functions is not undone. See
+[pinned modules](../pinned-modules.md).
+
+**Test:** `tests/models/pytorch/test_pinned_code.py::test_settings_apply_only_to_the_module_that_selects_them`.
