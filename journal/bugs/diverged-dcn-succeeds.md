@@ -12,4 +12,8 @@ rule compared only the final loss with the initial one, and accepted a regressio
 and back to 0.28, against 0.21 for a constant. So the mean progressive loss counts too. The cost is one forward pass
 over up to 100,000 rows for `dcn`, and four for a user's module.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_diverged_network_fails_unless_the_guard_is_disabled`.
+That check alone passed the run above: the network had memorized its last rows, with a log loss of 0.045 on them and
+0.364 on the holdout (measured). So the progressive loss of the last rounds, 0.35 there, has the same limit. A
+regression is exempt from this part, because one outlier would fail a healthy run.
+
+**Test:** `test_diverged_network_that_memorizes_its_last_rows_fails` and `tests/models/pytorch/test_served_model.py::test_diverged_network_fails_unless_the_guard_is_disabled`.

@@ -272,7 +272,7 @@ def load_job_template(source: JobSource, overrides: Overrides | None = None) -> 
         _check_nesting_depth(tables, name)
     job = convert_table(tables, Job, name)
     check_type_keys(job.model, job.training)
-    if job.model.pinned is not None:
+    if job.model.pinned is not msgspec.UNSET:
         raise InvalidJobError("model.pinned is set at submission: remove it from the job")
     if job.training.tuned is not None:
         raise InvalidJobError("training.tuned is set by tuning: remove it from the job")

@@ -43,12 +43,16 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """For type `torch`: what the labels and the module's outputs mean."""
     import_directory: str | None = None
     """Searched for `builder` after `sys.path`. The default is the job file's directory."""
-    pinned: PinnedModule | None = None
+    pinned: PinnedModule | msgspec.UnsetType = msgspec.UNSET
     """For type `torch`: set at submission, never by a job file. It identifies the source code."""
 
     def __post_init__(self) -> None:
         if msgspec.json.decode(msgspec.json.encode(self.arguments)) != self.arguments:
             raise ValueError("arguments must be strings, finite numbers, Booleans, lists or tables")
+
+    def get_pinned(self) -> PinnedModule:
+        """Return `pinned`, or the defaults for a run without it."""
+        return PinnedModule() if self.pinned is msgspec.UNSET else self.pinned
 
 
 class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):

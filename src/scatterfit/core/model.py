@@ -50,6 +50,13 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """The part of `weight_excess` that belongs to the positive rows."""
     filtered_row_count: int = msgspec.field(default=0, name="filtered")
     """The rows that `data.filter` dropped. The caller of `train_shard` fills this in."""
+    large_loss_sum: float = msgspec.field(default=0, name="l")
+    """For networks: the loss of the tasks for which `scaled_loss_sum` has too few bits."""
+
+    @property
+    def loss_sum(self) -> float:
+        """The weighted sum of the rows' losses."""
+        return self.scaled_loss_sum / LOSS_SCALE + self.large_loss_sum
 
     @property
     def weight_sum(self) -> float:

@@ -73,21 +73,20 @@ async def _check_unfinished_base(job: Job, base: Run) -> None:
         )
 
 
-def compute_repeated_share(files: Sequence[InputFile], base: Run) -> float:
-    """Return the share of the bytes of `files` that `base` has trained on."""
+def find_shared_files(files: Sequence[InputFile], base: Run) -> set[int]:
+    """Return the indices of the `files` that are also training input of `base`."""
     base_inputs = msgspec.json.decode(base.spec.inputs, type=Inputs)
     base_files = {file.name: file for file in base_inputs.train.files}
     # A local file has no ETag. If the job names the same ones again, they have been rewritten.
     if not any(file.etag for file in files) and {file.name for file in files} == set(base_files):
-        return 0.0
-    repeated_size = sum(
-        file.size
-        for file in files
+        return set()
+    return {
+        index
+        for index, file in enumerate(files)
         if (other := base_files.get(file.name))
         and file.size == other.size
         and file.etag in ("", other.etag)
-    )
-    return repeated_size / max(1, sum(file.size for file in files))
+    }
 
 
 def order_fields_like_base(job: Job, base: Job) -> Job:

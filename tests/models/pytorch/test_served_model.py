@@ -5,8 +5,9 @@ import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.core.advances import observe_advances
 from scatterfit.errors import InvalidInputError, ModelError
-from tests.jobs import run_command
+from tests.jobs import run_command, write_job
 from tests.models.pytorch.click_jobs import create_job, edit_module
 from tests.models.pytorch.helpers import build_model, create_config, generate_batch
 
@@ -77,11 +78,35 @@ def test_diverged_network_fails_unless_the_guard_is_disabled(tmp_path, model_typ
     job = create_job(
         tmp_path, model_type, {"task": task}, shard_count=4, embedding_learning_rate=30
     )
-    with pytest.raises(ModelError, match=r"diverged: the final.*embedding_learning_rate"):
+    with pytest.raises(ModelError, match=r"diverged: .*embedding_learning_rate"):
         scatterfit.train_reference(job)
     job["training"]["divergence_check_fraction"] = 0
     metrics = scatterfit.train_reference(job).metrics
     assert (metrics.log_loss or metrics.rmse) > 0.75
+
+
+def test_diverged_network_that_memorizes_its_last_rows_fails(tmp_path):
+    training = {"round_count": 12, "embedding_learning_rate": 0.5}
+    model = {"type": "dcn", "parameter_count": 1_000_000}
+    job = write_job(tmp_path, 12_000, model=model, training=training)
+    with pytest.raises(ModelError, match="diverged: the progressive loss of the last"):
+        scatterfit.train_reference(job)
+
+
+def test_progressive_loss_of_a_regression_on_large_labels_is_not_clipped(tmp_path):
+    job = create_job(tmp_path, "torch", {"task": "regression"}, shard_count=2)
+    rows = pd.read_csv(tmp_path / "train.csv")
+    rows.assign(label=1e9 + 1e3 * rows.label).to_csv(tmp_path / "train.csv", index=False)
+    assert scatterfit.train_reference(job).progressive_losses == pytest.approx([1e18] * 6, rel=1e-4)
+
+
+def test_each_step_within_one_batch_counts_as_an_advance():
+    advances = []
+    with observe_advances(lambda: advances.append(True)):
+        build_model(create_config("mixed")).create_replica().train_shard(
+            [generate_batch(320, 0)], 0, ()
+        )
+    assert len(advances) == 9
 
 
 def test_deliberately_miscalibrated_module_has_not_diverged(tmp_path):

@@ -24,6 +24,7 @@ from scatterfit.data.arrow.parquet_kernels import ABSENT, FIELD_COUNT
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.column_kernels import hash_strings
+from scatterfit.data.features.notations import VERSION_1
 from scatterfit.data.files.reading import FileReader
 from scatterfit.kernels.arrays import Bytes, Indices
 
@@ -195,7 +196,7 @@ class PageDecoder:
 
     def _hash_entries(self, entries: _Entries, plain_field: PlainField) -> Indices:
         _, field, version, mask = plain_field
-        if field.kind == "categorical" and version > 1 and not self._value_size:
+        if field.kind == "categorical" and not mask & VERSION_1 and not self._value_size:
             strings = parquet_kernels.split_strings(entries.values, entries.count)
             is_binary = self._type in BINARY_TYPES
             results = hash_strings(field.hash_key, mask, *strings, is_binary)

@@ -16,14 +16,15 @@ MAX_NAME_LENGTH = 100
 
 def name_segment_values(
     arrays: Sequence[pa.Array], segment_hashes: NDArray[np.uint32]
-) -> dict[int, str | None]:
+) -> dict[tuple[int, int], str | None]:
     """Return `RowBatch.segment_names`, given the array behind each column of `segment_hashes`."""
-    names: dict[int, str | None] = {}
-    for array, hashes in zip(arrays, segment_hashes.T, strict=True):
+    names: dict[tuple[int, int], str | None] = {}
+    for index, (array, hashes) in enumerate(zip(arrays, segment_hashes.T, strict=True)):
         values, rows, counts = np.unique(hashes, return_index=True, return_counts=True)
         chosen = np.argsort(-counts, kind="stable")[:MAX_NAME_COUNT]
-        names |= zip(values[chosen].tolist(), _format_values(array, rows[chosen]), strict=True)
-    names[hash_text(SHARED_HASH_KEY, b"")] = None
+        keys = ((index, value) for value in values[chosen].tolist())
+        names |= zip(keys, _format_values(array, rows[chosen]), strict=True)
+        names[index, hash_text(SHARED_HASH_KEY, b"")] = None
     return names
 
 

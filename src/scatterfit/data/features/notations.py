@@ -3,7 +3,7 @@
 A value keeps its spelling if its notation is in the mask, and is refused if its class is.
 """
 
-from scatterfit.config.features import FeatureSpec, ValueKind
+from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
 
 # Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
 # The markers that are least likely to be real values come first.
@@ -34,6 +34,8 @@ NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
 
 VERSION_1 = 1 << 62
 """In a mask, selects the rules of feature version 1, which have no canonical text."""
+VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N",)}
+"""The `kept_notations` with which a column hashes like an earlier feature version."""
 
 REFUSED_CLASSES: dict[ValueKind, int] = {
     "text": 0,
@@ -44,14 +46,21 @@ REFUSED_CLASSES: dict[ValueKind, int] = {
 }
 
 
+def get_categorical_rules(features: FeatureSpec, name: str) -> ValueRules:
+    """Return the rules of the column `name` in the terms of the current feature version."""
+    if features.version in VERSION_NOTATIONS:
+        return ValueRules(kept_notations=VERSION_NOTATIONS[features.version])
+    return features.get_value_rules(name)
+
+
 def get_value_mask(features: FeatureSpec, name: str, refuses_lists: bool) -> int:
     """Return the notations that the categorical column `name` keeps and the classes it refuses.
 
     `refuses_lists` is for rows to predict. In training, and as the element of a list, a value that
     resembles a list is a rare value like any other.
     """
-    if features.version < 3:
-        return ESCAPED_HIVE_NULL if features.version == 2 else VERSION_1 | PADDED_INTEGER
-    rules = features.get_value_rules(name)
+    rules = get_categorical_rules(features, name)
+    if rules.kept_notations == VERSION_NOTATIONS[1]:
+        return VERSION_1 | PADDED_INTEGER
     mask = sum(map(NOTATIONS.__getitem__, rules.kept_notations)) | REFUSED_CLASSES[rules.kind]
     return mask | LIST if refuses_lists and rules.kind != "text" else mask

@@ -1,6 +1,6 @@
 """Derives the feature spec of a job from its `[data]` table and from its warm-start base."""
 
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Mapping
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, Field, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.notations import get_categorical_rules
 from scatterfit.data.schema import fold_name
 
 
@@ -32,14 +33,14 @@ def create_feature_spec(
         inherited = {get_definition(field, base): field for field in get_features(base).fields}
         key_count = get_features(base).hash_key_count
     fields = []
-    value_rules = {}
+    base_columns = {}
     for field in declared:
         # `pop` gives distinct keys to two names that differ only in letter case.
         origin = inherited.pop(get_definition(field, config), None)
-        if base is not None and origin is not None:
+        if origin is not None:
             base_names = {fold_name(name): name for name in origin.members or [origin.name]}
             for name in field.members or [field.name]:
-                value_rules[name] = get_features(base).get_value_rules(base_names[fold_name(name)])
+                base_columns[name] = base_names[fold_name(name)]
         if origin is None:
             origin = replace(
                 field, hash_key=key_count, has_provisional_bins=field.kind == "numeric"
@@ -51,7 +52,28 @@ def create_feature_spec(
         is_list = origin.is_list or has_lists
         fields.append(replace(origin, name=field.name, members=field.members, is_list=is_list))
     fields.sort(key=lambda field: field.is_list)
-    return FeatureSpec(fields=tuple(fields), hash_key_count=key_count, value_rules=value_rules)
+    features = FeatureSpec(fields=tuple(fields), hash_key_count=key_count)
+    return _inherit_rules(features, get_features(base), base_columns) if base else features
+
+
+def _inherit_rules(
+    features: FeatureSpec, base: FeatureSpec, base_columns: Mapping[str, str]
+) -> FeatureSpec:
+    """`base_columns` maps each inherited column to its name in `base`."""
+    numeric_names = {field.name for field in base.fields if field.kind == "numeric"}
+    numeric_names -= {field.name for field in base.fields if field.kind == "categorical"}
+    value_rules = {
+        name: base.get_value_rules(old)
+        if old in numeric_names
+        else get_categorical_rules(base, old)
+        for name, old in base_columns.items()
+    }
+    rewritten = {
+        name: base.rewritten_notations[old]
+        for name, old in base_columns.items()
+        if old in base.rewritten_notations
+    }
+    return replace(features, value_rules=value_rules, rewritten_notations=rewritten)
 
 
 def get_definition(field: Field, config: DataConfig) -> Hashable:

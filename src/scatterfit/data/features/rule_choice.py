@@ -26,6 +26,7 @@ def choose_value_rules(
     `InvalidInputError` for a column of serialized lists.
     """
     rules = dict(features.value_rules)
+    rewritten = dict(features.rewritten_notations)
     numeric_names = [field.name for field in features.fields if field.kind == "numeric"]
     scalar_names = {name for f in features.scalar_fields for name in f.members or [f.name]}
     is_affected = False
@@ -44,18 +45,43 @@ def choose_value_rules(
             rules[name] = replace(column_rules, time_unit=unit)
             is_affected |= is_refused
             continue
+        if column_rules.kept_notations == notations.VERSION_NOTATIONS[1]:
+            continue
         flags = _combine_flags(np.concatenate([writer.flags for writer in writers]))
         if name in scalar_names and (inherited is None or inherited.kind != "text"):
             _check_not_serialized(writers)
         kind = _choose_kind(writers, flags, inherited)
-        kept_mask = _combine_flags(np.array(list(map(_find_merged_notations, writers))))
-        kept = {notation for notation, flag in notations.NOTATIONS.items() if flag & kept_mask}
-        kept_notations = tuple(sorted({*kept, *column_rules.kept_notations}))
+        kept_notations, rewritten[name] = _choose_notations(writers, inherited, rewritten.get(name))
         rules[name] = replace(column_rules, kind=kind, kept_notations=kept_notations)
         is_affected |= kept_notations != column_rules.kept_notations or kind == "zoned_instant"
         is_affected |= bool(flags & notations.REFUSED_CLASSES[kind])
     value_rules = {name: rules[name] for name in sorted(rules) if rules[name] != ValueRules()}
-    return replace(features, value_rules=value_rules, is_provisional=False), is_affected
+    features = replace(features, value_rules=value_rules, rewritten_notations=rewritten)
+    return replace(features, is_provisional=False), is_affected
+
+
+def _choose_notations(
+    writers: Sequence[ValueSample], inherited: ValueRules | None, rewritten: Sequence[str] | None
+) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """Return the kept and the rewritten notations of a column, given those of its base.
+
+    A notation that the base has rewritten is never kept: its values would lose their weights.
+    """
+    merged = _name_notations(map(_find_merged_notations, writers))
+    sampled = _name_notations(
+        _combine_flags(writer.flags[writer.records[:, 1] != writer.records[:, 2]])
+        for writer in writers
+    )
+    if rewritten is None:  # A base of an earlier release may have rewritten any notation.
+        rewritten = () if inherited is None else sorted(sampled)
+    kept = merged.difference(rewritten).union(inherited.kept_notations if inherited else ())
+    return tuple(sorted(kept)), tuple(sorted(sampled.union(rewritten) - kept))
+
+
+def _name_notations(masks: Iterable[int]) -> set[str]:
+    return {
+        name for mask in set(masks) for name, flag in notations.NOTATIONS.items() if flag & mask
+    }
 
 
 def _group_samples(batches: Iterable[RowBatch]) -> Iterator[list[ValueSample]]:

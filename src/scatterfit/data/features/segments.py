@@ -14,13 +14,14 @@ MAX_SEGMENT_COUNT = 20
 
 def choose_segments(names: Sequence[str], sample: Sequence[RowBatch]) -> tuple[SegmentColumn, ...]:
     """Return the most frequent values of the columns `names` in batches with `segment_names`."""
-    texts: dict[int, str | None] = {}
+    all_texts: dict[tuple[int, int], str | None] = {}
     for batch in reversed(sample):
-        texts |= batch.segment_names or {}
+        all_texts |= batch.segment_names or {}
     arrays = [batch.segment_hashes for batch in sample if batch.segment_hashes is not None]
     hashes = np.concatenate([np.empty((0, len(names)), np.uint32), *arrays])
     columns = []
-    for name, column in zip(names, hashes.T, strict=True):
+    for index, (name, column) in enumerate(zip(names, hashes.T, strict=True)):
+        texts = {key: text for (owner, key), text in all_texts.items() if owner == index}
         values, counts = np.unique(column[np.isin(column, list(texts))], return_counts=True)
         chosen = sorted(values[np.argsort(-counts, kind="stable")[:MAX_SEGMENT_COUNT]].tolist())
         columns.append(SegmentColumn(name, tuple(chosen), tuple(texts[key] for key in chosen)))

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
+from scatterfit.core.advances import report_advance
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 
@@ -17,6 +18,7 @@ def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowB
         end = max(0, pending.row_count // size - 1) * size
         for start in range(0, end, size):
             yield select_rows(pending, slice(start, start + size))
+            report_advance()
         pending = select_rows(pending, slice(end, None))
     if pending is not None and pending.row_count:
         yield pending

@@ -30,7 +30,7 @@ def compare_losses(
         final=_average_loss(trained, trained.iterate_outputs([rows], batch_size), summary),
         initial=_average_loss(untrained, untrained.iterate_outputs([rows], batch_size), summary),
         constant=_average_loss(trained, constants, summary),
-        is_binary=task == "binary",
+        task=task,
     )
 
 

@@ -6,6 +6,7 @@ from abc import abstractmethod
 from itertools import pairwise
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from scatterfit.config.model import (
@@ -156,14 +157,14 @@ class TorchFamily(NetworkFamily):
         return replace(model, import_directory=str(directory / (model.import_directory or "")))
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
-        pinned = base.pinned or PinnedModule()
+        pinned = base.get_pinned()
         return replace(model, pinned=replace(pinned, chain_index=pinned.chain_index + 1))
 
     def resolve_defaults(
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
     ) -> tuple[ModelConfig, ResolvedTraining]:
         digests = compute_builder_digests(_get_builder_path(model), model.import_directory)
-        pinned = model.pinned or PinnedModule(has_sorted_tensors=True)
+        pinned = PinnedModule(has_sorted_tensors=True) if model.pinned is UNSET else model.pinned
         model = replace(model, pinned=replace(pinned, source_digests=digests))
         return super().resolve_defaults(model, training, summary, shard_count)
 

@@ -170,8 +170,9 @@ class TorchLearner:
             if network.config.task == "multiclass":
                 label_bits |= compute_label_bits(map(int, np.unique(batch.labels)))
         limit = MAX_SCALED_LOSS_SUM // (training.shard_count * training.round_count)
-        scaled_loss_sum = min(max(round(loss_sum * LOSS_SCALE), -limit), limit)
-        return replace(totals, scaled_loss_sum=scaled_loss_sum, label_bits=label_bits)
+        if abs(loss_sum) * LOSS_SCALE > limit:
+            return replace(totals, large_loss_sum=loss_sum, label_bits=label_bits)
+        return replace(totals, scaled_loss_sum=round(loss_sum * LOSS_SCALE), label_bits=label_bits)
 
     def _take_step(
         self, loss: torch.Tensor, row_count: int, optimizer: DenseOptimizer, learning_rate: float

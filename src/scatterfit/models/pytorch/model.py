@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from scatterfit.config.model import ModelConfig, PinnedModule, ResolvedTraining
+from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
@@ -35,7 +35,7 @@ def create_torch_model(
         return composite
     build_network = create_network_factory(source, model, summary, training.seed)
     network = build_network()
-    pinned = model.pinned or PinnedModule()
+    pinned = model.get_pinned()
     layout = prepare_module(network.module, pinned.has_sorted_tensors).describe_layout()
     header = ModuleHeader(layout, pinned.chain_index, compute_probe_outputs(network, summary))
     return UserModel(**vars(composite), config=model, header=header, build_network=build_network)
@@ -46,7 +46,7 @@ def load_network(
 ) -> Network:
     """Build the module and load the `tensors` of an export into it, in evaluation mode."""
     build_network = create_network_factory(source, model, summary, seed)
-    if expected := (model.pinned or PinnedModule()).probe_outputs:
+    if expected := model.get_pinned().probe_outputs:
         check_probe_outputs(compute_probe_outputs(build_network(), summary), expected, model)
     network = build_network()
     load_tensors(network, tensors)
@@ -63,7 +63,7 @@ def _create_composite_model(
     """Build the module once for its tensor groups and version 0. Each replica builds it again."""
     build_network = create_network_factory(source, model, summary, training.seed)
     module = build_network().module
-    has_sorted_tensors = (model.pinned or PinnedModule()).has_sorted_tensors
+    has_sorted_tensors = model.get_pinned().has_sorted_tensors
     with translate_errors("reading the module's tensors"):
         tensor_groups = prepare_module(module, has_sorted_tensors)
         weights = [get_tensor(module, name).detach().numpy() for name in tensor_groups.tables]

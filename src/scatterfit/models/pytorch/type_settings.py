@@ -32,4 +32,4 @@ class TorchSettings(NetworkSettings, frozen=True):
     arguments: dict[str, Any]
     task: str
     import_directory: str
-    pinned: PinnedModule | None
+    pinned: PinnedModule

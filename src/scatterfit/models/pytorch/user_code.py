@@ -79,7 +79,7 @@ def compute_builder_digests(import_path: str, directory: str | None) -> dict[str
 def check_pinned_sources(model: ModelConfig) -> None:
     """Raise `WorkerImageError` if a source file differs from the one that was submitted."""
     search_path = _get_search_path(model.import_directory)
-    expected = model.pinned.source_digests if model.pinned else {}
+    expected = model.get_pinned().source_digests
     sources = {name: file for name in expected if (file := find_source_file(name, search_path))}
     for name, digest in compute_source_digests(sources).items():
         if digest != expected[name]:
@@ -91,7 +91,7 @@ def check_pinned_sources(model: ModelConfig) -> None:
 
 def check_comparable_sources(candidate: ModelConfig, incumbent: ModelConfig) -> None:
     """Check that this process has the code of both models. `ModelError` means that none has."""
-    new, old = (m.pinned.source_digests if m.pinned else {} for m in (candidate, incumbent))
+    new, old = (model.get_pinned().source_digests for model in (candidate, incumbent))
     if names := [name for name, digest in old.items() if new.get(name, digest) != digest]:
         raise ModelError(
             f"that model was trained with other code in module {', '.join(names)}, and cannot be "

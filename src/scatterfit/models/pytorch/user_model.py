@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from scatterfit.config.model import ModelConfig, PinnedModule
+from scatterfit.config.model import ModelConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Contribution, SliceState, Statistics
 from scatterfit.core.rows import RowBatch
@@ -65,7 +65,7 @@ class UserReplica(CompositeReplica):
 
     def complete_export(self, model: ModelConfig) -> tuple[ModelConfig, Tensors]:
         """Add the workers' probe outputs, and the non-persistent buffers that a builder lacks."""
-        pinned = replace(model.pinned or PinnedModule(), probe_outputs=max(self.probes, default=()))
+        pinned = replace(model.get_pinned(), probe_outputs=max(self.probes, default=()))
         module = cast(TorchLearner, self.learner).load_served_network().module
         persistent_names = module.state_dict().keys()
         buffers = {

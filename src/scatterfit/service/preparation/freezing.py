@@ -5,11 +5,9 @@ import logging
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, apply_tuned_settings
-from scatterfit.core.input_files import InputFile
 from scatterfit.nightly.warm_start import (
     MAX_REPEATED_SHARE,
     adopt_base,
-    compute_repeated_share,
     find_base_run,
     inherit_tuned_settings,
     order_fields_like_base,
@@ -17,7 +15,8 @@ from scatterfit.nightly.warm_start import (
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
-from scatterfit.service.preparation.inputs import inspect_inputs, select_inputs
+from scatterfit.service.preparation.inputs import Selection, inspect_inputs, select_inputs
+from scatterfit.service.preparation.repeated_rows import compute_repeated_share
 
 _logger = logging.getLogger(__name__)
 
@@ -29,7 +28,7 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     """
     client = connection.client if connection else None
     selection = await select_inputs(job, client)
-    base = await _choose_base(job, selection.train, connection) if connection else None
+    base = await _choose_base(job, selection, connection) if connection else None
     if base is not None:
         job = inherit_tuned_settings(order_fields_like_base(job, base.spec.job), base.spec.job)
     inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
@@ -38,12 +37,12 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     return adopt_base(job, inputs, base) if base else (job, inputs)
 
 
-async def _choose_base(job: Job, files: list[InputFile], connection: Connection) -> Run | None:
+async def _choose_base(job: Job, selection: Selection, connection: Connection) -> Run | None:
     """Decline the registry's model if it has trained on these rows: further epochs overfit."""
     base = await find_base_run(connection.client, connection.buckets, job)
     if base is None or job.warm_start_run is not None:
         return base
-    repeated_share = compute_repeated_share(files, base)
+    repeated_share = await compute_repeated_share(job, selection, base)
     if repeated_share <= MAX_REPEATED_SHARE:
         return base
     _logger.warning(

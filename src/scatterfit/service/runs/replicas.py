@@ -21,7 +21,7 @@ def get_input_summary(run: Run) -> InputSummary:
 def create_run_model(run: Run) -> Model:
     """An export needs only the tensors of a user's module, so its code may have been edited."""
     job = run.spec.job
-    pinned = job.model.pinned and msgspec.structs.replace(job.model.pinned, source_digests={})
+    pinned = msgspec.structs.replace(job.model.get_pinned(), source_digests={})
     model = msgspec.structs.replace(job.model, pinned=pinned)
     return create_model(model, job.training, get_input_summary(run), run.topology.grid)
 

@@ -10,7 +10,7 @@ from scatterfit.config.job import describe_settings
 from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
+from scatterfit.core.model import Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.errors import CorruptObjectError
@@ -104,8 +104,7 @@ def summarize_history(
         filtered_row_count=totals.filtered_row_count,
         tuned=training.tuned,
         progressive_losses=tuple(
-            part.scaled_loss_sum / LOSS_SCALE / part.weight_sum if part.weight_sum else None
-            for part in history
+            part.loss_sum / part.weight_sum if part.weight_sum else None for part in history
         ),
         exit_status=exit_status,
     )

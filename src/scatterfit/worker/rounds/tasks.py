@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
+from scatterfit.core.advances import observe_advances
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.model import Replica, Statistics
@@ -76,15 +77,16 @@ class TaskOperations:
                 worker.progress.record_advance()
                 yield batch
 
+        def compute_result(items: Iterable[RowBatch | Item]) -> Result:
+            with observe_advances(worker.progress.record_advance):
+                return function(replica, dropped.observe_batches(items))
+
         with worker.progress.mark_busy():
             async with worker.row_lock:
                 replica = await worker.replica.get_replica(task.round_index - 1)
                 try:
                     with self.record_work(f"compute {task.step}"), worker.utilization.mark_active():
-                        result = await worker.runtime.run_on_rows(
-                            lambda items: function(replica, dropped.observe_batches(items)),
-                            iterate_items(),
-                        )
+                        result = await worker.runtime.run_on_rows(compute_result, iterate_items())
                 finally:
                     worker.prefetcher.release(key)
         return result, dropped

@@ -1,0 +1,45 @@
+"""A night starts from scratch only if its chain has trained on the rows that it selects."""
+
+import pytest
+
+import scatterfit
+from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.emulator.launcher import open_local_emulator
+from tests.jobs import INSTANT_EMULATOR
+
+
+@pytest.fixture
+def train_night(tmp_path):
+    def train_night(day, **data):
+        for index in range(1, day + 1):
+            date = f"2026-01-0{index}"
+            rows = (f"{date},{row % 2},{row % 10},{index}-{row}\n" for row in range(1000))
+            (tmp_path / f"{date}.csv").write_text("day,label,ad,user\n" + "".join(rows))
+        data["train"] = str(tmp_path / data.get("train", "*.csv"))
+        data |= {"categorical": ["ad", "user"], "holdout_fraction": 0.3}
+        job = {"name": "clicks", "date": date, "data": data, "registry": {}}
+        return scatterfit.train(job | {"training": {"round_count": 2}}, platform=platform)
+
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        yield train_night
+
+
+@pytest.mark.parametrize(
+    "data",
+    [{"filter": "day = '{date}'"}, {"filter": "is_new", "derived": {"is_new": "day = '{date}'"}}],
+)
+def test_filter_that_selects_a_new_day_continues_the_chain(train_night, data):
+    base = train_night(4, **data)
+    assert train_night(5, **data).warm_start_run == base.run_id
+
+
+def test_filter_that_selects_a_window_starts_from_scratch(train_night, caplog):
+    assert train_night(4, filter="day >= '{date-1}'").promotion.is_promoted
+    assert train_night(5, filter="day >= '{date-1}'").warm_start_run is None
+    assert "already trained on 50%" in caplog.text
+
+
+def test_range_that_earlier_nights_have_trained_on_starts_from_scratch(train_night):
+    first, second = (train_night(day, train="{date}.csv") for day in (3, 4))
+    assert second.warm_start_run == first.run_id and second.promotion.is_promoted
+    assert train_night(5, train="{date-4..date}.csv").warm_start_run is None
