@@ -82,11 +82,12 @@ def test_diverged_network_fails_unless_the_guard_is_disabled(tmp_path, model_typ
         scatterfit.train_reference(job)
     job["training"]["divergence_check_fraction"] = 0
     metrics = scatterfit.train_reference(job).metrics
-    assert (metrics.log_loss or metrics.rmse) > 0.75
+    assert metrics.r2 < -0.2 if task == "regression" else metrics.log_loss > 0.75
 
 
 def test_diverged_network_that_memorizes_its_last_rows_fails(tmp_path):
-    training = {"round_count": 12, "embedding_learning_rate": 0.5}
+    training = {"shard_count": 1, "round_count": 12, "embedding_learning_rate": 0.5}
+    training["divergence_check_fraction"] = 0.3
     model = {"type": "dcn", "parameter_count": 1_000_000}
     job = write_job(tmp_path, 12_000, model=model, training=training)
     with pytest.raises(ModelError, match="diverged: the progressive loss of the last"):
