@@ -3,6 +3,7 @@
 import datetime
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 from pyarrow import parquet
@@ -88,6 +89,71 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
         assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.04)
         digests.append(result.model_digest)
     assert digests[0] == digests[1]
+
+
+def generate_visits(row_count, seed):
+    random = np.random.default_rng(seed)
+    users = random.integers(0, 4000, row_count)
+    probabilities = 1 / (1 + np.exp(2.5 - np.random.default_rng(0).normal(0, 0.8, 4000)[users]))
+    labels = random.random(row_count) < probabilities
+    return pa.table({"user": users, "label": labels, "probability": probabilities}).to_pandas()
+
+
+@pytest.mark.parametrize("negative_rate", [0.1, 0.03])
+def test_downsampled_logs_give_calibrated_predictions_for_new_rows(tmp_path, negative_rate):
+    rows = generate_visits(150_000, 1)
+    rows["weight"] = np.where(rows.label, 1, 1 / negative_rate)
+    rows = rows[np.random.default_rng(2).random(len(rows)) < 1 / rows.weight]
+    job = {
+        "data": {"train": rows, "categorical": ["user"], "weight": "weight"},
+        "model": {"type": "linear", "parameter_count": 2**18},
+    }
+    scatterfit.train_reference(job, tmp_path)
+    new_rows = generate_visits(50_000, 3)
+    prediction = scatterfit.load_model(tmp_path).predict(new_rows).mean()
+    assert prediction == pytest.approx(new_rows.probability.mean(), rel=0.04)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path, seed):
+    monkeypatch.setattr("scatterfit.core.set_aside.SAMPLE_ROW_COUNT", 5000)
+    cells = generate_day(7 * seed, 50_000).to_pandas()
+    counts = np.ceil((len(cells) / (10 + cells.index)) ** 1.3).astype(int)
+    clicks = np.random.default_rng(seed).binomial(counts, cells.probability)
+    parts = cells.assign(label=1, count=clicks), cells.assign(label=0, count=counts - clicks)
+    rows = pd.concat(parts).query("count > 0").sample(frac=1, random_state=seed)
+    job = create_job(rows, [], "linear")
+    job["data"]["weight"] = "count"
+    assert scatterfit.train_reference(job, tmp_path).intercept.basis == "all rows"
+    predictions = scatterfit.load_model(tmp_path).predict(rows)
+    assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
+
+
+@pytest.mark.parametrize("holdout", ["none", "next day", "fraction"])
+def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path, holdout):
+    def generate_timed_days(start, end):
+        rows = generate_days(start, end).to_pandas()
+        return rows.assign(time=1.77e9 + 86_400 * np.linspace(start, end, len(rows)))
+
+    holdout_rows = generate_timed_days(14, 15) if holdout == "next day" else []
+    job = create_job(generate_timed_days(0, 14), holdout_rows, linear_learning_rate=0.3)
+    job["data"] |= {"numeric": ["time"], "holdout_fraction": 0.2 if holdout == "fraction" else None}
+    result = scatterfit.train_reference(job, tmp_path)
+    later = generate_timed_days(15, 22)
+    prediction = scatterfit.load_model(tmp_path).predict(later).mean()
+    assert prediction == pytest.approx(later.probability.mean(), rel=0.03)
+    if holdout == "fraction":
+        assert result.metrics.calibration == pytest.approx(1, abs=0.05)
+
+
+@pytest.mark.parametrize("is_grouped", [False, True])
+def test_instant_that_describes_a_user_is_no_clock(tmp_path, is_grouped):
+    rows = generate_visits(50_000, 1)
+    rows["signup_time"] = 1.6e9 + 1e8 * rows.probability
+    rows = rows.sort_values("user") if is_grouped else rows
+    scatterfit.train_reference({"data": {"train": rows, "numeric": ["signup_time"]}}, tmp_path)
+    prediction = scatterfit.load_model(tmp_path).predict(rows).mean()
+    assert prediction == pytest.approx(rows.label.mean(), rel=0.01)
 
 
 @pytest.fixture
