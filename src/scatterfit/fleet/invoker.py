@@ -7,6 +7,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
+from random import SystemRandom
 from typing import Any, NamedTuple
 
 import msgspec
@@ -23,6 +24,9 @@ from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure, create_invocation_failure
 
 CONCURRENCY = 32
+MAX_ATTEMPT_COUNT = 6
+RETRY_SECONDS = 0.05
+THROTTLED_RETRY_SECONDS = 1.0
 MAX_RESPONSE_SECONDS = 920
 MAX_REJECTION_SECONDS = 6.0
 ACTIVATION_POLL_SECONDS = 2.0
@@ -169,11 +173,22 @@ class LambdaLauncher:
                         proxies={} if is_loopback_endpoint(self._function.endpoint) else None,
                         connect_timeout=5,
                         read_timeout=MAX_RESPONSE_SECONDS if is_synchronous else 20,
-                        retries={
-                            "mode": "standard",
-                            "total_max_attempts": 1 if is_synchronous else 6,
-                        },
+                        retries={"mode": "standard", "total_max_attempts": 1},
                     ),
                     **{f"aws_{name}": value for name, value in keys.items()},
                 )
+                if not is_synchronous:
+                    self._clients[False].meta.events.register("needs-retry", _compute_retry_delay)
             return self._clients[is_synchronous]
+
+
+def _compute_retry_delay(**event: Any) -> float | None:
+    """Retry like botocore, but not with the global generator, which a user's module draws from."""
+    from botocore.retries import standard
+
+    context = standard.RetryEventAdapter().create_retry_context(**event)
+    if not standard.StandardRetryConditions(MAX_ATTEMPT_COUNT).is_retryable(context):
+        return None
+    is_throttled = standard.ThrottledRetryableChecker().is_retryable(context)
+    first_seconds = THROTTLED_RETRY_SECONDS if is_throttled else RETRY_SECONDS
+    return SystemRandom().uniform(0, first_seconds * 2 ** (context.attempt_number - 1))
