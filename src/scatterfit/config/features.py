@@ -122,6 +122,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""
+    rewritten_notations: dict[str, tuple[str, ...]] = {}
+    """By categorical column, the notations that a sample of this warm-start chain has hashed as
+    canonical text. Empty in what earlier releases stored."""
     object_paths: tuple[str, ...] = ()
     """Where training had maps or NaN, which Python objects do not tell from structs and nulls.
     Examples are `user.tags.MAP` and `prices.[].NaN`."""

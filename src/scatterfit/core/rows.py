@@ -146,8 +146,8 @@ class RowBatch:
     """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
     split_hashes: "NDArray[np.uint64] | None" = None
     """Shape (row_count,), from the reader: `data.holdout_fraction` holds out the lowest ones."""
-    segment_names: dict[int, str | None] | None = None
-    """The text of the frequent `segment_hashes`, if `Columns.has_segment_names`."""
+    segment_names: dict[tuple[int, int], str | None] | None = None
+    """The text of frequent `segment_hashes` by column index and hash, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()
     """One or more for each hashed column, if `FeatureSpec.is_provisional`."""
 
