@@ -162,7 +162,7 @@ def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:
 
 def _describe_outcome(day: DateStatus) -> str | None:
     if day.promotion is not None:
-        return day.promotion.format_outcome()
+        return day.promotion.format_outcome() + ", and rolled back" * (day.outcome == "rolled_back")
     remedy = None
     if day.state in ("missed", "failed", "damaged"):
         remedy = f"to repeat it: scatterfit train JOB --date {day.date}"

@@ -4,14 +4,12 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.promotion import Promotion, describe_model
-from scatterfit.nightly.registry import Registry, RegistryEntry
-from scatterfit.protocol.model_copies import copy_model, open_model, read_model
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.protocol.model_copies import copy_model, open_promoted_model, read_model
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.versions import open_version
 from scatterfit.storage.client import StoreClient
 
 
@@ -24,12 +22,9 @@ async def roll_back_registry(
     """
     registry = Registry(client, buckets[0], name)
     if number is None:
-        served = await registry.select_entry(None)
-        number = (served.restored_number or served.number) - 1
-        if not number:
-            raise InvalidJobError(f"model {served.number} of job {name} has no previous model")
+        number = await _find_previous_number(registry, name)
     entry = await registry.select_entry(number)
-    await read_model(await open_model(client, buckets, entry.run_id), _verify_and_copy_model)
+    await _restore_model(client, buckets, entry.run_id)
     return await registry.serve_model(
         replace(entry, restored_number=entry.restored_number or entry.number)
     )
@@ -38,7 +33,8 @@ async def roll_back_registry(
 async def promote_manually(run: Run, outcome: Promotion, now: float) -> RegistryEntry:
     """Serve the model of `run`, whatever the gate's `outcome` is. This may be repeated."""
     buckets = run.spec.buckets
-    await read_model(await open_model(run.client, buckets, run.spec.run_id), _verify_and_copy_model)
+    await _restore_model(run.client, buckets, run.spec.run_id)
+    await run.client.create(run.keys.manual_request, b"")
     registry = Registry(run.client, buckets[0], run.spec.job.name)
     entry = await registry.serve_model(replace(await describe_model(run, 0), is_manual=True))
     if not outcome.is_promoted:
@@ -49,12 +45,18 @@ async def promote_manually(run: Run, outcome: Promotion, now: float) -> Registry
     return entry
 
 
-async def _verify_and_copy_model(model: Run) -> None:
+async def _find_previous_number(registry: Registry, name: str) -> int:
+    """Skip the entries that have the served model, as those of a repeated night do."""
+    served = await registry.select_entry(None)
+    previous = await registry.find_latest(
+        served.number,
+        lambda entry: isinstance(entry, DamagedEntry) or entry.model_digest != served.model_digest,
+    )
+    if previous is None:
+        raise InvalidJobError(f"model {served.number} of job {name} has no previous model")
+    return previous.number
+
+
+async def _restore_model(client: StoreClient, buckets: Sequence[str], run_id: str) -> None:
     """Raise `CorruptObjectError` for a damaged model, so that no entry names it."""
-    version = await open_version(model, model.spec.round_count)
-
-    async def verify_slice(index: int) -> None:
-        await version.read_slice(index, version.expected_slice_size)
-
-    await map_concurrently(verify_slice, model.topology.shards)
-    await copy_model(model)
+    await read_model(await open_promoted_model(client, buckets, run_id), copy_model, [])

@@ -2,6 +2,9 @@
 
 A verdict compares the run with one incumbent and is write-once. A passing verdict allows exactly
 the number after that incumbent. If another run takes that number, the next verdict follows.
+
+Only the two models and the rows decide. After damage, or an error of the calling process, the
+verdict stays open: it is stored for `status` alone, and the gate runs again.
 """
 
 import itertools
@@ -10,10 +13,13 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from scatterfit.config.job import describe_settings
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import (
     CorruptObjectError,
+    InputUnavailableError,
     InvalidInputError,
     InvalidJobError,
     ModelError,
@@ -27,13 +33,15 @@ from scatterfit.nightly.input_checks import (
     describe_training_input,
     list_input_failures,
 )
-from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.nightly.registry import Registry, RegistryEntry
 from scatterfit.protocol.backups import read_either_copy, recreate_record
 from scatterfit.protocol.garbage import sweep_finished_run
-from scatterfit.protocol.model_copies import copy_model, open_model, read_model
+from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
-from scatterfit.protocol.records import create_record, read_record
+from scatterfit.protocol.records import create_record, encode_record, read_record
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.versions import open_version
+from scatterfit.storage.interface import Location
 
 CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
 
@@ -48,7 +56,7 @@ COMPARISON_ERRORS = (
     ObjectMissingError,
     WorkerImageError,
 )
-"""These lead to a verdict. After any other error, such as an outage, the gate runs again."""
+"""A verdict reports these. Any other error, such as an outage, reaches the caller."""
 
 
 class Promotion(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,6 +73,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the incumbent was scored on this run's holdout."""
     comparison_error: str | None = None
     """Why the incumbent could not be scored."""
+    is_final: bool = True
+    """False if `failures` names what kept the gate from deciding. It then runs again."""
     time: float
 
     def format_outcome(self) -> str:
@@ -76,6 +86,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
             return f"promoted as model {self.model_number}{note or ''}"
         if not self.failures:
             return "not promoted yet: it passed the gate, and awaits `scatterfit registry promote`"
+        if not self.is_final:
+            return f"not promoted yet, and the gate will run again: {'; '.join(self.failures)}"
         return f"not promoted: {'; '.join(self.failures)}"
 
 
@@ -83,44 +95,103 @@ async def read_promotion(run: Run) -> Promotion | None:
     """Return the outcome, or None while it is open or lost, or if the job has no registry."""
     if run.spec.job.registry is None or not run.is_finished():
         return None
+    return await read_stored_promotion(run)
+
+
+async def read_stored_promotion(run: Run) -> Promotion | None:
+    """Like `read_promotion`, whether or not `run` has seen its result."""
     try:
         stored = await read_either_copy(run.client, run.keys.promotion_copies, Promotion)
     except CorruptObjectError:
         return None  # `promote_run` derives it again from the verdicts.
-    if stored and not stored.record.is_promoted:
-        with suppress(CorruptObjectError):  # `registry promote` writes it again.
+    if stored is None:
+        return None
+    if not stored.record.is_promoted:
+        with suppress(CorruptObjectError):
             if manual := await read_record(run.client, run.keys.manual_promotion, Promotion):
                 return manual
-    return None if stored is None else stored.record
+        # `registry promote` may have been killed between its entry and that record.
+        if await run.client.head(run.keys.manual_request) and (number := await _find_number(run)):
+            return replace(stored.record, is_promoted=True, is_manual=True, model_number=number)
+    return stored.record
 
 
-async def promote_run(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
-    """Return the outcome for a run that has succeeded, and delete the inputs that it needed."""
+async def read_latest_verdict(run: Run) -> Promotion | None:
+    """Return the outcome, or else the open verdict of the gate's last attempt, if any."""
+    outcome = await read_promotion(run)
+    if outcome is None and run.spec.job.registry is not None and run.is_finished():
+        with suppress(CorruptObjectError):
+            return await read_record(run.client, run.keys.open_verdict, Promotion)
+    return outcome
+
+
+async def promote_run(
+    run: Run, compare_runs: CompareRuns, now: float, must_decide: bool = False
+) -> Promotion:
+    """Return the outcome for a run that has succeeded, and delete the inputs that it needed.
+
+    An open verdict is returned too, and keeps the inputs. `must_decide` makes it a refusal.
+    A damaged candidate raises `CorruptObjectError`.
+    """
     if not await read_success(run):
         raise RunEndedError(f"run {run.spec.run_id} has not succeeded, so it cannot be promoted")
     outcome = await read_promotion(run)
     if outcome is None:
-        verdict = await _find_last_verdict(run, compare_runs, now)
+        verdict = await _find_last_verdict(run, compare_runs, now, must_decide)
+        if not verdict.is_final:
+            await write_open_verdict(run, verdict)
+            return verdict
         outcome = (await recreate_record(run.client, run.keys.promotion_copies, verdict)).record
     await sweep_finished_run(run)
     return outcome
 
 
-async def _find_last_verdict(run: Run, compare_runs: CompareRuns, now: float) -> Promotion:
-    registry = Registry(run.client, run.spec.buckets[0], run.spec.job.name)
-    for index in itertools.count():
-        location = run.keys.get_verdict(index)
-        verdict = await read_record(run.client, location, Promotion)
-        if verdict is None:
-            verdict = await _evaluate_gate(run, registry, compare_runs, now)
-            verdict = await create_record(run.client, location, verdict)
+async def write_open_verdict(run: Run, verdict: Promotion) -> None:
+    await run.client.put(run.keys.open_verdict, encode_record(verdict))
+
+
+def open_registry(run: Run) -> Registry:
+    return Registry(run.client, run.spec.buckets[0], run.spec.job.name)
+
+
+async def _find_number(run: Run) -> int | None:
+    return min(await open_registry(run).list_run_numbers(run.spec.run_id), default=None)
+
+
+async def _find_last_verdict(
+    run: Run, compare_runs: CompareRuns, now: float, must_decide: bool
+) -> Promotion:
+    registry = open_registry(run)
+
+    async def get_verdict(location: Location) -> Promotion:
+        if stored := await read_record(run.client, location, Promotion):
+            return stored
+        verdict = await _evaluate_gate(run, registry, compare_runs, now)
+        if verdict.is_final or must_decide:
+            return await create_record(run.client, location, replace(verdict, is_final=True))
+        # A rival that has decided deletes the holdout.
+        return await read_record(run.client, location, Promotion) or verdict
+
+    for location in map(run.keys.get_verdict, itertools.count()):
+        if await _is_corrupt(run, location):
+            if number := await _find_number(run):
+                return Promotion(is_promoted=True, model_number=number, time=now)
+            continue
+        verdict = await get_verdict(location)
         if verdict.model_number is None:
             break
         entry = await registry.create_entry(await describe_model(run, verdict.model_number))
-        if isinstance(entry, RegistryEntry) and entry.run_id == run.spec.run_id:
+        if registry.get_run_id(entry) == run.spec.run_id:
             break
-    assert verdict is not None
     return verdict
+
+
+async def _is_corrupt(run: Run, location: Location) -> bool:
+    try:
+        await read_record(run.client, location, Promotion)
+    except CorruptObjectError:
+        return True
+    return False
 
 
 async def _evaluate_gate(
@@ -134,17 +205,23 @@ async def _evaluate_gate(
     failures += await _list_base_failures(run, registry, last_number)
     comparison = None
     comparison_error = None
+    is_final = True
     if last_number and not failures:
         try:
             entry = await registry.get_intact_entry(last_number)
-            incumbent = await open_model(run.client, run.spec.buckets, entry.run_id)
+            incumbent = await open_promoted_model(run.client, run.spec.buckets, entry.run_id)
             comparison = await read_model(incumbent, partial(compare_runs, run))
         except COMPARISON_ERRORS as error:
             comparison_error = str(error)
-    if comparison_error is not None and config.require_comparison:
+            is_final = _follows_from_rows(error) or (
+                not config.require_comparison and await _can_score(run, compare_runs)
+            )
+    if comparison_error is not None and (config.require_comparison or not is_final):
         failures.append(
             f"the comparison with model {last_number} failed: {comparison_error}. To promote "
-            "without one, use `registry promote`, or train with registry.require_comparison = false"
+            "without one, use `registry promote`"
+            + ", or train with registry.require_comparison = false"
+            * config.require_comparison
         )
     evaluation = await read_evaluation(run)
     history = run.latest.manifest.history
@@ -152,9 +229,8 @@ async def _evaluate_gate(
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
     is_promoted = not failures and not config.require_approval
-    if not failures:
-        # No entry may name an absent model. A damaged one raises, and gets no verdict yet.
-        await copy_model(run)
+    # No entry may name an absent model, and a refusal deletes the inputs of a repair.
+    await (_check_slices(run) if failures else copy_model(run))
     return Promotion(
         is_promoted=is_promoted,
         model_number=last_number + 1 if is_promoted else None,
@@ -162,8 +238,32 @@ async def _evaluate_gate(
         failures=tuple(failures),
         is_compared=comparison is not None,
         comparison_error=comparison_error,
+        is_final=is_final,
         time=now,
     )
+
+
+def _follows_from_rows(error: Exception) -> bool:
+    return isinstance(error, InvalidInputError) and not isinstance(error, InputUnavailableError)
+
+
+async def _can_score(run: Run, compare_runs: CompareRuns) -> bool:
+    """Return whether this process can score `run` itself, so that the incumbent is at fault."""
+    try:
+        await compare_runs(run, run)
+    except COMPARISON_ERRORS:
+        return False
+    return True
+
+
+async def _check_slices(run: Run) -> None:
+    """Raise `CorruptObjectError` if the final version is damaged."""
+    version = await open_version(run, run.spec.round_count)
+
+    async def check_slice(index: int) -> None:
+        await version.read_slice(index, version.expected_slice_size)
+
+    await map_concurrently(check_slice, run.topology.shards)
 
 
 async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
@@ -178,15 +278,13 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
 async def _list_base_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
     """A run that started before a rollback has the weights of the model that was undone."""
     base_run_id = run.spec.job.warm_start_run
-
-    def is_base(entry: RegistryEntry | DamagedEntry) -> bool:
-        return isinstance(entry, RegistryEntry) and entry.run_id == base_run_id
-
-    if base_run_id is None or await registry.find_latest(last_number, is_base):
+    if base_run_id is None or await registry.find_latest(
+        last_number, lambda entry: registry.get_run_id(entry) == base_run_id
+    ):
         return []
-    for entry in filter(is_base, await registry.list_entries()):
-        if entry.number <= last_number:
-            return [f"the run continues from model {entry.number}, which was rolled back"]
+    for number in await registry.list_run_numbers(base_run_id):
+        if number <= last_number:
+            return [f"the run continues from model {number}, which was rolled back"]
     return []
 
 
@@ -199,7 +297,7 @@ async def _adopt_recent_models(
         with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
             model = await open_model(run.client, run.spec.buckets, entry.run_id)
             inputs.append(await read_model(model, _read_training_input))
-            await copy_model(model)
+            await copy_model(model, [] if model.is_copy else None)
     return inputs
 
 

@@ -1,6 +1,9 @@
 """The promoted models of a job name: write-once entries with gapless numbers from 1.
 
 Each entry is stored twice, so that the loss of one object loses neither a model nor its number.
+An empty *marker* follows the two copies. Its key, which corruption cannot alter, keeps the number's
+run and what a rollback has undone.
+
 The last entry is the served model. Its *lineage* is the entries from the last to the first, without
 those that a rollback has undone.
 """
@@ -9,7 +12,7 @@ import datetime
 import re
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -20,6 +23,7 @@ from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy, restore_copies
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
 from scatterfit.protocol.records import list_record_indices, read_record
+from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -49,6 +53,18 @@ class DamagedEntry(msgspec.Struct, frozen=True):
     error: str
 
 
+class _Marker(NamedTuple):
+    """The part of an entry that outlasts both copies."""
+
+    restored_number: int
+    """0 unless the entry is a rollback."""
+    run_id: str
+
+
+def _get_marker(entry: RegistryEntry) -> _Marker:
+    return _Marker(entry.restored_number or 0, entry.run_id)
+
+
 class _Outcome(msgspec.Struct, frozen=True):
     """The part of a run's `Promotion` that names an entry."""
 
@@ -72,24 +88,52 @@ class Registry:
         self._prefixes = RecordCopies(
             Location(bucket, f"registry/{name}/"), Location(bucket, f"backups/registry/{name}/")
         )
+        self._marker_prefix = Location(bucket, f"backups/numbers/{name}/")
+        self._markers: dict[int, _Marker] = {}
+        """As of the last call of `find_last_number`."""
 
     async def find_last_number(self) -> int:
         """Return the highest number that is taken, or 0 for an empty registry."""
+        self._markers |= await self._list_markers()
         primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
-        last_number = max(primary_numbers | backup_numbers, default=0)
-        if last_number in backup_numbers:
+        last_number = max([0, *primary_numbers, *backup_numbers, *self._markers])
+        if last_number in self._markers:
             return last_number
-        # Release 0.1.0 wrote no backups, so only the runs can show that a later entry was deleted.
+        # Without markers, as in earlier releases, only the runs show that an entry was deleted.
         return max([last_number, *await self._list_reported_numbers()])
 
     async def read_entry(self, number: int) -> RegistryEntry | DamagedEntry:
-        """Return the entry of a number that is taken."""
-        copies = self._get_copies(number)
+        """Return the entry of a number that `find_last_number` has found to be taken."""
+        copies = self.get_copies(number)
         try:
-            stored = await read_either_copy(self._client, copies, RegistryEntry)
+            stored = await wait_briefly(
+                lambda: read_either_copy(self._client, copies, RegistryEntry)
+            )
         except CorruptObjectError as error:
             return DamagedEntry(number, str(error))
-        return stored.record if stored else DamagedEntry(number, f"{copies.primary.key} is missing")
+        if stored is None:
+            return DamagedEntry(number, f"{copies.primary.key} is missing")
+        if self._markers.get(number) not in (None, _get_marker(stored.record)):
+            return DamagedEntry(number, f"{copies.primary.key} was replaced by a late write")
+        return stored.record
+
+    async def list_run_numbers(self, run_id: str) -> list[int]:
+        """Return the numbers of the entries that name `run_id`, also damaged ones, in order."""
+
+        async def read_marker(number: int) -> _Marker | None:
+            return self._markers.get(number) or self._find_marker(await self.read_entry(number))
+
+        markers = await map_concurrently(read_marker, range(1, await self.find_last_number() + 1))
+        return [
+            number
+            for number, marker in enumerate(markers, start=1)
+            if marker is not None and marker.run_id == run_id
+        ]
+
+    def get_run_id(self, entry: RegistryEntry | DamagedEntry) -> str | None:
+        """Return the run of an entry, or None for a damaged one without a marker."""
+        marker = self._find_marker(entry)
+        return None if marker is None else marker.run_id
 
     async def get_intact_entry(self, number: int) -> RegistryEntry:
         """Like `read_entry`, but raise `CorruptObjectError` for a damaged entry."""
@@ -113,13 +157,13 @@ class Registry:
     async def iterate_lineage(
         self, last_number: int
     ) -> AsyncIterator[RegistryEntry | DamagedEntry]:
-        """Yield the lineage of `last_number`. A damaged entry is assumed not to be a rollback."""
+        """Yield the lineage of `last_number`."""
         number = last_number
         while number:
             entry = await self.read_entry(number)
             yield entry
-            if isinstance(entry, RegistryEntry) and entry.restored_number:
-                number = entry.restored_number
+            if (marker := self._find_marker(entry)) and marker.restored_number:
+                number = marker.restored_number
             number -= 1
 
     async def list_recent_entries(self, last_number: int, count: int) -> list[RegistryEntry]:
@@ -157,16 +201,42 @@ class Registry:
         """Return the entry that holds `entry.number`. The previous number must be taken."""
         # A deletion reopens the key, so the conditional write alone could reuse a number.
         if entry.number > await self.find_last_number():
-            await create_both_copies(self._client, self._get_copies(entry.number), entry)
-        await self._restore_missing_copies()
-        return await self.read_entry(entry.number)
+            copies = self.get_copies(entry.number)
+            stored = await create_both_copies(self._client, copies, entry)
+            holder: RegistryEntry | DamagedEntry = stored.record
+        else:
+            holder = await self.read_entry(entry.number)
+        await map_concurrently(self.restore_entry, range(1, entry.number + 1))
+        # The next command must find what this one reports.
+        await wait_briefly(lambda: self.restore_entry(entry.number))
+        return holder
 
-    async def _restore_missing_copies(self) -> None:
-        primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
-        await map_concurrently(
-            lambda number: restore_copies(self._client, self._get_copies(number), RegistryEntry),
-            primary_numbers ^ backup_numbers,
+    async def restore_entry(self, number: int) -> RegistryEntry | None:
+        """Give an entry two intact copies and its marker. Return None if no copy is intact."""
+        stored = await restore_copies(self._client, self.get_copies(number), RegistryEntry)
+        if stored is None:
+            return None
+        if number not in self._markers:
+            marker = _get_marker(stored.record)
+            key = f"{self._marker_prefix.key}{number:06}-{marker.restored_number}-{marker.run_id}"
+            await self._client.create(Location(self._bucket, key), b"")
+            self._markers[number] = marker
+        return stored.record
+
+    def get_copies(self, number: int) -> RecordCopies:
+        return RecordCopies(
+            *(Location(bucket, f"{key}{number:06}.json") for bucket, key in self._prefixes)
         )
+
+    def _find_marker(self, entry: RegistryEntry | DamagedEntry) -> _Marker | None:
+        if isinstance(entry, RegistryEntry):
+            return _get_marker(entry)
+        return self._markers.get(entry.number)
+
+    async def _list_markers(self) -> dict[int, _Marker]:
+        listing = await self._client.list_objects(self._marker_prefix)
+        matches = (re.search(r"/([0-9]+)-([0-9]+)-([^/]+)\Z", info.key) for info in listing)
+        return {int(match[1]): _Marker(int(match[2]), match[3]) for match in filter(None, matches)}
 
     async def _list_numbers(self, prefix: Location) -> set[int]:
         return await list_record_indices(self._client, prefix, digit_count=6)
@@ -186,8 +256,3 @@ class Registry:
         # A run id is the job's name, a date, a time and a random suffix.
         own_run_ids = [run_id for run_id in run_ids if run_id.rsplit("-", 3)[0] == self._name]
         return list(filter(None, await map_concurrently(read_number, own_run_ids)))
-
-    def _get_copies(self, number: int) -> RecordCopies:
-        return RecordCopies(
-            *(Location(bucket, f"{key}{number:06}.json") for bucket, key in self._prefixes)
-        )

@@ -62,6 +62,12 @@ async def read_schedule(client: StoreClient, bucket: str, name: str) -> Schedule
     return await read_record(client, get_schedule_location(bucket, name), Schedule)
 
 
+async def list_submitted_dates(client: StoreClient, bucket: str, name: str) -> set[datetime.date]:
+    """Return the dates whose submission was attempted, or whose outcome was logged."""
+    listing = await client.list_objects(Location(bucket, f"submissions/{check_job_name(name)}/"))
+    return {datetime.date.fromisoformat(info.key.split("/")[2]) for info in listing}
+
+
 async def list_schedule_names(client: StoreClient, bucket: str) -> list[str]:
     listing = await client.list_objects(Location(bucket, SCHEDULE_PREFIX))
     return [info.key.removeprefix(SCHEDULE_PREFIX) for info in listing]

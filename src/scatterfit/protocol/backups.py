@@ -113,7 +113,7 @@ async def restore_copies(
 ) -> StoredRecord[Record] | None:
     """Give the record two intact copies again, and return it. None if no copy is intact."""
     if stored := await _find_intact_copy(client, copies, record_type):
-        await _create_missing_copies(client, copies, record_type, stored.data)
+        await create_missing_copies(client, copies, record_type, stored.data)
     return stored
 
 
@@ -121,7 +121,7 @@ async def recreate_record(
     client: StoreClient, copies: RecordCopies, record: Record
 ) -> StoredRecord[Record]:
     """Store `record` in place of one that has no intact copy, and return the record that counts."""
-    await _create_missing_copies(client, copies, type(record), encode_record(record))
+    await create_missing_copies(client, copies, type(record), encode_record(record))
     return await wait_until_visible(
         client, lambda: read_either_copy(client, copies, type(record)), copies.primary.key
     )
@@ -150,9 +150,10 @@ async def _find_intact_copy(
     )
 
 
-async def _create_missing_copies(
+async def create_missing_copies(
     client: StoreClient, copies: RecordCopies, record_type: type[Record], data: bytes
 ) -> None:
+    """Store `data` in place of each copy that is deleted or corrupt, and the primary last."""
     for location in (copies.backup, copies.primary):
         try:
             if await read_copy(client, location, record_type) is None:

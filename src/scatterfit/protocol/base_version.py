@@ -36,17 +36,19 @@ class StoredBaseVersion:
         self._lock = asyncio.Lock()
 
     def read_parameters(self, slice_index: int) -> Buffer:
-        return self._read(lambda version: version.read_section(slice_index, PARAMETER_SECTION))
+        return self._read(
+            slice_index, lambda version: version.read_section(slice_index, PARAMETER_SECTION)
+        )
 
     def read_state(self, slice_index: int) -> SliceState:
-        return self._read(lambda version: version.read_state(slice_index))
+        return self._read(slice_index, lambda version: version.read_state(slice_index))
 
-    def _read(self, read: Callable[[Version], Awaitable[Result]]) -> Result:
+    def _read(self, slice_index: int, read: Callable[[Version], Awaitable[Result]]) -> Result:
         async def read_last_version(run: Run) -> Result:
             return await read(await self._open_version(run))
 
         async def read_base() -> Result:
-            return await read_model(await self._get_model(), read_last_version)
+            return await read_model(await self._get_model(), read_last_version, [slice_index])
 
         return self._bridge.run(read_base())
 
@@ -54,7 +56,7 @@ class StoredBaseVersion:
         async with self._lock:
             if self._model is None:
                 model = await self._open_model()
-                await read_model(model, self._open_version)  # This caches the manifests.
+                await read_model(model, self._open_version, [])  # This caches the manifests.
                 self._model = model
             return self._model
 

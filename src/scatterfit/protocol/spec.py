@@ -25,6 +25,11 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     set_aside: SetAsidePlan | None = None
     """None if training sets no rows aside, as in kernel version 3 and earlier."""
 
+    @property
+    def has_all_copies(self) -> bool:
+        """Whether the run's release backs up every record, and copies every promoted model."""
+        return self.kernel_version >= 4
+
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:
     """Return why this release cannot interpret the slices of a run, or None if it can."""

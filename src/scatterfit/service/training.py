@@ -45,6 +45,7 @@ from scatterfit.service.preparation.uploads import restore_inputs, upload_inputs
 from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
+from scatterfit.service.runs.repair import restore_registry_copies
 from scatterfit.service.runs.status import (
     RunResult,
     add_bill,
@@ -136,9 +137,11 @@ def resume(
         control = await resume_run(
             launcher, run, changes, is_alive, invoke, partial(restore_inputs, connection)
         )
+        if not detach or control.state != "running":
+            await follow_replay(launcher, run, control)
+            await restore_registry_copies(run)
         if detach:
             return await read_billed_status(connection, run)
-        await follow_replay(launcher, run, control)
         result = await finish_run(connection, run, output_directory, on_progress, watcher)
         return add_total_seconds(result, start_time)
 

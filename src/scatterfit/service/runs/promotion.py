@@ -4,20 +4,25 @@ import time
 
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.nightly.promotion import Promotion, promote_run
+from scatterfit.nightly.promotion import Promotion, promote_run, write_open_verdict
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
 from scatterfit.service.runs.lifecycle import resume_run
 
 
-async def repair_and_promote(launcher: WorkerLauncher, run: Run) -> Promotion:
-    """Return the gate's outcome. A damaged candidate is computed again before its verdict.
+async def repair_and_promote(
+    launcher: WorkerLauncher, run: Run, must_decide: bool = False
+) -> Promotion:
+    """Return the result of `promote_run`. A damaged candidate is computed again before that.
 
     Raises `RepairError` if that is impossible, which leaves the outcome open.
     """
     try:
-        return await promote_run(run, compare_runs, time.time())
-    except CorruptObjectError:
-        await follow_replay(launcher, run, await resume_run(launcher, run))
-    return await promote_run(run, compare_runs, time.time())
+        return await promote_run(run, compare_runs, time.time(), must_decide)
+    except CorruptObjectError as error:
+        failures = (str(error),)
+    verdict = Promotion(is_promoted=False, failures=failures, is_final=False, time=time.time())
+    await write_open_verdict(run, verdict)
+    await follow_replay(launcher, run, await resume_run(launcher, run))
+    return await promote_run(run, compare_runs, time.time(), must_decide)

@@ -1,18 +1,23 @@
-"""What `resume` checks before it starts workers: the records, and the final version."""
+"""What `resume` checks: the records, the final version and the registry's copy."""
 
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.errors import RepairError
-from scatterfit.nightly.promotion import Promotion
+from scatterfit.nightly.promotion import Promotion, open_registry
 from scatterfit.protocol.backups import restore_copies
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Manifest
+from scatterfit.protocol.model_copies import copy_model
 from scatterfit.protocol.outcome import accepts_result
 from scatterfit.protocol.replay import Replay, confirm_recomputed_manifest, plan_replay
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.versions import open_version
-from scatterfit.service.runs.verification import find_last_round_index, verify_version
+from scatterfit.service.runs.verification import (
+    find_last_round_index,
+    has_model_copy,
+    verify_version,
+)
 
 
 async def prepare_repair(run: Run, control: Control) -> Replay | None:
@@ -45,6 +50,15 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
         follows_success=follows_success,
     )
     return await plan_replay(run, replay)
+
+
+async def restore_registry_copies(run: Run) -> None:
+    """Restore the registry's copy of the model from `run`, and the entries that name it."""
+    if await has_model_copy(run):
+        await copy_model(run)
+        registry = open_registry(run)
+        numbers = await registry.list_run_numbers(run.spec.run_id)
+        await map_concurrently(registry.restore_entry, numbers)
 
 
 async def _restore_records(run: Run, control: Control, last_index: int) -> set[int]:

@@ -1,12 +1,20 @@
 """Checks the committed versions of a run, from the store alone."""
 
+import logging
 from contextlib import suppress
 
 import msgspec
 
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
-from scatterfit.nightly.promotion import Promotion
+from scatterfit.errors import (
+    CorruptObjectError,
+    DamagedVersionError,
+    StoreError,
+    StoreUnavailableError,
+    VersionPrunedError,
+)
+from scatterfit.nightly.promotion import Promotion, open_registry, read_stored_promotion
+from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
 from scatterfit.protocol.backups import (
     StoredRecord,
     find_spare,
@@ -17,14 +25,18 @@ from scatterfit.protocol.control import Control, find_last_control_record
 from scatterfit.protocol.coverage import check_complete
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
+from scatterfit.protocol.model_copies import get_model_copy
 from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Payloads, Section
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import RoundKind
-from scatterfit.protocol.versions import Version
+from scatterfit.protocol.versions import Version, open_version
+from scatterfit.storage.interface import Location
 
 SLICE_CONCURRENCY = 16
+
+_logger = logging.getLogger(__name__)
 
 
 class Verification(msgspec.Struct, kw_only=True):
@@ -64,6 +76,41 @@ async def verify_run(run: Run) -> Verification:
             result.problems.append(f"round {round_index}: {error}")
         parent = commit
     result.problems += await _verify_other_records(run, control)
+    if await has_model_copy(run):
+        result.problems += (await verify_model_copy(get_model_copy(run))).problems
+    result.is_valid = not result.problems
+    return result
+
+
+async def has_model_copy(run: Run) -> bool:
+    """Return whether the registry has made a copy of the model, which may be damaged since."""
+    outcome = run.spec.job.registry and await read_stored_promotion(run)
+    if not outcome or (outcome.failures and not outcome.is_promoted):
+        return False
+    prefix = Location(run.spec.buckets[0], get_model_copy(run).keys.prefix)
+    return run.spec.has_all_copies or bool(await run.client.list_objects(prefix))
+
+
+async def verify_model_copy(copy: Run) -> Verification:
+    """Check the registry's copy of a model, and the entries that name it."""
+    result = Verification(run_id=copy.spec.run_id)
+    version = copy.spec.round_count
+    try:
+        await _read_record(copy, copy.keys.spec_copies, RunSpec, result.problems)
+        for round_index in range(version - 1, copy.topology.result_round_index + 1):
+            await _read_commit(copy, round_index, result.problems)
+            result.manifest_count += 1
+        problems = await verify_version(copy, await open_version(copy, version))
+    except CorruptObjectError as error:
+        problems = [str(error)]
+    result.problems += (f"the registry's copy: {problem}" for problem in problems)
+    result.verified_versions = [] if problems else [version]
+    registry = open_registry(copy)
+    for number in await registry.list_run_numbers(copy.spec.run_id):
+        if isinstance(entry := await registry.read_entry(number), DamagedEntry):
+            result.problems.append(f"the entry of model {number} is damaged: {entry.error}")
+        else:
+            await _read_record(copy, registry.get_copies(number), RegistryEntry, result.problems)
     result.is_valid = not result.problems
     return result
 
@@ -102,20 +149,38 @@ async def _verify_other_records(run: Run, control: Control) -> list[str]:
 async def _read_record(
     run: Run, copies: RecordCopies, record_type: type[Record], problems: list[str]
 ) -> StoredRecord[Record]:
-    """Return the copy that counts, as every reader does. Report a primary that is not restored."""
+    """Return the copy that counts, as every reader does. Report each copy that is not restored."""
     stored = await read_either_copy(run.client, copies, record_type)
-    problem = f"{copies.primary.key} is missing"
     if stored is None:
-        raise CorruptObjectError(problem)
-    try:
-        if await read_copy(run.client, copies.primary, record_type):
-            return stored
-    except CorruptObjectError as error:
-        problem = str(error)
-    _, spare = await find_spare(run.client, copies, copies.primary, record_type)
-    if spare is None:
-        problems.append(f"{problem}; `resume` restores it from its backup")
+        raise CorruptObjectError(f"{copies.primary.key} is missing")
+    for location in copies:
+        problem = f"{location.key} is missing"
+        try:
+            if await read_copy(run.client, location, record_type):
+                continue
+            if location == copies.backup and await _create_backup(run, location, stored.data):
+                continue
+        except CorruptObjectError as error:
+            problem = str(error)
+        _, spare = await find_spare(run.client, copies, location, record_type)
+        if spare is None:
+            problems.append(f"{problem}; `resume` restores it from its other copy")
     return stored
+
+
+async def _create_backup(run: Run, location: Location, data: bytes) -> bool:
+    """Return False if the store refuses the write of a backup that the run should have.
+
+    A missing backup need not be damage: its writer may have exited between the two copies.
+    """
+    try:
+        if run.spec.has_all_copies and await run.client.create(location, data):
+            _logger.warning("note: %s was missing, and is created again", location.key)
+    except StoreUnavailableError:
+        raise
+    except StoreError:
+        return False
+    return True
 
 
 def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest: Manifest) -> None:

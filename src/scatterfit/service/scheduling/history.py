@@ -1,6 +1,7 @@
 """What became of the recent dates of a schedule."""
 
 import datetime
+import math
 from typing import Literal, get_args
 
 import msgspec
@@ -9,7 +10,7 @@ from scatterfit.config.job import Job
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.promotion import Promotion
-from scatterfit.nightly.registry import Registry
+from scatterfit.nightly.registry import Registry, RegistryEntry
 from scatterfit.nightly.schedules import Schedule, SubmissionError, SubmissionKeys
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run
@@ -21,8 +22,12 @@ HISTORY_DATE_COUNT = 14
 SECONDS_PER_DAY = 86_400
 
 GoodOutcome = Literal["promoted", "awaiting_approval", "succeeded"]
-BadOutcome = Literal["refused", "failed", "stalled", "cancelled", "damaged", "missing"]
+BadOutcome = Literal[
+    "refused", "rolled_back", "failed", "stalled", "cancelled", "damaged", "missing"
+]
 Outcome = GoodOutcome | BadOutcome
+Lineage = dict[str, datetime.date | None]
+"""The date of each run in a registry's lineage, newest first. A damaged entry has none."""
 
 
 class DateStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,48 +72,62 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
     assert job.schedule is not None
     due_date = job.schedule.get_due_date(now)
     dates = [due_date - datetime.timedelta(index) for index in range(HISTORY_DATE_COUNT)]
-    # A date can be trained one day early, and can be due for nearly a day.
-    min_submit_time = now - (HISTORY_DATE_COUNT + 2) * SECONDS_PER_DAY
-    runs = await _read_job_runs(connection, job.name, min_submit_time)
-    runs_by_date = {run.date: run for run in sorted(runs, key=_rank_run)}
-    registry = Registry(connection.client, connection.buckets[0], job.name)
-    entries = await registry.list_recent_entries(await registry.find_last_number(), len(dates))
-    promoted_run_ids = {entry.date: entry.run_id for entry in entries}
-
-    async def describe_listed_date(date: datetime.date) -> DateStatus:
-        if date in promoted_run_ids and date not in runs_by_date:
-            run_id = promoted_run_ids[date]
-            return DateStatus(date=date, state="unavailable", run_id=run_id, outcome="promoted")
-        return await describe_date(connection, job, date, runs_by_date.get(date), now)
-
     dates = [date for date in dates if date >= stored.first_date]
     return ScheduleStatus(
         name=job.name,
         time=job.schedule.time,
         first_date=stored.first_date,
-        dates=await map_concurrently(describe_listed_date, dates),
+        dates=await describe_dates(connection, job, dates, now),
     )
 
 
-async def describe_date(
-    connection: Connection, job: Job, date: datetime.date, run: RunResult | None, now: float
-) -> DateStatus:
-    """Return the status of a due date of the scheduled `job`, given its run if it has one."""
+async def describe_dates(
+    connection: Connection, job: Job, dates: list[datetime.date], now: float
+) -> list[DateStatus]:
+    """Return the status of due `dates` of the scheduled `job`, by its runs and its registry."""
     assert job.schedule is not None
-    is_overdue = job.schedule.get_due_date(now - job.schedule.max_delay_seconds) >= date
-    open_outcome: Outcome | None = "missing" if is_overdue else None
-    if run is not None:
-        return DateStatus(
-            date=date,
-            state=run.state,
-            run_id=run.run_id,
-            reason=run.reason,
-            promotion=run.promotion,
-            outcome=_get_outcome(run) or open_outcome,
+    if not dates:
+        return []
+    # A date can be trained one day early, and can be due for nearly a day.
+    day_count = (job.schedule.get_due_date(now) - min(dates)).days + 3
+    runs = await _read_job_runs(connection, job, now - day_count * SECONDS_PER_DAY)
+    numbers = [run.promotion.model_number for run in runs if run.promotion]
+    lineage = await _read_lineage(connection, job, min(filter(None, numbers), default=math.inf))
+    statuses = [_describe_run(run, lineage) for run in runs]
+    run_ids = {run.run_id for run in runs}
+    statuses += (
+        DateStatus(date=date, state="unavailable", run_id=run_id, outcome="promoted")
+        for run_id, date in lineage.items()
+        if date is not None and run_id not in run_ids
+    )
+    ranks = {run_id: rank for rank, run_id in enumerate(reversed(lineage), start=1)}
+
+    def rank_status(status: DateStatus) -> tuple[int, bool, bool]:
+        """Of several runs of one date, the highest is shown, and of equal ones the newest."""
+        has_model = status.state == "succeeded" and status.outcome != "rolled_back"
+        return ranks.get(status.run_id or "", 0), status.state == "running", has_model
+
+    statuses_by_date = {status.date: status for status in sorted(statuses, key=rank_status)}
+    last_overdue_date = job.schedule.get_due_date(now - job.schedule.max_delay_seconds)
+
+    async def describe_date(date: datetime.date) -> DateStatus:
+        status = statuses_by_date.get(date) or await _describe_submission(
+            connection, job, date, now
         )
+        is_missing = status.outcome is None and date <= last_overdue_date
+        return msgspec.structs.replace(status, outcome="missing") if is_missing else status
+
+    return await map_concurrently(describe_date, dates)
+
+
+async def _describe_submission(
+    connection: Connection, job: Job, date: datetime.date, now: float
+) -> DateStatus:
+    """Return the status of a date that has no readable run."""
+    assert job.schedule is not None
     keys = SubmissionKeys(connection.buckets[0], job.name, date)
     if await connection.client.head(keys.started_marker):
-        return DateStatus(date=date, state="unavailable", outcome=open_outcome)
+        return DateStatus(date=date, state="unavailable")
     try:
         error = await read_record(connection.client, keys.error, SubmissionError)
     except CorruptObjectError as damage:
@@ -117,33 +136,56 @@ async def describe_date(
         date=date,
         state="pending" if date == job.schedule.get_due_date(now) else "missed",
         reason=error.message if error else None,
-        outcome=open_outcome,
     )
 
 
-def _get_outcome(run: RunResult) -> Outcome | None:
-    if run.promotion is not None:
+def _describe_run(run: RunResult, lineage: Lineage) -> DateStatus:
+    assert run.date is not None
+    return DateStatus(
+        date=run.date,
+        state=run.state,
+        run_id=run.run_id,
+        reason=run.reason,
+        promotion=run.promotion,
+        outcome=_get_outcome(run, lineage),
+    )
+
+
+def _get_outcome(run: RunResult, lineage: Lineage) -> Outcome | None:
+    if run.promotion is not None and run.promotion.is_final:
         if run.promotion.is_promoted:
-            return "promoted"
+            return "promoted" if run.run_id in lineage else "rolled_back"
         return "refused" if run.promotion.failures else "awaiting_approval"
     awaits_gate = run.state == "succeeded" and run.settings and run.settings["registry"]
     return None if run.state == "running" or awaits_gate else run.state
 
 
+async def _read_lineage(connection: Connection, job: Job, min_number: float) -> Lineage:
+    """Return the served lineage down to `min_number`, with at least `HISTORY_DATE_COUNT` runs."""
+    registry = Registry(connection.client, connection.buckets[0], job.name)
+    lineage: Lineage = {}
+    async for entry in registry.iterate_lineage(await registry.find_last_number()):
+        if entry.number < min_number and len(lineage) >= HISTORY_DATE_COUNT:
+            break
+        if run_id := registry.get_run_id(entry):
+            lineage.setdefault(run_id, entry.date if isinstance(entry, RegistryEntry) else None)
+    return lineage
+
+
 async def _read_job_runs(
-    connection: Connection, name: str, min_submit_time: float
+    connection: Connection, job: Job, min_submit_time: float
 ) -> list[RunResult]:
+    """Return the runs that count for `job`. A trial without its registry serves no model."""
+
     async def read_job_run(connection: Connection, run: Run) -> RunResult | None:
-        return await read_listed_status(connection, run) if run.spec.job.name == name else None
+        other = run.spec.job
+        is_trial = job.registry is not None and other.registry is None
+        if other.name != job.name or other.date is None or is_trial:
+            return None
+        return await read_listed_status(connection, run)
 
     run_ids = [
-        id_ for id_ in await list_run_ids(connection, min_submit_time) if id_.startswith(name)
+        id_ for id_ in await list_run_ids(connection, min_submit_time) if id_.startswith(job.name)
     ]
     # A run without a readable spec has no date. Only `list` shows it.
     return list(filter(None, await map_runs(connection, run_ids, read_job_run, lambda *_: None)))
-
-
-def _rank_run(run: RunResult) -> tuple[bool, bool, bool]:
-    """Of several runs of one date, the highest is shown, and of equal ones the newest."""
-    is_promoted = run.promotion is not None and run.promotion.is_promoted
-    return is_promoted, run.state == "running", run.state == "succeeded"

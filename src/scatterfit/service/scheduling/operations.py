@@ -4,7 +4,6 @@ import datetime
 import logging
 import os
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
@@ -21,7 +20,7 @@ from scatterfit.nightly.schedules import (
     write_schedule,
 )
 from scatterfit.platforms.selection import PlatformSource, find_platform
-from scatterfit.protocol.model_copies import open_model, read_model
+from scatterfit.protocol.model_copies import open_promoted_model, read_model
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.operations import operate_on_run
@@ -45,7 +44,8 @@ def schedule(
     template = load_job_template(job, overrides)
     if template.schedule is None or template.date is not None:
         raise InvalidJobError("a scheduled job needs a [schedule] table and no `date` key")
-    next_date = template.schedule.get_due_date(time.time()) + datetime.timedelta(1)
+    due_date = template.schedule.get_due_date(time.time())
+    next_date = due_date + datetime.timedelta(1)
     data = load_job(template, next_date).data
     paths = list_patterns(data.train) + list_patterns(data.holdout)
 
@@ -55,10 +55,14 @@ def schedule(
             raise InvalidJobError(f"a scheduled job needs s3:// input, got {local_paths[0]}")
         client = connection.client
         bucket = connection.buckets[0]
-        previous = None
-        with suppress(CorruptObjectError):  # Storing the schedule again is the repair.
+        try:
             previous = await read_schedule(client, bucket, template.name)
-        stored = Schedule(template, first_date or (previous.first_date if previous else next_date))
+            default_date = previous.first_date if previous else next_date
+        except CorruptObjectError:  # This is the repair. The damage may have prevented a due date.
+            default_date = min(
+                [due_date, *await list_submitted_dates(client, bucket, template.name)]
+            )
+        stored = Schedule(template, first_date or default_date)
         await write_schedule(client, bucket, stored)
         return await describe_schedule(connection, stored, time.time())
 
@@ -120,7 +124,7 @@ def export_promoted(
 
     async def export_entry(connection: Connection) -> RegistryEntry:
         entry = await _open_registry(connection, name).select_entry(number)
-        model = await open_model(connection.client, connection.buckets, entry.run_id)
+        model = await open_promoted_model(connection.client, connection.buckets, entry.run_id)
         await read_model(model, lambda run: export_final_version(run, Path(output_directory)))
         return entry
 
@@ -156,7 +160,9 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
         if job.registry is None:
             raise InvalidJobError(f"the job of run {run_id} has no [registry] table")
         # The gate finishes first, so that it cannot add an entry for this run after a rollback.
-        outcome = await repair_and_promote(connection.platform.create_launcher(), run)
+        outcome = await repair_and_promote(
+            connection.platform.create_launcher(), run, must_decide=True
+        )
         return await promote_manually(run, outcome, time.time())
 
     return operate_on_run(run_id, platform, promote_model)

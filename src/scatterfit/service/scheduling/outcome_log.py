@@ -4,15 +4,13 @@ import datetime
 
 import msgspec
 
-from scatterfit.config.job import Job
-from scatterfit.nightly.schedules import Submission, SubmissionKeys, read_schedule
-from scatterfit.protocol.records import read_record
+from scatterfit.nightly.schedules import SubmissionKeys, read_schedule
+from scatterfit.protocol.control import find_last_control_record
 from scatterfit.service.connection import Connection
-from scatterfit.service.operations import map_runs, read_listed_status
-from scatterfit.service.runs.status import describe_damaged_run
-from scatterfit.service.scheduling.history import describe_date
+from scatterfit.service.scheduling.history import DateStatus, describe_dates
 
-FINAL_OUTCOMES = ("promoted", "awaiting_approval", "succeeded", "refused", "failed")
+FINAL_OUTCOMES = ("promoted", "succeeded")
+"""After any other outcome, the date can still be resumed, approved or trained again."""
 
 
 async def log_outcomes(connection: Connection, name: str, now: float) -> None:
@@ -23,28 +21,41 @@ async def log_outcomes(connection: Connection, name: str, now: float) -> None:
     schedule = await read_schedule(connection.client, connection.buckets[0], name)
     if schedule is None or (due_date := schedule.get_due_date(now)) is None:
         return
-    for date in (due_date - datetime.timedelta(1), due_date):
-        if date >= schedule.first_date:
-            await _log_outcome(connection, schedule.job, date, now)
+    keys_by_date = {
+        date: SubmissionKeys(connection.buckets[0], name, date)
+        for date in (due_date - datetime.timedelta(1), due_date)
+        if date >= schedule.first_date
+    }
+    dates = [
+        date
+        for date, keys in keys_by_date.items()
+        if not await connection.client.head(keys.closed_marker)
+    ]
+    for status in await describe_dates(connection, schedule.job, dates, now):
+        await _log_outcome(connection, name, keys_by_date[status.date], status)
 
 
-async def _log_outcome(connection: Connection, job: Job, date: datetime.date, now: float) -> None:
-    client = connection.client
-    keys = SubmissionKeys(connection.buckets[0], job.name, date)
-    if await client.head(keys.closed_marker):
-        return
-    run = None
-    has_started = await client.head(keys.started_marker)
-    if has_started and (submission := await read_record(client, keys.submission, Submission)):
-        run_ids = [submission.run_id]
-        (run,) = await map_runs(connection, run_ids, read_listed_status, describe_damaged_run)
-    status = await describe_date(connection, job, date, run, now)
+async def _log_outcome(
+    connection: Connection, name: str, keys: SubmissionKeys, status: DateStatus
+) -> None:
     if status.outcome is None:
         return
-    marker = keys.get_logged_marker(status.outcome)
+    client = connection.client
+    marker = keys.get_logged_marker(await _identify_outcome(connection, status))
     if not await client.head(marker):
-        line = {"event": "outcome", "name": job.name, "needs_attention": status.needs_attention()}
+        line = {"event": "outcome", "name": name, "needs_attention": status.needs_attention()}
         print(msgspec.json.encode(line | msgspec.structs.asdict(status)).decode(), flush=True)
         await client.create(marker, b"")
     if status.outcome in FINAL_OUTCOMES:
         await client.create(keys.closed_marker, b"")
+
+
+async def _identify_outcome(connection: Connection, status: DateStatus) -> str:
+    """Return a name that differs for the same outcome of another run, or after a `resume`."""
+    if status.run_id is None or status.outcome == "missing":
+        return str(status.outcome)
+    start_epoch = 0
+    if status.outcome in ("stalled", "cancelled"):
+        control = await find_last_control_record(await connection.open_run(status.run_id))
+        start_epoch = control.start_epoch
+    return f"{status.outcome}-{status.run_id}-{start_epoch}"
