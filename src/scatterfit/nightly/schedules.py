@@ -1,10 +1,11 @@
 """Schedules and their submissions in the store. One date of a schedule has at most one run."""
 
 import datetime
+import re
 
 import msgspec
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import NAME_PATTERN, Job
 from scatterfit.nightly.registry import check_job_name
 from scatterfit.protocol.records import encode_record, read_record
 from scatterfit.storage.client import StoreClient
@@ -70,4 +71,5 @@ async def list_submitted_dates(client: StoreClient, bucket: str, name: str) -> s
 
 async def list_schedule_names(client: StoreClient, bucket: str) -> list[str]:
     listing = await client.list_objects(Location(bucket, SCHEDULE_PREFIX))
-    return [info.key.removeprefix(SCHEDULE_PREFIX) for info in listing]
+    names = (info.key.removeprefix(SCHEDULE_PREFIX) for info in listing)
+    return [name for name in names if re.match(NAME_PATTERN, name)]

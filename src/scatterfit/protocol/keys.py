@@ -13,6 +13,8 @@ RUN_INDEX_PREFIX = "index/"
 ACTIVE_RUN_PREFIX = "active/"
 RUN_ROOT = "runs/"
 MODEL_ROOT = "models/"
+RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*-[0-9]{8}-[0-9]{6}-[0-9a-f]{8}"
+"""The ids that submissions create. A bucket may also have a user's objects under these prefixes."""
 
 
 class RecordCopies(NamedTuple):

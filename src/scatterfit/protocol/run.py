@@ -1,5 +1,6 @@
 """A run in the store: its spec and its chain of manifests."""
 
+import re
 from collections.abc import Sequence
 from functools import partial
 
@@ -11,7 +12,14 @@ from scatterfit.protocol.backups import (
     read_either_copy,
     read_intact_copy,
 )
-from scatterfit.protocol.keys import MODEL_ROOT, RUN_ROOT, KeyLayout, RecordCopies
+from scatterfit.protocol.keys import (
+    MODEL_ROOT,
+    RUN_ID_PATTERN,
+    RUN_INDEX_PREFIX,
+    RUN_ROOT,
+    KeyLayout,
+    RecordCopies,
+)
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.records import (
     encode_record,
@@ -161,6 +169,15 @@ class Run:
 async def list_last_index(client: StoreClient, prefix: Location) -> int:
     """Return the highest index of a run's manifests or control records under `prefix`, or -1."""
     return max(await list_record_indices(client, prefix, digit_count=4), default=-1)
+
+
+async def list_index_markers(client: StoreClient, bucket: str) -> list[ObjectInfo]:
+    """Return the marker of each run, oldest first by the time in its id, which a restore keeps."""
+    listing = await client.list_objects(Location(bucket, RUN_INDEX_PREFIX))
+    markers = (
+        info for info in listing if re.fullmatch(RUN_INDEX_PREFIX + RUN_ID_PATTERN, info.key)
+    )
+    return sorted(markers, key=lambda info: (info.key.split("-")[-3:-1], info.modified_time))
 
 
 async def read_run(

@@ -28,6 +28,7 @@ from tests.jobs import write_job
 from tests.minio import create_s3_client, start_minio
 from tests.proxy import flip_bit, start_proxy
 
+ID_SUFFIX = "-20240301-020000-0123abcd"
 PART_SIZE = 5 << 20
 DATA = Random(0).randbytes(2 * PART_SIZE + 1000)
 
@@ -124,20 +125,42 @@ def test_upload_survives_a_lost_response_to_its_completion(bucket):
 
 
 def test_prune_all_deletes_what_a_killed_submission_left(bucket):
-    bucket.write_objects(*(f"runs/killed/inputs/{name}" for name in ("lease", "train-0")))
-    bucket.start_upload("runs/killed/inputs/train-1")
-    bucket.write_objects("runs/started/spec.json", "runs/started/inputs/lease")
-    bucket.start_upload("runs/started/inputs/train-0")
+    bucket.write_objects(
+        *(f"runs/killed{ID_SUFFIX}/inputs/{name}" for name in ("lease", "train-0"))
+    )
+    bucket.start_upload(f"runs/killed{ID_SUFFIX}/inputs/train-1")
+    bucket.write_objects(
+        f"runs/started{ID_SUFFIX}/spec.json", f"runs/started{ID_SUFFIX}/inputs/lease"
+    )
+    bucket.start_upload(f"runs/started{ID_SUFFIX}/inputs/train-0")
     bucket.start_upload("logs/unrelated")
     results = scatterfit.prune_all(platform=bucket.platform)
-    assert [(result.run_id, result.deleted_bytes) for result in results] == [("killed", 2)]
-    expected = ["logs/unrelated", "runs/started/inputs/lease", "runs/started/spec.json"]
+    assert [(result.run_id, result.deleted_bytes) for result in results] == [
+        (f"killed{ID_SUFFIX}", 2)
+    ]
+    expected = [
+        "logs/unrelated",
+        f"runs/started{ID_SUFFIX}/inputs/lease",
+        f"runs/started{ID_SUFFIX}/spec.json",
+    ]
     assert bucket.list_keys() == expected
 
 
+def test_prune_all_ignores_the_other_objects_of_a_bucket(bucket, monkeypatch):
+    monkeypatch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
+    keys = ["index/catalog.json", "index/products/part-0", "runs/march/inputs/log.csv"]
+    bucket.write_objects(*keys)
+    assert scatterfit.prune_all(platform=bucket.platform) == []
+    assert bucket.list_keys() == keys
+
+
 def test_submission_without_a_revocable_lease_is_pruned_after_a_day(bucket, monkeypatch):
-    bucket.write_objects("runs/a/inputs/lease", "runs/a/inputs/complete", "runs/b/inputs/train-0")
-    bucket.start_upload("runs/c/inputs/train-0")
+    bucket.write_objects(
+        f"runs/a{ID_SUFFIX}/inputs/lease",
+        f"runs/a{ID_SUFFIX}/inputs/complete",
+        f"runs/b{ID_SUFFIX}/inputs/train-0",
+    )
+    bucket.start_upload(f"runs/c{ID_SUFFIX}/inputs/train-0")
     keys = bucket.list_keys()
     assert asyncio.run(prune_orphans(bucket.connection)) == []
     assert bucket.list_keys() == keys
@@ -148,13 +171,21 @@ def test_submission_without_a_revocable_lease_is_pruned_after_a_day(bucket, monk
 
 def test_submission_that_ends_after_its_spec_is_pruned_or_listed(bucket, monkeypatch):
     records = ("spec.json", "backups/run", "manifests/0000.json")
-    bucket.write_objects(*(f"runs/a/{key}" for key in ("inputs/train-0", *records)), "index/a")
-    kept_keys = ["runs/b/control/0000.json", "runs/b/inputs/train-0", "runs/scheduled/spec.json"]
+    bucket.write_objects(
+        *(f"runs/a{ID_SUFFIX}/{key}" for key in ("inputs/train-0", *records)), f"index/a{ID_SUFFIX}"
+    )
+    kept_keys = [
+        f"runs/b{ID_SUFFIX}/control/0000.json",
+        f"runs/b{ID_SUFFIX}/inputs/train-0",
+        f"runs/scheduled{ID_SUFFIX}/spec.json",
+    ]
     bucket.write_objects(*kept_keys)
     assert asyncio.run(prune_orphans(bucket.connection)) == []
     monkeypatch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
-    assert [result.run_id for result in asyncio.run(prune_orphans(bucket.connection))] == ["a"]
-    assert bucket.list_keys() == ["index/b", *kept_keys]
+    assert [result.run_id for result in asyncio.run(prune_orphans(bucket.connection))] == [
+        f"a{ID_SUFFIX}"
+    ]
+    assert bucket.list_keys() == [f"index/b{ID_SUFFIX}", *kept_keys]
 
 
 @pytest.mark.parametrize("is_suspended", [False, True])

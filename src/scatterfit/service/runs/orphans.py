@@ -6,7 +6,8 @@ import time
 from collections import defaultdict
 
 from scatterfit.core.concurrency import gather, map_concurrently
-from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout
+from scatterfit.protocol.keys import RUN_ID_PATTERN, RUN_INDEX_PREFIX, KeyLayout
+from scatterfit.protocol.run import list_index_markers
 from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.uploads import (
     COMPLETION_NAME,
@@ -24,7 +25,7 @@ MISSED_HEARTBEAT_COUNT = 7
 UNLEASED_TIMEOUT_SECONDS = 24 * 3600
 """Applies once an upload is complete, and to the uploads of version 0.1.0, with no lease."""
 
-_RUN_KEY = re.compile(r"runs/([A-Za-z0-9][A-Za-z0-9_.-]{0,79})/(.+)")
+_RUN_KEY = re.compile(rf"runs/({RUN_ID_PATTERN})/(.+)")
 _SUBMISSION_KEY = re.compile(r"runs/[^/]+/(inputs/[^/]+|rounds/write-probe)")
 """All that a submission writes before its spec."""
 _FIRST_RECORD_KEY = re.compile(
@@ -39,7 +40,7 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     """Delete the objects and incomplete uploads of every submission that started no run."""
     client = connection.client
     uploader = connection.platform.create_uploader(client)
-    markers = await client.list_objects(Location(connection.buckets[0], RUN_INDEX_PREFIX))
+    markers = await list_index_markers(client, connection.buckets[0])
     indexed_run_ids = {info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers}
     # Listed first, so that the lease of each of these uploads is among the objects.
     uploads = await list_incomplete_uploads(uploader, connection.buckets)

@@ -71,6 +71,10 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
     job = stored.job
     assert job.schedule is not None
     due_date = job.schedule.get_due_date(now)
+    next_date = due_date + datetime.timedelta(1)
+    next_keys = SubmissionKeys(connection.buckets[0], job.name, next_date)
+    if await connection.client.head(next_keys.started_marker):  # At an earlier `schedule.time`.
+        due_date = next_date
     dates = [due_date - datetime.timedelta(index) for index in range(HISTORY_DATE_COUNT)]
     dates = [date for date in dates if date >= stored.first_date]
     return ScheduleStatus(
@@ -102,10 +106,11 @@ async def describe_dates(
     )
     ranks = {run_id: rank for rank, run_id in enumerate(reversed(lineage), start=1)}
 
-    def rank_status(status: DateStatus) -> tuple[int, bool, bool]:
+    def rank_status(status: DateStatus) -> tuple[int, bool, bool, bool]:
         """Of several runs of one date, the highest is shown, and of equal ones the newest."""
         has_model = status.state == "succeeded" and status.outcome != "rolled_back"
-        return ranks.get(status.run_id or "", 0), status.state == "running", has_model
+        is_good = status.outcome in get_args(GoodOutcome)
+        return ranks.get(status.run_id or "", 0), is_good, status.state == "running", has_model
 
     statuses_by_date = {status.date: status for status in sorted(statuses, key=rank_status)}
     last_overdue_date = job.schedule.get_due_date(now - job.schedule.max_delay_seconds)

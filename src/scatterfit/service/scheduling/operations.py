@@ -16,6 +16,7 @@ from scatterfit.nightly.schedules import (
     Schedule,
     get_schedule_location,
     list_schedule_names,
+    list_submitted_dates,
     read_schedule,
     write_schedule,
 )
