@@ -32,7 +32,7 @@ from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import RoundKind, Topology
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Location, ObjectInfo
 
 
 class Run:

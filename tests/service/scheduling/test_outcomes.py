@@ -1,0 +1,123 @@
+"""A night's outcome follows from the scheduled job and the served lineage."""
+
+import asyncio
+import datetime
+import json
+from contextlib import nullcontext
+from itertools import count
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+import scatterfit
+from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.schedules import SubmissionKeys, get_schedule_location
+from scatterfit.service.runs.lifecycle import cancel_run, resume_run
+from scatterfit.service.scheduling import operations
+from scatterfit.service.scheduling.outcome_log import log_outcomes
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.memory import MemoryStore
+from tests.nightly.test_promotion import compare_stored_metrics, create_finished_run, roll_back
+from tests.service.idle_runs import RecordingLauncher, commit_result, start_idle_run
+
+DATE = datetime.date(2024, 1, 2)
+NOW = datetime.datetime(2024, 1, 2, 12, tzinfo=datetime.UTC).timestamp()
+JOB = {"data": {"train": "a", "holdout": "b"}, "schedule": {"time": "02:00"}, "registry": {}}
+KEYS = SubmissionKeys("bucket", "job", DATE)
+
+
+class Nights:
+    """A schedule from `DATE` in a store in memory."""
+
+    def __init__(self):
+        self.store = MemoryStore(lambda: NOW)
+        platform = SimpleNamespace(
+            shares_client_disk=True, fetch_fleet_report=AsyncMock(return_value=None)
+        )
+        client = StoreClient(self.store, Random(0))
+        self.connection = SimpleNamespace(client=client, buckets=("bucket",), platform=platform)
+        self.run_ids = (f"job-20240102-{index:06}-0123abcd" for index in count())
+
+    def start_run(self, registry):
+        return asyncio.run(
+            start_idle_run(self.store, next(self.run_ids), date=DATE, registry=registry)
+        )
+
+    def train_day(self, day, log_loss=0.4, **registry):
+        run_id = next(self.run_ids)
+        run = asyncio.run(create_finished_run(self.store, run_id, day, log_loss, **registry))
+        asyncio.run(promote_run(run, compare_stored_metrics, 0.0))
+        return run
+
+    def list_outcomes(self):
+        return [day.outcome for day in scatterfit.list_schedules()[0].dates]
+
+    def read_logged_outcomes(self, capsys):
+        for _ in range(2):
+            asyncio.run(log_outcomes(self.connection, "job", NOW))
+        return [json.loads(line)["outcome"] for line in capsys.readouterr().out.splitlines()]
+
+
+@pytest.fixture
+def nights(monkeypatch):
+    nights = Nights()
+    monkeypatch.setattr("time.time", lambda: NOW)
+    monkeypatch.setattr(operations, "open_connection", lambda *_: nullcontext(nights.connection))
+    nights.train_day(1)
+    scatterfit.schedule(JOB, first_date=DATE)
+    return nights
+
+
+def test_trial_without_the_registry_does_not_hide_a_refusal(nights):
+    nights.train_day(2, 0.5)
+    trial = nights.start_run(registry=None)
+    asyncio.run(commit_result(trial))
+    assert asyncio.run(resume_run(RecordingLauncher(), trial)).state == "succeeded"
+    assert nights.list_outcomes() == ["refused"]
+
+
+def test_running_repetition_does_not_hide_a_good_outcome(nights):
+    nights.train_day(2, require_approval=True)
+    nights.start_run(registry={})
+    assert nights.list_outcomes() == ["awaiting_approval"]
+
+
+def test_outcome_follows_the_served_lineage(nights):
+    run = nights.train_day(2)
+    asyncio.run(roll_back(run))
+    assert nights.list_outcomes() == ["rolled_back"]
+    nights.train_day(2, 0.5)
+    assert nights.list_outcomes() == ["refused"]
+    asyncio.run(roll_back(run, 2))
+    assert nights.list_outcomes() == ["promoted"]
+
+
+def test_later_schedule_time_keeps_a_date_that_has_started(nights):
+    nights.train_day(2, 0.5)
+    asyncio.run(nights.store.put(KEYS.started_marker, b""))
+    scatterfit.schedule(JOB | {"schedule": {"time": "23:00"}})
+    assert nights.list_outcomes() == ["refused"]
+
+
+def test_replacement_of_a_damaged_schedule_keeps_the_due_date(nights):
+    asyncio.run(nights.store.put(get_schedule_location("bucket", "job"), b"damaged"))
+    assert scatterfit.schedule(JOB).first_date == DATE
+    assert nights.list_outcomes() == ["missing"]
+
+
+def test_log_has_the_outcomes_of_manual_runs_and_needs_no_submission_record(nights, capsys):
+    for location in (KEYS.started_marker, KEYS.submission):
+        asyncio.run(nights.store.put(location, b"damaged"))
+    for log_loss, expected in ((0.5, "refused"), (0.5, "refused"), (0.4, "promoted")):
+        nights.train_day(2, log_loss)
+        assert nights.read_logged_outcomes(capsys) == [expected]
+
+
+def test_log_repeats_an_outcome_that_follows_a_resume(nights, capsys):
+    run = nights.start_run(registry={})
+    for _ in range(2):
+        asyncio.run(cancel_run(RecordingLauncher(), run))
+        assert nights.read_logged_outcomes(capsys) == ["cancelled"]
+        asyncio.run(resume_run(RecordingLauncher(), run))
