@@ -229,8 +229,9 @@ async def _evaluate_gate(
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
     is_promoted = not failures and not config.require_approval
-    # No entry may name an absent model, and a refusal deletes the inputs of a repair.
-    await (_check_slices(run) if failures else copy_model(run))
+    await _check_slices(run)  # Any outcome deletes the inputs that a repair needs.
+    if not failures:
+        await copy_model(run)  # No entry may name an absent model.
     return Promotion(
         is_promoted=is_promoted,
         model_number=last_number + 1 if is_promoted else None,

@@ -19,7 +19,8 @@ from scatterfit.errors import (
 )
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
-from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.model_copies import open_model
+from scatterfit.protocol.run import Run, list_index_markers, read_run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
@@ -33,8 +34,7 @@ from scatterfit.service.runs.reader import (
     wait_for_version,
 )
 from scatterfit.service.runs.status import RunResult, add_bill, describe_damaged_run, read_status
-from scatterfit.service.runs.verification import Verification, verify_run
-from scatterfit.storage.interface import Location
+from scatterfit.service.runs.verification import Verification, verify_model_copy, verify_run
 
 Result = TypeVar("Result")
 
@@ -77,9 +77,7 @@ async def map_runs(
 
 async def list_run_ids(connection: Connection, min_submit_time: float = 0.0) -> list[str]:
     """Return the runs that were submitted since the Unix time `min_submit_time`, oldest first."""
-    prefix = Location(connection.buckets[0], RUN_INDEX_PREFIX)
-    markers = await connection.client.list_objects(prefix)
-    markers.sort(key=lambda info: info.modified_time)
+    markers = await list_index_markers(connection.client, connection.buckets[0])
     keys = (info.key for info in markers if info.modified_time >= min_submit_time)
     return [key.removeprefix(RUN_INDEX_PREFIX) for key in keys]
 
@@ -117,8 +115,20 @@ def get_logs(run_id: str, *, platform: PlatformSource = None) -> list[LogEntry]:
 
 
 def verify(run_id: str, *, platform: PlatformSource = None) -> Verification:
-    """Check the manifest chain, and every slice's checksums, digest and shard coverage."""
-    return operate_on_run(run_id, platform, lambda _, run: verify_run(run))
+    """Check the manifest chain, every slice, the backups and the registry's copy of the model.
+
+    Of a promoted run that was deleted, this checks the registry's copy alone.
+    """
+
+    async def open_and_verify(connection: Connection) -> Verification:
+        if run := await read_run(connection.client, connection.buckets, run_id):
+            return await verify_run(run)
+        return await verify_model_copy(
+            await open_model(connection.client, connection.buckets, run_id)
+        )
+
+    with open_connection(platform) as connection:
+        return run_coroutine(open_and_verify(connection))
 
 
 def prune(

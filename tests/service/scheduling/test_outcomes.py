@@ -14,6 +14,7 @@ import pytest
 import scatterfit
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.schedules import SubmissionKeys, get_schedule_location
+from scatterfit.protocol.run import open_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.scheduling import operations
 from scatterfit.service.scheduling.outcome_log import log_outcomes
@@ -38,6 +39,7 @@ class Nights:
         )
         client = StoreClient(self.store, Random(0))
         self.connection = SimpleNamespace(client=client, buckets=("bucket",), platform=platform)
+        self.connection.open_run = lambda run_id: open_run(client, ["bucket"], run_id)
         self.run_ids = (f"job-20240102-{index:06}-0123abcd" for index in count())
 
     def start_run(self, registry):

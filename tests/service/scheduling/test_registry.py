@@ -101,15 +101,21 @@ def test_deleted_runs_leave_serving_the_gate_and_warm_starts_intact(tmp_path, pl
     assert [day.state for day in dates[-3:]] == ["missed", "succeeded", "unavailable"]
 
 
-def test_run_backs_up_a_damaged_copy_while_it_exists(tmp_path, platform):
+def test_run_repairs_a_damaged_copy_while_it_exists(tmp_path, platform):
     first = scatterfit.train(create_job(tmp_path, 0), platform=platform)
     expected = scatterfit.train_reference(create_job(tmp_path, 1), platform=platform)
     location = asyncio.run(list_locations(platform, f"models/{first.run_id}/versions/"))[0]
     asyncio.run(Connection(platform).client.put(location, b"damaged"))
+    assert not scatterfit.verify(first.run_id, platform=platform).is_valid
     assert export_digest(tmp_path, platform) == first.model_digest
+    assert scatterfit.verify(first.run_id, platform=platform).is_valid
+    asyncio.run(Connection(platform).client.put(location, b"damaged"))
     second = scatterfit.train(create_job(tmp_path, 1), platform=platform)
     assert (second.model_digest, second.promotion.is_compared) == (expected.model_digest, True)
     delete_runs(platform)
+    assert scatterfit.verify(first.run_id, platform=platform).is_valid
+    asyncio.run(Connection(platform).client.put(location, b"damaged"))
+    assert not scatterfit.verify(first.run_id, platform=platform).is_valid
     with pytest.raises(CorruptObjectError, match="damaged"):
         export_digest(tmp_path, platform, 1)
 
