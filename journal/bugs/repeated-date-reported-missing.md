@@ -1,0 +1,11 @@
+# A running repetition made a good night `missing`
+
+**Found by:** a model that tested the operator's commands independently.
+
+**Symptom:** A date that awaited approval became `missing` while another run of it was running.
+
+**Cause:** A running run ranked above a succeeded one.
+
+**Fix:** A good outcome ranks above a running run.
+
+**Test:** `tests/service/scheduling/test_outcomes.py::test_running_repetition_does_not_hide_a_good_outcome`
