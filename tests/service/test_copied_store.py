@@ -145,3 +145,13 @@ def test_restored_emulator_directory_keeps_its_etags(tmp_path):
     shutil.copytree(tmp_path / "original/store/buckets", tmp_path / "restored/store/buckets")
     with open_local_emulator(tmp_path / "restored", EMULATOR) as platform:
         assert asyncio.run(Connection(platform).client.head(location)) == expected
+
+
+def test_restore_keeps_the_order_and_the_durations_of_runs(tmp_path, released_store):
+    with open_copy(released_store, tmp_path) as platform:
+        runs = scatterfit.list_runs(platform=platform)
+    assert [run.run_id for run in runs] == [id_ for id_, _ in read_runs(released_store).values()]
+    root = released_store / "objects/scatterfit-0/runs" / runs[0].run_id
+    spec, result = (json.loads((root / name).read_text()) for name in ("spec.json", "result.json"))
+    expected_seconds = result["body"]["commit_time"] - spec["body"]["submit_time"]
+    assert runs[0].wall_seconds == round(expected_seconds, 3)

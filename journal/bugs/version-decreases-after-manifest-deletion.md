@@ -1,0 +1,13 @@
+# The version decreased after a manifest was deleted
+
+**Found by:** a model that checked recorded client histories independently.
+
+**Symptom:** Without both copies of the newest manifest, `status` reported the version before it.
+
+**Cause:** Nothing else showed that the version had been committed. Its slices precede the commit.
+
+**Fix:** A client that reads a new version creates the empty marker `read/VERSION`. A marker without a
+manifest is damage, which `resume` repairs. This costs a client one HEAD and one PUT per version, and one
+listing when it opens an unfinished run. Workers pay nothing. A client without write access leaves no marker.
+
+**Test:** `tests/simulation/test_lost_records.py::test_deleted_newest_manifest_is_reported_and_computed_again`
