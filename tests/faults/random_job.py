@@ -41,6 +41,9 @@ def draw_chaos_job(seed, max_shard_count=64):
     is_gated = job.tables["data"]["holdout"] and job.tables["model"]["type"] != "torch"
     if is_gated and random.random() < 0.3:
         job.tables["registry"] = _draw_registry(random)
+    job.tables["emulator"]["rules"] += _draw_final_damage(
+        random, job.tables["training"]["round_count"]
+    )
     return job
 
 
@@ -96,8 +99,7 @@ def _draw_emulator(random):
 def _draw_damage(random, round_count):
     """Return rules that damage a record and a slice at rest, after their commit.
 
-    They are not part of the preset, after which `verify` must find nothing. The last version is
-    spared, because a replay needs the uploaded logs, which success deletes.
+    They are not part of the preset, after which `verify` must find nothing.
     """
     version = random.randint(1, round_count - 1)
     commit_backup = f"backups/commit-{version:04}"
@@ -121,6 +123,24 @@ def _draw_damage(random, round_count):
     if random.random() < 0.5:  # A replacement needs the slices that the live worker has in memory.
         rules.append({"fault": "kill", "key": f"rounds/{version + 1:04}/", "after": commit_backup})
     return rules
+
+
+def _draw_final_damage(random, round_count):
+    """Return rules that damage the last version, a backup and the registry's copy."""
+    commit_backups = [f"backups/commit-{index:04}" for index in (round_count, round_count + 1)]
+    other_backups = ["backups/epoch-0001", "backups/promotion", "backups/registry/"]
+    rules = [
+        {
+            "method": "GET",
+            "key": f"^runs/.*/versions/{round_count:04}/",
+            "after": commit_backups[0],
+        },
+        {"method": "PUT", "key": random.choice(commit_backups + other_backups)},
+        {"method": "PUT", "key": "^models/.*/" + random.choice(["versions", "spec", "result"])},
+    ]
+    return [
+        {"fault": random.choice(["corrupt_object", "deleted_object"]), **rule} for rule in rules
+    ]
 
 
 def _draw_registry(random):

@@ -137,14 +137,14 @@ def test_commands_on_a_copy_neither_read_nor_change_the_original(tmp_path, relea
             scatterfit.prune_all(platform=incomplete)
 
 
-def test_restored_emulator_directory_keeps_its_etags(tmp_path):
+def test_restored_emulator_directory_accepts_its_earlier_etags(tmp_path):
     location = Location("scatterfit-0", "logs/1.csv")
     with open_local_emulator(tmp_path / "original", EMULATOR) as platform:
         asyncio.run(Connection(platform).client.put(location, b"rows"))
-        expected = asyncio.run(Connection(platform).client.head(location))
+        etag = asyncio.run(Connection(platform).client.head(location)).etag
     shutil.copytree(tmp_path / "original/store/buckets", tmp_path / "restored/store/buckets")
     with open_local_emulator(tmp_path / "restored", EMULATOR) as platform:
-        assert asyncio.run(Connection(platform).client.head(location)) == expected
+        assert asyncio.run(Connection(platform).client.get(location, if_match=etag)) == b"rows"
 
 
 def test_restore_keeps_the_order_and_the_durations_of_runs(tmp_path, released_store):

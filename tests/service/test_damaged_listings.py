@@ -20,7 +20,7 @@ from scatterfit.service.scheduling.history import describe_schedule
 from scatterfit.storage.interface import Location
 from tests.jobs import run_command
 from tests.released.archive import EXPECTED, open_released_store
-from tests.service.damage import DAMAGE_ACTIONS, damage_object
+from tests.service.damage import DAMAGE_ACTIONS, damage_object, damage_objects
 
 RUN_ID = EXPECTED["runs"]["fm"]["run_id"]
 
@@ -83,10 +83,15 @@ def test_result_that_was_listed_once_survives_later_damage(platform):
     assert list_states(platform) == states
 
 
-def test_run_without_a_control_record_is_damaged_and_not_an_outage(platform):
+def test_run_without_a_control_record_is_damaged_only_without_its_other_objects(platform):
     damage_key(platform, f"runs/{RUN_ID}/control/0000.json", "delete")
     connection = Connection(platform)
     connection.client.retry_timeout_seconds = 0
+    assert asyncio.run(read_date_states(connection))[:2] == ["succeeded", "succeeded"]
+    asyncio.run(delete_backups(connection))
+    damage_key(platform, f"runs/{RUN_ID}/result.json", "delete")
+    for directory in ("manifests", "liveness"):
+        damage_objects(platform, f"runs/{RUN_ID}/{directory}/", "delete")
     assert asyncio.run(read_date_states(connection))[:2] == ["damaged", "succeeded"]
 
 

@@ -43,3 +43,7 @@ class EmulatorConfig(ConfigSection, frozen=True, kw_only=True):
     """The median of the billed delay before a new environment's process starts."""
     idle_timeout_seconds: PositiveFloat = 10
     """How long an emulator started for a detached run stays after its last invocation."""
+
+
+def list_bucket_names(bucket_count: int) -> tuple[str, ...]:
+    return tuple(f"scatterfit-{index}" for index in range(bucket_count))

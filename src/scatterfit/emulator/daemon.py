@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 import uvloop
 
-from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.emulator import EmulatorConfig, list_bucket_names
 from scatterfit.config.platform import Credentials, FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.emulator.attachments import Attachments
 from scatterfit.emulator.auth import generate_credentials
@@ -65,7 +65,7 @@ async def _serve_until_stopped(
         listener = stack.enter_context(socket.create_server(address))
         store = None
         if has_store:
-            buckets = tuple(f"scatterfit-{index}" for index in range(request.config.bucket_count))
+            buckets = list_bucket_names(request.config.bucket_count)
             address = request.host, request.store_port
             store = stack.enter_context(
                 open_store(directory, request.config, credentials, buckets, address, stop_event.set)

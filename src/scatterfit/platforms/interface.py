@@ -103,6 +103,10 @@ class Platform(ABC):
         """
         return sum_usage([report.usage for report in await read_reports(run)])
 
+    async def list_all_buckets(self, client: StoreClient) -> tuple[str, ...]:
+        """Return `buckets`, followed by those of this store that only earlier jobs have used."""
+        return self.buckets
+
     async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
         """Return the state of the run's invocations, or None if the platform does not report it."""
         return None

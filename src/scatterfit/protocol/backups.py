@@ -100,12 +100,12 @@ async def create_both_copies(
     return await _find_intact_copy(client, copies, record_type) or stored
 
 
-async def complete_backup(client: StoreClient, copies: RecordCopies, data: bytes) -> None:
-    """Create the backup that the writer of `data` did not, unless the store refuses the write."""
+async def try_create_object(client: StoreClient, location: Location, data: bytes) -> None:
+    """Create an object for a reader, which goes on if the store refuses or delays the write."""
     with suppress(StoreError, TimeoutError):
         async with asyncio.timeout(BACKUP_TIMEOUT_SECONDS):
-            if await client.head(copies.backup) is None:
-                await client.create(copies.backup, data)
+            if await client.head(location) is None:
+                await client.create(location, data)
 
 
 async def restore_copies(

@@ -14,6 +14,7 @@ from scatterfit.protocol.backups import create_both_copies, read_either_copy
 from scatterfit.protocol.records import find_last_record, wait_until_visible
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run, list_last_index
+from scatterfit.protocol.visibility import wait_briefly
 
 FAILED_START_SECONDS = 3.0
 """The billed time of an invocation that can store nothing, as when it starts during an outage."""
@@ -82,10 +83,15 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def read_control(run: Run, epoch: int, is_poll: bool = False) -> Control | None:
-    """Return the record of `epoch`, if it exists. One with no intact copy counts as a stall."""
+    """Return the record of `epoch`, if it exists. One with no intact copy counts as a stall.
+
+    A poll takes one request. Polls alternate between the copies, since either may be deleted.
+    """
+    copies = run.keys.get_control_copies(epoch)
+    if is_poll and await run.client.get(copies[next(run.polled_copy_indices)]) is None:
+        return None
     try:
-        copies = run.keys.get_control_copies(epoch)
-        stored = await read_either_copy(run.client, copies, Control, is_poll)
+        stored = await read_either_copy(run.client, copies, Control)
     except CorruptObjectError as error:
         return await _derive_lost_control(run, epoch, str(error))
     return None if stored is None else stored.record
@@ -155,14 +161,25 @@ async def find_last_control_record(
         first_epoch = max(first_epoch, await list_last_index(run.client, run.keys.control_prefix))
 
     async def read_epoch(epoch: int) -> Control | None:
-        # A worker polls in every round. If it misses a record, its own append finds the backup.
         is_known_to_exist = known is None and epoch == first_epoch
         return await read_control(run, epoch, is_poll=run.is_worker and not is_known_to_exist)
 
     async def find_record() -> Control | None:
         return await find_last_record(read_epoch, first_epoch) or known
 
+    if not run.is_worker:
+        if control := await wait_briefly(find_record):
+            return control
+        if await _has_had_workers(run):
+            reason = f"{run.keys.get_control(first_epoch).key} is missing"
+            return await _derive_lost_control(run, first_epoch, reason)
     return await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
+
+
+async def _has_had_workers(run: Run) -> bool:
+    """Workers start after the first record, so their objects tell its loss from a submission."""
+    has_version = await run.list_last_round_index() > 0
+    return has_version or bool(await run.client.list_objects(run.keys.liveness_prefix))
 
 
 async def append_control(

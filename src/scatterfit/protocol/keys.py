@@ -45,6 +45,7 @@ class KeyLayout:
         self.spec_copies = RecordCopies(self.spec, self._get_record("backups/run"))
         self.manifest_prefix = self._get_record("manifests/")
         self.prune_prefix = self._get_record("pruned/")
+        self.read_marker_prefix = self._get_record("read/")
         self.control_prefix = self._get_record("control/")
         self.liveness_prefix = self._get_record("liveness/")
         self.report_prefix = self._get_record("reports/")
@@ -78,6 +79,10 @@ class KeyLayout:
             self._get_record(f"replays/{round_index:04}/{generation:04}.json"),
             self._get_record(f"replays/{round_index:04}/{generation:04}.backup"),
         )
+
+    def get_read_marker(self, version: int) -> Location:
+        """Return the key which shows that a client has read the manifest of `version`."""
+        return self._get_record(f"read/{version:04}")
 
     def get_prune_marker(self, version: int) -> Location:
         return self._get_record(f"pruned/{version:04}")

@@ -8,7 +8,7 @@ not see a replay: to them the latest version stays what it was.
 import msgspec
 from msgspec.structs import replace
 
-from scatterfit.errors import ReplayMismatchError
+from scatterfit.errors import CorruptObjectError, ReplayMismatchError
 from scatterfit.protocol.backups import recreate_record, restore_copies
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
@@ -46,9 +46,18 @@ class ReplayRun(Run):
 
     async def read_commit(self, round_index: int, is_poll: bool = False) -> Commit | None:
         last_index = self._replay.last_round_index
-        if round_index > last_index and await super().read_commit(last_index, is_poll) is None:
+        if round_index > last_index and await self.read_commit(last_index, is_poll) is None:
             return None
-        return await super().read_commit(round_index, is_poll)
+        try:
+            return await super().read_commit(round_index, is_poll)
+        except CorruptObjectError:
+            if round_index not in self._replay.round_indices:
+                raise
+        # A replay record exists only if it has the digest of the manifest.
+        manifest, digest = await self._original.get_commit(round_index)
+        commit = Commit(replace(manifest, generation=self._replay.generation), digest)
+        self._add_commit(round_index, commit)
+        return commit
 
     async def list_last_round_index(self) -> int:
         """The listed manifests say nothing about the progress of the replay."""

@@ -3,14 +3,16 @@
 import re
 from collections.abc import Sequence
 from functools import partial
+from itertools import cycle
 
+from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import create_grid
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.protocol.backups import (
-    complete_backup,
     create_both_copies,
     read_either_copy,
     read_intact_copy,
+    try_create_object,
 )
 from scatterfit.protocol.keys import (
     MODEL_ROOT,
@@ -53,6 +55,8 @@ class Run:
         """The newest commit that this object has seen or assumed. It never moves backwards."""
         self.is_worker = False
         """Whether searches save the requests that only find a deleted record sooner."""
+        self.polled_copy_indices = cycle((0, 1))
+        """Which copy of the next control record each poll requests."""
         self._commits: dict[int, Commit] = {}
         self._has_listed_manifests = False
 
@@ -73,8 +77,7 @@ class Run:
             copies = self.get_manifest_copies(round_index)
             if stored := await read_either_copy(self.client, copies, Manifest, is_poll):
                 if not self.is_worker and round_index >= self.get_open_round_index():
-                    # Its writer may have exited first. A version that was reported must stay.
-                    await complete_backup(self.client, copies, stored.data)
+                    await self._preserve_commit(round_index, stored.data)
                 self._add_commit(round_index, create_commit(stored.record, stored.checksum))
         return self._commits.get(round_index)
 
@@ -117,10 +120,15 @@ class Run:
         return min(max(0, self.get_open_round_index() - 1), self.spec.round_count)
 
     async def list_last_round_index(self) -> int:
-        """Return the last round that has a manifest, or -1. A listing sees past a gap."""
+        """Return the last round that is committed, or -1. Its manifest may be deleted."""
         if await self.client.head(self.keys.result):
             return self.topology.result_round_index
-        return await list_last_index(self.client, self.keys.manifest_prefix)
+        last_index = await list_last_index(self.client, self.keys.manifest_prefix)
+        prefix = self.keys.read_marker_prefix
+        names = [
+            info.key.removeprefix(prefix.key) for info in await self.client.list_objects(prefix)
+        ]
+        return max([last_index, *map(int, filter(str.isdecimal, names))])
 
     async def is_pruned(self, version: int) -> bool:
         return await self.client.head(self.keys.get_prune_marker(version)) is not None
@@ -149,6 +157,16 @@ class Run:
         commit = create_commit(stored.record, stored.checksum)
         self._add_commit(manifest.round_index, commit)
         return commit
+
+    async def _preserve_commit(self, round_index: int, data: bytes) -> None:
+        """A version that was reported must stay, although its writer may have left no backup.
+
+        If both copies are deleted, the marker turns an older version into an error.
+        """
+        objects = {self.get_manifest_copies(round_index).backup: data}
+        if self.topology.get_round_kind(round_index) is RoundKind.TRAINING and not self.is_copy:
+            objects[self.keys.get_read_marker(round_index)] = b""
+        await gather(try_create_object(self.client, *item) for item in objects.items())
 
     def _add_commit(self, round_index: int, commit: Commit) -> None:
         manifest = commit.manifest

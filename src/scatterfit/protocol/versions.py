@@ -109,6 +109,8 @@ async def list_replayed_generations(run: Run, version: int) -> list[int]:
             run.client, Location(prefix.bucket, info.key), Manifest
         ):
             generations.add(stored.record.generation)
+        elif (name := info.key.removeprefix(prefix.key).partition(".")[0]).isdecimal():
+            generations.add(int(name))  # The replay began in this generation.
     return sorted(generations, reverse=True)
 
 

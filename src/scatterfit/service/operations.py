@@ -18,6 +18,7 @@ from scatterfit.errors import (
     StoreError,
 )
 from scatterfit.platforms.selection import PlatformSource
+from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.run import Run, list_index_markers, read_run
@@ -138,13 +139,14 @@ def prune(
 
     A stalled or cancelled run keeps what `resume` needs, unless `abandon` ends it for good.
     """
-    return operate_on_run(
-        run_id,
-        platform,
-        lambda connection, run: prune_run(
-            connection.platform.create_launcher(), run, kept_count, abandon
-        ),
-    )
+
+    async def prune_opened_run(connection: Connection, run: Run) -> PruneResult:
+        epoch = (await find_latest_control(run)).epoch  # First, so that a later restart counts.
+        is_stalled = abandon and (await read_current_status(connection, run)).state == "stalled"
+        launcher = connection.platform.create_launcher()
+        return await prune_run(launcher, run, kept_count, abandon, epoch if is_stalled else None)
+
+    return operate_on_run(run_id, platform, prune_opened_run)
 
 
 def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[PruneResult]:

@@ -44,11 +44,13 @@ def create_directory(path: Path) -> None:
 
 
 def get_etag(status: os.stat_result) -> str:
-    """Return the quoted ETag, which changes with every write, also to a hard-linked source.
+    """Return the quoted ETag, which changes with every write, also to a hard-linked source."""
+    return f'"{status.st_ino:x}{status.st_mtime_ns:016x}-{status.st_size:x}"'
 
-    A copy of the directory that keeps the modification times keeps the ETags.
-    """
-    return f'"{status.st_mtime_ns:016x}-{status.st_size:x}"'
+
+def has_etag(status: os.stat_result, etag: str) -> bool:
+    """Compare with an unquoted `etag`, except for its inode number, which no restore keeps."""
+    return etag.endswith(get_etag(status).strip('"').removeprefix(f"{status.st_ino:x}"))
 
 
 def is_being_published(descriptor: int) -> bool:
@@ -82,7 +84,7 @@ class StagedFile:
         with self._lock:
             self._file.flush()
             descriptor = self._file.fileno()
-            # The kernel's coarse timestamps could repeat an ETag.
+            # The kernel's coarse timestamps could repeat the part of an ETag that is compared.
             os.utime(descriptor, ns=(time.time_ns(),) * 2)
             os.fsync(descriptor)
             return os.fstat(descriptor)

@@ -12,7 +12,7 @@ from scatterfit.emulator.http import Response
 from scatterfit.emulator.link import Direction
 from scatterfit.emulator.store.call import Call, sleep_until
 from scatterfit.emulator.store.counters import Counter
-from scatterfit.emulator.store.disk import get_etag, is_being_published, sync_directory
+from scatterfit.emulator.store.disk import get_etag, has_etag, is_being_published, sync_directory
 from scatterfit.emulator.store.wire import S3Error
 from scatterfit.storage.interface import INTACT_BODY_ATTRIBUTE
 
@@ -90,9 +90,9 @@ def parse_range(header: str, size: int) -> range | None:
     return selected
 
 
-def _matches_etag(header: str, etag: str) -> bool:
-    """The ETags in the specs of kernel version 4 and earlier have an inode number as a prefix."""
-    return any(item.strip(' "').endswith(("*", etag[1:-1])) for item in header.split(","))
+def _matches_etag(header: str, status: os.stat_result) -> bool:
+    etags = [item.strip(' "') for item in header.split(",")]
+    return any(etag == "*" or has_etag(status, etag) for etag in etags)
 
 
 def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:
@@ -101,9 +101,9 @@ def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:
     headers = {"ETag": etag, "Last-Modified": format_date_time(status.st_mtime)}
     if call.is_body_intact:
         headers[f"x-amz-meta-{INTACT_BODY_ATTRIBUTE}"] = etag
-    if "if-match" in conditions and not _matches_etag(conditions["if-match"], etag):
+    if "if-match" in conditions and not _matches_etag(conditions["if-match"], status):
         raise S3Error(412, "PreconditionFailed", f"If-Match does not match the ETag {etag}")
-    if "if-none-match" in conditions and _matches_etag(conditions["if-none-match"], etag):
+    if "if-none-match" in conditions and _matches_etag(conditions["if-none-match"], status):
         return Response(304, headers=headers), range(0)
     selected = parse_range(conditions.get("range", ""), status.st_size)
     if selected is None:

@@ -4,22 +4,26 @@ import asyncio
 import dataclasses
 import math
 import time
+from contextlib import suppress
 from importlib.util import find_spec
 
 import psutil
 from msgspec.structs import replace
 
-from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.emulator import EmulatorConfig, list_bucket_names
 from scatterfit.config.platform import is_loopback_endpoint
 from scatterfit.core.billing import Usage
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
-from scatterfit.errors import EmulatorError
+from scatterfit.errors import BucketNotFoundError, EmulatorError
 from scatterfit.planner.environment import Environment
 from scatterfit.platforms.aws.platform import AwsPlatform
 from scatterfit.platforms.interface import FleetReport
 from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
+from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.run import Run
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
 
 
 class EmulatedPlatform(AwsPlatform):
@@ -50,6 +54,17 @@ class EmulatedPlatform(AwsPlatform):
             gb_seconds=metered.usage.gb_seconds,
             invocation_count=metered.usage.invocation_count,
         )
+
+    async def list_all_buckets(self, client: StoreClient) -> tuple[str, ...]:
+        """An earlier job may have had a higher `emulator.bucket_count`."""
+        buckets = self.buckets
+        if self.config.has_emulated_store and buckets == list_bucket_names(len(buckets)):
+            with suppress(BucketNotFoundError):
+                while True:
+                    names = list_bucket_names(len(buckets) + 1)
+                    await client.list_objects(Location(names[-1], RUN_INDEX_PREFIX))
+                    buckets = names
+        return buckets
 
     async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
         endpoint = self.function.endpoint

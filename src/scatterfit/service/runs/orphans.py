@@ -42,9 +42,10 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     uploader = connection.platform.create_uploader(client)
     markers = await list_index_markers(client, connection.buckets[0])
     indexed_run_ids = {info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers}
+    buckets = await connection.platform.list_all_buckets(client)
     # Listed first, so that the lease of each of these uploads is among the objects.
-    uploads = await list_incomplete_uploads(uploader, connection.buckets)
-    objects_by_run = await _list_objects_by_run(client, connection.buckets)
+    uploads = await list_incomplete_uploads(uploader, buckets)
+    objects_by_run = await _list_objects_by_run(client, buckets)
     # A marker follows its spec, so one without any object belongs to a run that was deleted.
     await client.delete(
         Location(connection.buckets[0], RUN_INDEX_PREFIX + run_id)
@@ -59,7 +60,7 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
         objects = objects_by_run[run_id]
         run_uploads = uploads_by_run[run_id]
         has_started = _has_started(objects)
-        keys = KeyLayout(run_id, connection.buckets)
+        keys = KeyLayout(run_id, buckets)
         if keys.get_control(0) in objects and run_id not in indexed_run_ids:
             await client.create(keys.index_marker, b"")  # Without it, no listing finds the run.
             indexed_run_ids.add(run_id)
@@ -108,18 +109,30 @@ async def _revoke_submission(
     client: StoreClient, keys: KeyLayout, objects: Objects, uploads: list[IncompleteUpload]
 ) -> bool:
     """Return whether the submission that wrote `objects` can no longer start a run."""
-    lease = keys.get_uploaded_input(LEASE_NAME)
-    completion = keys.get_uploaded_input(COMPLETION_NAME)
-    if lease not in objects or completion in objects or keys.spec in objects:
+    leases = _select_inputs(keys, objects, LEASE_NAME)
+    if not leases or _select_inputs(keys, objects, COMPLETION_NAME) or keys.spec in objects:
         write_times = [info.modified_time for info in objects.values()]
         write_times += (upload.start_time for upload in uploads)
         return time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS
+
+    async def read_input(name: str) -> list[ObjectInfo]:
+        infos = await map_concurrently(client.head, _list_input_locations(keys, name))
+        return list(filter(None, infos))
+
     # Watching the heartbeat needs no agreement between this clock and the store's.
-    heartbeat = keys.get_uploaded_input(HEARTBEAT_NAME)
-    first_heartbeat = await client.head(heartbeat)
+    first_heartbeat = await read_input(HEARTBEAT_NAME)
     for _ in range(MISSED_HEARTBEAT_COUNT):
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
-        if await client.head(heartbeat) != first_heartbeat or await client.head(completion):
+        if await read_input(HEARTBEAT_NAME) != first_heartbeat or await read_input(COMPLETION_NAME):
             return False
-    await client.delete([lease])
-    return await client.head(completion) is None and await client.head(keys.spec) is None
+    await client.delete(leases)
+    return not await read_input(COMPLETION_NAME) and await client.head(keys.spec) is None
+
+
+def _select_inputs(keys: KeyLayout, objects: Objects, name: str) -> list[Location]:
+    return [location for location in _list_input_locations(keys, name) if location in objects]
+
+
+def _list_input_locations(keys: KeyLayout, name: str) -> list[Location]:
+    """Without a spec, the bucket count of a submission is unknown, and so is a key's bucket."""
+    return [Location(bucket, keys.get_uploaded_input(name).key) for bucket in keys.buckets]

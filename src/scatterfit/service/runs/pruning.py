@@ -18,6 +18,7 @@ from scatterfit.protocol.garbage import (
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
+from scatterfit.service.runs.status import derive_stall
 from scatterfit.storage.interface import Location
 
 STALE_WORKER_SECONDS = 3600
@@ -50,19 +51,24 @@ def describe_skipped_run(run_id: str, error: str) -> PruneResult:
 
 
 async def prune_run(
-    launcher: WorkerLauncher, run: Run, kept_count: int = 1, abandon: bool = False
+    launcher: WorkerLauncher,
+    run: Run,
+    kept_count: int = 1,
+    abandon: bool = False,
+    stalled_epoch: int | None = None,
 ) -> PruneResult:
     """Delete all but the last `kept_count` versions, and what no later round can read.
 
     With `abandon`, a stalled or cancelled run fails for good, and loses its input copies too.
     The latest version always stays: `export` and a warm start read it.
+    `stalled_epoch` is a control record that counts as a stall, although it says running.
     """
     if kept_count < 1:
         raise InvalidJobError(f"the number of kept versions must be at least 1, got {kept_count}")
     control = await find_latest_control(run)
     await run.find_latest_commit()
     if abandon and not has_succeeded(run, control):
-        control = await _abandon_run(launcher, run, control)
+        control = await _abandon_run(launcher, run, control, stalled_epoch)
     if abandon and control.state != "failed":
         _logger.warning("note: nothing was abandoned: run %s has succeeded", run.spec.run_id)
     initial_bytes = await _count_bytes(run)
@@ -81,12 +87,16 @@ async def prune_run(
     )
 
 
-async def _abandon_run(launcher: WorkerLauncher, run: Run, control: Control) -> Control:
+async def _abandon_run(
+    launcher: WorkerLauncher, run: Run, control: Control, stalled_epoch: int | None
+) -> Control:
     """The control log orders this against `resume` and a late result: only one takes effect."""
     while control.state not in ("failed", "succeeded"):
-        if control.state == "running":
-            raise InvalidJobError(f"run {run.spec.run_id} is running: cancel it first")
         now = launcher.get_wall_time()
+        if control.state == "running":
+            if control.epoch != stalled_epoch:
+                raise InvalidJobError(f"run {run.spec.run_id} is running: cancel it first")
+            control = derive_stall(control, now, "no worker makes progress")
         reason = f"abandoned while {control.state}: {control.reason}"
         control = await append_control(
             run, control, launcher.launcher_id, now, state="failed", reason=reason
