@@ -13,6 +13,8 @@ RUN_INDEX_PREFIX = "index/"
 ACTIVE_RUN_PREFIX = "active/"
 RUN_ROOT = "runs/"
 MODEL_ROOT = "models/"
+RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*-[0-9]{8}-[0-9]{6}-[0-9a-f]{8}"
+"""The ids that submissions create. A bucket may also have a user's objects under these prefixes."""
 
 
 class RecordCopies(NamedTuple):
@@ -43,6 +45,7 @@ class KeyLayout:
         self.spec_copies = RecordCopies(self.spec, self._get_record("backups/run"))
         self.manifest_prefix = self._get_record("manifests/")
         self.prune_prefix = self._get_record("pruned/")
+        self.read_marker_prefix = self._get_record("read/")
         self.control_prefix = self._get_record("control/")
         self.liveness_prefix = self._get_record("liveness/")
         self.report_prefix = self._get_record("reports/")
@@ -52,6 +55,8 @@ class KeyLayout:
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
         self.manual_promotion = self._get_record("promotion/manual.json")
+        self.manual_request = self._get_record("promotion/manual-request")
+        self.open_verdict = self._get_record("promotion/open-verdict.json")
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")
         self.index_marker = Location(buckets[0], RUN_INDEX_PREFIX + run_id)
         self.active_prefix = Location(buckets[0], f"{ACTIVE_RUN_PREFIX}{run_id}/")
@@ -74,6 +79,10 @@ class KeyLayout:
             self._get_record(f"replays/{round_index:04}/{generation:04}.json"),
             self._get_record(f"replays/{round_index:04}/{generation:04}.backup"),
         )
+
+    def get_read_marker(self, version: int) -> Location:
+        """Return the key which shows that a client has read the manifest of `version`."""
+        return self._get_record(f"read/{version:04}")
 
     def get_prune_marker(self, version: int) -> Location:
         return self._get_record(f"pruned/{version:04}")
