@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-FEATURE_VERSION = 3
+FEATURE_VERSION = 4
 """Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
 
 ColumnType = Literal[
@@ -152,6 +152,12 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     def list_fields(self) -> tuple[Field, ...]:
         """The fields of the columns of `RowBatch.list_lengths`."""
         return tuple(field for field in self.fields if field.is_list)
+
+    @property
+    def cross_only_names(self) -> tuple[str, ...]:
+        """The members of crosses that are no fields: the columns of `RowBatch.has_members`."""
+        names = {field.name for field in self.fields}
+        return tuple(sorted({name for field in self.fields for name in field.members} - names))
 
 
 def create_column_fields(names: Sequence[str], numeric_count: int) -> list[Field]:
