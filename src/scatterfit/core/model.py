@@ -15,7 +15,7 @@ import msgspec
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 
-KERNEL_VERSION = 4
+KERNEL_VERSION = 5
 """Changes with every release that computes other bits, since a run cannot mix two."""
 LAYOUT_VERSION = 1
 """Changes only if a release cannot use the last version of an earlier run: the bytes of a slice
