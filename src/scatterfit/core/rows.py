@@ -148,8 +148,8 @@ class RowBatch:
     """Shape (row_count,), from the reader: `data.holdout_fraction` holds out the lowest ones."""
     has_members: "NDArray[np.bool_] | None" = None
     """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
-    segment_names: dict[int, str | None] | None = None
-    """The text of the frequent `segment_hashes`, if `Columns.has_segment_names`."""
+    segment_names: dict[tuple[int, int], str | None] | None = None
+    """The text of frequent `segment_hashes` by column index and hash, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()
     """One or more for each hashed column, if `FeatureSpec.is_provisional`."""
 
