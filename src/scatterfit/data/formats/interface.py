@@ -39,6 +39,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The uncompressed bytes per stored byte of a file that is compressed as a whole."""
     is_streamed: bool = False
     """Whether a file's bytes are read in order, so that its first request can be a large one."""
+    unit_offsets: tuple[int, ...] = ()
+    """The bounds of the row groups of one file, from 0 to its size."""
 
 
 class RowRequest(NamedTuple):

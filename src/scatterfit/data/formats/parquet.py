@@ -137,12 +137,14 @@ class ParquetCursor:
         read_size = sum(map(len, ranges))
         row_size = self._size / max(1, self._offsets[-1])
         first_size = row_size * self._offsets[min(1, group_count)]
+        ends = {self._size, *(row * self._size // self._offsets[-1] for row in self._offsets if row)}
         return Layout(
             format="parquet",
             row_size=row_size,
             unit_size=self._size // (1 if self._is_in_memory else max(1, group_count)),
             read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
             range_count=len(ranges),
+            unit_offsets=() if self._is_in_memory else (0, *sorted(ends - {0})),
         )
 
     def _locate_row(self, offset: int) -> int:
@@ -167,7 +169,7 @@ class ParquetCursor:
         return [get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
 
     def _download_span(self, group_indices: list[int], size: int) -> Span:
-        if self._reads_heads and size > READ_SIZE:
+        if self._reads_heads and size > READ_SIZE * len(group_indices):
             return Span(group_indices, self._reader, _MIN_BUFFER_SIZE)
         if size > MAX_SPAN_SIZE + READ_SIZE:
             buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))

@@ -4,6 +4,7 @@ import math
 import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
+from contextlib import nullcontext
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.formats.text import TextCursor
 from scatterfit.data.inspection.sample_scales import RowSample
 from scatterfit.data.inspection.sample_units import Unit, spread_parts
 from scatterfit.data.reader import RangeReader
@@ -85,7 +87,7 @@ def read_parts(
     offsets = [0, *accumulate(file.size for file in files)]
     limit = SizeLimit(max_size)
     # A short sample takes many short calls, for which threads would only contend for the GIL.
-    decoders = threading.Semaphore(1 if max_size == math.inf else concurrency)
+    text_decoders = threading.Semaphore(1 if max_size == math.inf else concurrency)
     readers = {
         is_expensive: RangeReader(files, request._replace(reads_heads=not is_expensive), source)
         for is_expensive in (False, True)
@@ -99,6 +101,8 @@ def read_parts(
     def read_unit(read: UnitRead) -> list[RowSample]:
         whole = read.parts[0][0]._replace(end=read.parts[-1][0].end)
         cursor = readers[read.is_expensive].open_cursor(whole)
+        # Other formats wait for downloads while they decode.
+        decoders = text_decoders if isinstance(cursor, TextCursor) else nullcontext()
         samples = []
         for (file_index, start, end), is_probe in read.parts:
             deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.

@@ -87,9 +87,13 @@ class UnitLocator(NamedTuple):
         """Return the unit at a `position` from 0 to 1 in a file."""
         layout = self.layouts[file_index]
         size = self.files[file_index].size
-        count = max(1, round(size / max(layout.unit_size, self.row_count * layout.row_size, 1)))
+        sample_size = max(1, self.row_count * layout.row_size)
+        count = max(1, round(size / max(layout.unit_size, sample_size)))
         index = min(int(position * count), count - 1)
         start, end = (size * (index + shift) // count for shift in (0, 1))
+        if (offsets := layout.unit_offsets) and layout.unit_size >= sample_size:
+            index = bisect_right(offsets, min(position * size, size - 1)) - 1
+            start, end = offsets[index : index + 2]
         end = min(end, start + int(MAX_DEEP_SIZE / layout.read_fraction))
         return Unit(FileRange(file_index, start, end), layout)
 

@@ -151,7 +151,7 @@ class Sampler:
         layouts = list(map(self._describe_files(indices, request).__getitem__, indices))
         typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
-        return replace(typical, expansion=statistics.median(expansions or [1]))
+        return replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
 
     def _check_uncompressed_size(self) -> None:
         limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
