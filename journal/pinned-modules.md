@@ -10,7 +10,7 @@ Runs succeeded with exchanged tables, or with rounds that different networks had
 
 | Check | Stored in | Finds |
 | --- | --- | --- |
-| A digest of each source file | The spec and the export | An edit, before the edited code runs |
+| A digest of each source file | The spec, every slice and delta, and the export | An edit, before the edited code runs |
 | The name, shape and group of each tensor | Every slice and delta | Other tensors, also in a warm start, where the code may change |
 | The outputs for fixed rows and fixed tensors | Every slice and delta, and the export | Equal source that computes another function: the order of a `set`, or a changed configuration file |
 

@@ -7,6 +7,7 @@
 **Cause:** Training gave each table its own storage. Serving did not, so `load_state_dict` wrote one table over the
 other.
 
-**Fix:** `load_tensors` gives every tensor its own storage first. Loading copies each tensor once more.
+**Fix:** Serving separates exactly the parameters that training does. A first attempt separated all tensors, and so
+served a module wrongly that keeps a view of a dense weight.
 
 **Test:** `tests/models/pytorch/test_served_model.py::test_predictions_for_the_holdout_have_the_reported_log_loss`.

@@ -11,4 +11,6 @@
 earlier release keeps its order of registration, which is checked from its first new run on. See [pinned
 modules](../pinned-modules.md).
 
+A base of an earlier release has no names, so its first warm start checks that the loaded module has the base's digest.
+
 **Test:** `tests/models/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape`.

@@ -21,8 +21,10 @@ class PinnedModule(msgspec.Struct, frozen=True, kw_only=True):
     stays along a warm-start chain."""
     chain_index: int = 0
     """Higher than that of the warm start's base, so that a run recognizes its own slices."""
+    base_digest: str | None = None
+    """The `model_digest` of the warm start's base, if its slices do not name their tensors."""
     probe_outputs: tuple[float, ...] = ()
-    """Only in an export: the result of `compute_probe_outputs` on the workers."""
+    """Not in a spec: the result of `compute_probe_outputs` on the workers."""
 
 
 class ModelConfig(ConfigSection, frozen=True, kw_only=True):

@@ -19,8 +19,8 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.protocol.model_copies import open_model
-from scatterfit.protocol.outcome import read_success
+from scatterfit.protocol.model_copies import open_model, read_model
+from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.storage.client import StoreClient
@@ -137,6 +137,16 @@ def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
     summary = replace(inputs.train.summary, positive_rate=base_summary.positive_rate)
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
+
+
+async def pin_unnamed_base(job: Job, base: Run) -> Job:
+    """Let a `torch` job verify the tensors of a base of an earlier release, which have no names."""
+    pinned = job.model.pinned
+    has_names = base.spec.job.model.pinned is not msgspec.UNSET
+    if pinned is msgspec.UNSET or has_names or job.warm_start_version is not None:
+        return job
+    pinned = replace(pinned, base_digest=(await read_model(base, read_evaluation)).model_digest)
+    return replace(job, model=replace(job.model, pinned=pinned))
 
 
 def _list_feature_conflicts(job: Job, base: Job) -> list[str]:

@@ -17,6 +17,8 @@ class Module(nn.Module):
         if kind == "tied":
             self.sites.weight = self.ads.weight
         self.head = nn.Linear(9, output_count)
+        self.head_view = self.head.weight.detach()
+        self.register_buffer("cache", None, persistent=False)
         self.register_buffer("scale", torch.ones(1), persistent=False)
         if kind == "plain_attribute":
             self.mean = torch.zeros(1)
@@ -33,6 +35,10 @@ class Module(nn.Module):
             case "constrained_in_place":
                 for layer in (self.ads, self.head):
                     layer.weight.data.clamp_(-0.3, 0.3)
+            case "view":
+                numeric = numeric * self.head_view[0, 0]
+            case "cache":
+                self.cache = torch.ones(len(numeric))
             case "replaced":
                 self.head.bias = nn.Parameter(self.head.bias.detach().clone())
             case "growing":

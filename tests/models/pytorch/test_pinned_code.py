@@ -1,15 +1,26 @@
 """A model is computed only by its own code, and with its own settings and tensor names."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.config.model import ModelConfig, PinnedModule, TrainingConfig
+from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError, WorkerImageError
+from scatterfit.models import factory
+from scatterfit.models.composite import CompositeModel
+from scatterfit.models.defaults import resolve_model
 from scatterfit.models.pytorch.user_code import compute_builder_digests, import_builder
 from tests.models.pytorch.click_jobs import create_job, edit_module
 
 torch = pytest.importorskip("torch")
+SUMMARY = InputSummary(field_count=3, numeric_count=1, row_count=2, positive_rate=0.5)
+BATCH = RowBatch(np.float32([0, 1]), np.uint32([[0, 1, 2], [3, 4, 5]]), np.float32([[1], [2]]))
 FORWARD_EDIT = ("numeric - self.mean", "numeric + self.mean")
 
 
@@ -86,12 +97,61 @@ def test_warm_start_matches_tensors_by_name_and_shape(tmp_path):
     edit_module(tmp_path, 'kind == "reordered"', "True")
     loss = scatterfit.train_reference(job).metrics.log_loss
     assert loss == pytest.approx(base.metrics.log_loss, abs=1e-5)
+    edit_module(tmp_path, "= 500", "= 600")
+    with pytest.raises(ModelError, match=r"ads.weight of shape \(600, 4\).* \(500, 4\)"):
+        scatterfit.train_reference(job)
+    edit_module(tmp_path, "= 600", "= 500")
     edit_module(tmp_path, "self.head", "self.header")
     message = r"has header.bias of shape \(1,\) .* has head.bias of shape"
     with pytest.raises(ModelError, match=message):
         scatterfit.train_reference(job)
     with pytest.raises(ModelError, match=message):
         scatterfit.export(base.run_id, "model")
+
+
+def create_model(directory, pinned, **arguments):
+    """Return the model of a spec with exactly this `model.pinned`."""
+    config = ModelConfig(
+        type="torch",
+        builder="click_model:build_model",
+        import_directory=str(directory),
+        arguments=arguments,
+    )
+    config, training = resolve_model(config, TrainingConfig(), SUMMARY)
+    return factory.create_model(replace(config, pinned=pinned), training, SUMMARY, create_grid(1))
+
+
+def train_first_slice(model, merge_slice):
+    contribution = model.create_replica().train_shard([BATCH], 0, ())
+    state, _ = merge_slice(0, None, contribution.sections, [contribution.statistics])
+    return state.parameters
+
+
+def test_run_of_a_client_without_the_source_is_pinned_by_its_first_round(tmp_path):
+    create_job(tmp_path)
+    model = create_model(tmp_path, PinnedModule())
+    parameters = train_first_slice(model, model.merge_slice)
+    edit_module(tmp_path, "positive_weight=1.0", "positive_weight=2.0")
+    replica = create_model(tmp_path, PinnedModule()).create_replica()
+    replica.load_slice(0, parameters)
+    with pytest.raises(WorkerImageError, match="restore module click_model"):
+        replica.train_shard([BATCH], 0, ())
+
+
+def test_base_without_tensor_names_is_not_loaded_in_another_order(tmp_path):
+    create_job(tmp_path)
+    model = create_model(tmp_path, PinnedModule())
+    parameters = train_first_slice(model, partial(CompositeModel.merge_slice, model))
+
+    def load_base(pinned, kind="plain"):
+        replica = create_model(tmp_path, pinned, kind=kind).create_replica()
+        replica.load_slice(0, parameters)
+        return replica
+
+    pinned = PinnedModule(base_digest=load_base(PinnedModule()).compute_digest())
+    assert load_base(pinned).train_shard([BATCH], 0, ()).statistics.row_count == 2
+    with pytest.raises(ModelError, match="in another order"):
+        load_base(pinned, "reordered").train_shard([BATCH], 0, ())
 
 
 def test_gate_does_not_score_the_incumbent_with_edited_code(tmp_path):
@@ -126,6 +186,16 @@ def test_settings_apply_only_to_the_module_that_selects_them(tmp_path, statement
     scatterfit.train_reference(job, tmp_path)
     assert len(predict_holdout(tmp_path)) == 1000
     assert read_settings() == settings
+    assert scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest == expected
+
+
+@pytest.mark.xfail(strict=True, reason="all builders of a process share one torch package")
+def test_patch_of_pytorch_does_not_reach_another_run(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch.nn.ReLU, "forward", torch.nn.ReLU.forward)  # Restores it afterwards.
+    expected = scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest
+    job = create_job(tmp_path)
+    edit_module(tmp_path, "\nROW_", "\nnn.ReLU.forward = nn.Tanh.forward\nROW_")
+    scatterfit.train_reference(job)
     assert scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest == expected
 
 

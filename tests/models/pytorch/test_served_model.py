@@ -13,6 +13,7 @@ from tests.models.pytorch.helpers import build_model, create_config, generate_ba
 
 pytest.importorskip("torch")
 KINDS = ("plain", "tied", "shared", "reordered", "constrained", "non_persistent", "plain_attribute")
+KINDS += ("view", "cache")
 
 
 @pytest.mark.parametrize("shard_count", [1, 4])
@@ -92,6 +93,13 @@ def test_diverged_network_that_memorizes_its_last_rows_fails(tmp_path):
     job = write_job(tmp_path, 12_000, model=model, training=training)
     with pytest.raises(ModelError, match="diverged: the progressive loss of the last"):
         scatterfit.train_reference(job)
+
+
+@pytest.mark.xfail(strict=True, reason="the network memorizes rare values in later epochs")
+def test_dcn_with_several_epochs_is_not_worse_than_a_constant(tmp_path):
+    model = {"type": "dcn", "parameter_count": 400_000}
+    job = write_job(tmp_path, model=model, training={"shard_count": 1, "epoch_count": 3})
+    assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05
 
 
 def test_progressive_loss_of_a_regression_on_large_labels_is_not_clipped(tmp_path):

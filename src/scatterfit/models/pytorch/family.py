@@ -158,7 +158,8 @@ class TorchFamily(NetworkFamily):
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         pinned = base.get_pinned()
-        return replace(model, pinned=replace(pinned, chain_index=pinned.chain_index + 1))
+        pinned = replace(pinned, chain_index=pinned.chain_index + 1, base_digest=None)
+        return replace(model, pinned=pinned)
 
     def resolve_defaults(
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int

@@ -1,6 +1,7 @@
 """Creates the model of a `dcn` or `torch` job."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.grid import Grid
@@ -37,7 +38,9 @@ def create_torch_model(
     network = build_network()
     pinned = model.get_pinned()
     layout = prepare_module(network.module, pinned.has_sorted_tensors).describe_layout()
-    header = ModuleHeader(layout, pinned.chain_index, compute_probe_outputs(network, summary))
+    outputs = compute_probe_outputs(network, summary)
+    pinned = replace(pinned, source_digests=dict(source.source_digests), probe_outputs=outputs)
+    header = ModuleHeader(layout, pinned)
     return UserModel(**vars(composite), config=model, header=header, build_network=build_network)
 
 

@@ -25,6 +25,7 @@ from scatterfit.models.pytorch.global_state import (
     seed_random_state,
 )
 from scatterfit.models.pytorch.tasks import TASKS, convert_class_labels
+from scatterfit.models.pytorch.tensor_groups import separate_storages
 from scatterfit.models.pytorch.user_code import (
     ModuleSource,
     compute_builder_digests,
@@ -158,11 +159,12 @@ def _check_accepts_lists(module: nn.Module) -> None:
 
 def import_user_source(import_path: str, directory: str | None) -> ModuleSource:
     """Import a builder with the same random numbers and initial settings in every process."""
-    key = (import_path, directory, *compute_builder_digests(import_path, directory).items())
+    digests = compute_builder_digests(import_path, directory)
+    key = (import_path, directory, *digests.items())
     with seed_random_state(0), apply_settings(DEFAULT_SETTINGS, is_exclusive=True):
         builder = import_builder(import_path, directory)
         settings = _import_settings.setdefault(key, read_settings())
-    return ModuleSource(builder, import_settings=settings)
+    return ModuleSource(builder, source_digests=digests, import_settings=settings)
 
 
 def create_network_factory(
@@ -191,9 +193,7 @@ def load_tensors(network: Network, tensors: dict[str, NDArray[Any]]) -> None:
     """Load a `state_dict` and any non-persistent buffers, and select evaluation mode."""
     module = network.module
     with translate_errors("loading the state_dict"):
-        # Training gives each embedding table its own storage, even if the builder shares it.
-        for tensor in (*module.parameters(), *module.buffers()):
-            tensor.data = tensor.data.clone()
+        separate_storages(module)
         state = {name: torch.from_numpy(array) for name, array in tensors.items()}
         persistent_names = module.state_dict().keys()
         for name, buffer in module.named_buffers():

@@ -58,10 +58,7 @@ def list_tensors(module: nn.Module, is_sorted: bool) -> list[tuple[str, Tensor]]
 def prepare_module(module: nn.Module, is_sorted: bool) -> TensorGroups:
     """Return the tensor groups of `module`, and select sparse gradients for exactly its tables."""
     _check_dtypes(module)
-    owners = defaultdict(list)
-    for submodule in module.modules():
-        for parameter_id in map(id, submodule.parameters(recurse=False)):
-            owners[parameter_id].append(submodule)
+    owners = _find_owners(module)
     tensors = list_tensors(module, is_sorted)
     shapes = {name: tuple(tensor.shape) for name, tensor in tensors}
     tensor_groups = TensorGroups([], [], defaultdict(list), shapes)
@@ -82,6 +79,14 @@ def prepare_module(module: nn.Module, is_sorted: bool) -> TensorGroups:
     return tensor_groups
 
 
+def separate_storages(module: nn.Module) -> None:
+    """Give their own storage to the parameters that have it in training, such as all tables."""
+    owners = _find_owners(module)
+    for parameter in filter(attrgetter("requires_grad"), module.parameters()):
+        is_table = all(_has_sparse_gradient(owner, parameter) for owner in owners[id(parameter)])
+        parameter.data = (parameter.data.clone() if is_table else parameter.data).contiguous()
+
+
 def get_tensor(module: nn.Module, name: str) -> Tensor:
     """Look the tensor up anew, since a module may replace a buffer."""
     tensor: Tensor = attrgetter(name)(module)
@@ -100,6 +105,15 @@ def write_tensors(module: nn.Module, names: list[str], values: NDArray[Any]) -> 
     parts = torch.from_numpy(values).split([tensor.numel() for tensor in tensors])  # type: ignore[no-untyped-call]
     for tensor, part in zip(tensors, parts, strict=True):
         tensor.copy_(part.view(tensor.shape))
+
+
+def _find_owners(module: nn.Module) -> dict[int, list[nn.Module]]:
+    """Return the submodules that hold each parameter, by its `id`."""
+    owners = defaultdict(list)
+    for submodule in module.modules():
+        for parameter in submodule.parameters(recurse=False):
+            owners[id(parameter)].append(submodule)
+    return owners
 
 
 def _check_dtypes(module: nn.Module) -> None:

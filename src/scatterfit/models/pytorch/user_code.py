@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.model import ModelConfig, PinnedModule
 from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
 from scatterfit.models.pytorch.source_files import (
     compute_source_digests,
@@ -38,6 +38,7 @@ class ModuleSource(NamedTuple):
     """Whether training uses the global generators, which one thread at a time may do."""
     intercept_name: str | None = None
     """See `CompositeModel`. A user's loss need not be the log loss, so a user's module has none."""
+    source_digests: Mapping[str, str] = {}
     import_settings: dict[str, Any] | None = None
     """The settings of PyTorch after the import of a user's builder. None for a built-in module."""
 
@@ -89,10 +90,15 @@ def check_pinned_sources(model: ModelConfig) -> None:
             )
 
 
+def list_edited_modules(first: PinnedModule, second: PinnedModule) -> list[str]:
+    """Return the modules for which both have a source digest, but not the same one."""
+    digests = second.source_digests
+    return [name for name, own in first.source_digests.items() if digests.get(name, own) != own]
+
+
 def check_comparable_sources(candidate: ModelConfig, incumbent: ModelConfig) -> None:
     """Check that this process has the code of both models. `ModelError` means that none has."""
-    new, old = (model.get_pinned().source_digests for model in (candidate, incumbent))
-    if names := [name for name, digest in old.items() if new.get(name, digest) != digest]:
+    if names := list_edited_modules(candidate.get_pinned(), incumbent.get_pinned()):
         raise ModelError(
             f"that model was trained with other code in module {', '.join(names)}, and cannot be "
             "scored with the current code"

@@ -12,16 +12,17 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.model import ModelConfig, PinnedModule
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Contribution, SliceState, Statistics
 from scatterfit.core.rows import RowBatch
-from scatterfit.errors import ModelError
+from scatterfit.errors import ModelError, WorkerImageError
 from scatterfit.models.composite import CompositeModel, CompositeReplica, split_payloads
 from scatterfit.models.family import Tensors
 from scatterfit.models.pytorch.learner import TorchLearner
 from scatterfit.models.pytorch.network import Network
 from scatterfit.models.pytorch.probe import check_probe_outputs
+from scatterfit.models.pytorch.user_code import list_edited_modules
 
 HEADER_TAG = b"module.."
 """The slices of earlier releases have no header, and begin with a much smaller uint64."""
@@ -32,15 +33,15 @@ REMEDY = "Restore the code of model.builder, or train without a warm start"
 class ModuleHeader(msgspec.Struct, frozen=True):
     layout: list[str]
     """The result of `TensorGroups.describe_layout`."""
-    chain_index: int
-    probe_outputs: tuple[float, ...]
+    pinned: PinnedModule
+    """With the writer's own source digests and probe outputs. A client may lack the source."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class UserReplica(CompositeReplica):
     model: "UserModel"
-    probes: set[tuple[float, ...]] = field(default_factory=set)
-    """The probe outputs of the workers that have merged this run's slices."""
+    writers: list[PinnedModule] = field(default_factory=list)
+    """The distinct modules of the workers that have merged this run's slices."""
 
     def load_slice(self, slice_index: int, parameters: Buffer) -> None:
         try:
@@ -56,16 +57,20 @@ class UserReplica(CompositeReplica):
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
     ) -> Contribution:
-        self._check_probes()
+        self._check_writers()
+        if not history:
+            self._check_unnamed_base()
         return super().train_shard(batches, shard_index, history)
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
-        self._check_probes()
+        self._check_writers()
         return super().evaluate_shard(batches)
 
     def complete_export(self, model: ModelConfig) -> tuple[ModelConfig, Tensors]:
-        """Add the workers' probe outputs, and the non-persistent buffers that a builder lacks."""
-        pinned = replace(model.get_pinned(), probe_outputs=max(self.probes, default=()))
+        """Add the workers' pin, and the non-persistent buffers that a builder lacks."""
+        pinned = next(iter(self.writers), model.get_pinned())
+        digests = pinned.source_digests | model.get_pinned().source_digests
+        pinned = replace(pinned, source_digests=digests)
         module = cast(TorchLearner, self.learner).load_served_network().module
         persistent_names = module.state_dict().keys()
         buffers = {
@@ -77,21 +82,34 @@ class UserReplica(CompositeReplica):
         return replace(model, pinned=pinned), {
             name: values
             for name, values in buffers.items()
-            if not np.allclose(values, initial[name].detach().numpy(), 1e-6, 0, equal_nan=True)
+            if name in initial  # Any other is a cache that `forward` fills.
+            and not np.allclose(values, initial[name].detach().numpy(), 1e-6, 0, equal_nan=True)
         }
 
     def _remove_header(self, data: Buffer) -> Buffer:
         header, payload = _split_header(data)
         if header is not None:
-            is_base = header.chain_index != self.model.header.chain_index
+            is_base = header.pinned.chain_index != self.model.header.pinned.chain_index
             _check_layout(self.model.header.layout, header.layout, is_base)
-            if not is_base:
-                self.probes.add(header.probe_outputs)
+            if not is_base and header.pinned not in self.writers:
+                self.writers.append(header.pinned)
         return payload
 
-    def _check_probes(self) -> None:
-        for outputs in self.probes:
-            check_probe_outputs(self.model.header.probe_outputs, outputs, self.model.config)
+    def _check_writers(self) -> None:
+        own = self.model.header.pinned
+        for writer in self.writers:
+            if names := list_edited_modules(own, writer):
+                raise WorkerImageError(
+                    f"the run was trained with other code: restore module {', '.join(names)}"
+                )
+            check_probe_outputs(own.probe_outputs, writer.probe_outputs, self.model.config)
+
+    def _check_unnamed_base(self) -> None:
+        if (expected := self.model.header.pinned.base_digest) and self.compute_digest() != expected:
+            raise ModelError(
+                "the module registers other tensors than the base of the warm start, or the same "
+                f"ones in another order. {REMEDY}"
+            )
 
 
 @dataclass(frozen=True, kw_only=True)

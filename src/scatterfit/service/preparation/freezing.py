@@ -11,6 +11,7 @@ from scatterfit.nightly.warm_start import (
     find_base_run,
     inherit_tuned_settings,
     order_fields_like_base,
+    pin_unnamed_base,
 )
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
@@ -34,7 +35,10 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
     job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
     job = replace(job, data=replace(job.data, features=inputs.train.config.features))
-    return adopt_base(job, inputs, base) if base else (job, inputs)
+    if base is None:
+        return job, inputs
+    job, inputs = adopt_base(job, inputs, base)
+    return await pin_unnamed_base(job, base), inputs
 
 
 async def _choose_base(job: Job, selection: Selection, connection: Connection) -> Run | None:
