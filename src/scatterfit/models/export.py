@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.config.sql.program import check_expressions
 from scatterfit.core.model import Replica
@@ -43,7 +44,7 @@ from scatterfit.models.serving_input import PathLike, PredictionInput, iterate_i
 if TYPE_CHECKING:
     from scatterfit.models.pytorch.network import Network
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = FEATURE_VERSION
 """A model is written with its feature version, so that a reader without those rules refuses it."""
 BLANK_CHECKSUM = "0" * 32
 
