@@ -1,14 +1,15 @@
-# A feature with the current release shuffles logs in time order
+# A feature with the current release shuffled logs in time order
 
-**Found by:** a model that reproduced the known limits independently.
+**Found by:** a model that tested the known limits independently.
 
-**Symptom:** Ten files without dates in their paths reached 90% of the gain of `shuffle = false` (measured).
+**Symptom:** Drifting logs without dates in their paths kept 90% of their gain.
 
-**Cause:** A feature whose values follow each other in blocks looks like a sort key.
+**Cause:** Every clustered feature without the name of a time counted as a sort key.
 
-**Status:** open. Logs in time order with five releases, and logs that are sorted by five campaigns with
-different effects, can have the same rows. The first need file order, and the second are ruined by it. Taking
-the name `release` or `version` for a time would ruin logs that are clustered by the version of an app. Dates
-in the paths, a time feature or `shuffle = false` decide it.
+**Fix:** Partial. A feature that is named like a server's release, and whose values do not return, counts as a time.
+The rows cannot decide this: five successive releases under drift need file order, five sorted campaigns with their
+own ad effects need a shuffle, and the two inputs can differ in nothing but the column's name. Under another name,
+such as `ranker`, the logs are still shuffled, with a note.
 
-**Test:** `tests/data/inspection/test_ambiguous_order.py`.
+**Test:** `tests/data/inspection/test_sample_coverage.py::test_successive_releases_keep_file_order`, whose last case
+is expected to fail.

@@ -17,7 +17,7 @@ from scatterfit.data.inspection.sampling import Sampler
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.plan import ReadPlan
 from scatterfit.errors import InvalidInputError
-from tests.data.formats import encode_table
+from tests.data.formats import encode_json_lines, encode_table
 from tests.data.helpers import MemoryStorage
 from tests.data.inspection.test_order_choice import read_rounds
 
@@ -217,3 +217,16 @@ def test_rows_of_a_filter_are_found_between_the_samples(monkeypatch, encoding):
     config = replace(CONFIG, filter="second BETWEEN 100001 AND 100300")
     inspection = inspect_contents({"part": content}, config)
     assert inspection.dataset.summary.row_count == inspection.rows.row_count == 300
+
+
+def test_lists_and_types_are_found_in_any_partition(large_input):
+    def encode_partition(tags, code):
+        rows = [{"clicked": i % 2, "ad": i, "tags": tags, "code": code} for i in range(2000)]
+        return gzip.compress(encode_json_lines(rows))
+
+    contents = {f"site=web/part-{index}": encode_partition(None, 7) for index in range(30)}
+    contents = {"site=app/part-0": encode_partition(["a", "b"], 7.5), **contents}
+    config = replace(CONFIG, categorical=("tags", "next"), derived={"next": "code + 1"})
+    features = inspect_contents(contents, config).dataset.config.features
+    assert [field.name for field in features.list_fields] == ["tags"]
+    assert features.column_types["code"] == "DOUBLE"

@@ -1,0 +1,15 @@
+# A selective filter was judged by the sample alone
+
+**Found by:** a model that read the sampler's code.
+
+**Symptom:** The row count under a filter on the day or the hour came from two files, and a filter whose rows lay
+between the samples was refused.
+
+**Cause:** The sample had few units, and nothing followed its second attempt.
+
+**Fix:** Heads cover the days. If the filter treats the heads of whole units unlike their rest, only the whole units
+count. If under 1/128 of the sampled rows are kept, all rows are read up to 1 GiB, or up to 8 GiB if none is kept.
+Above that, a filter that keeps no sampled row is still refused.
+
+**Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
+`tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`.

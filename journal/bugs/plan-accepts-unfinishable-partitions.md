@@ -1,0 +1,13 @@
+# `plan` accepted partitions that no invocation could finish
+
+**Found by:** a model that tested large inputs independently.
+
+**Symptom:** With 1.5 times the advised lifetime, a job on 16 partitioned gzip files stalled at version 1.
+
+**Cause:** The longest task was predicted with the skip of one file, but a successor skips the start of a file in
+every stream.
+
+**Fix:** The prediction counts every stream. Partitions whose files together take over half a lifetime to skip are
+refused, with the advice to split them.
+
+**Test:** `tests/planner/test_limits.py::test_partitions_whose_files_no_lifetime_can_decode_together_are_refused`.

@@ -1,0 +1,12 @@
+# Rare sorted labels above 16 GiB were neither mixed nor refused
+
+**Found by:** a model that tested the known limits independently.
+
+**Symptom:** The whole input was trained in file order, and then diverged.
+
+**Cause:** No sample had a click, and equal labels were no evidence of sorting.
+
+**Fix:** The first and the last rows of the input are probed, so the documented refusal comes before the run.
+
+**Test:**
+`tests/data/inspection/test_sample_coverage.py::test_rare_sorted_labels_are_refused_if_they_cannot_be_scanned`.
