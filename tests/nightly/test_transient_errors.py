@@ -216,3 +216,17 @@ def test_undone_model_stays_undone_after_an_entry_is_lost(number, action):
 
     expected = ("the run continues from model 2, which was rolled back",)
     assert asyncio.run(roll_back_and_promote()).failures == expected
+
+
+def test_undone_model_does_not_return_through_a_run_that_was_never_promoted():
+    async def roll_back_and_promote():
+        store = MemoryStore()
+        for day in (1, 2):
+            run, _ = await promote_night(store, day)
+        await create_finished_run(store, "child", 3, 0.4, base="night-2")
+        await roll_back(run)
+        run = await create_finished_run(store, "grandchild", 4, 0.4, base="child")
+        return await promote_run(run, compare_stored_metrics, 0.0)
+
+    expected = ("the run continues from model 2, which was rolled back",)
+    assert asyncio.run(roll_back_and_promote()).failures == expected

@@ -33,13 +33,13 @@ from scatterfit.nightly.input_checks import (
     describe_training_input,
     list_input_failures,
 )
-from scatterfit.nightly.registry import Registry, RegistryEntry
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.protocol.backups import read_either_copy, recreate_record
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.records import create_record, encode_record, read_record
-from scatterfit.protocol.run import Run
+from scatterfit.protocol.run import Run, read_run
 from scatterfit.protocol.versions import open_version
 from scatterfit.storage.interface import Location
 
@@ -279,13 +279,16 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
 async def _list_base_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
     """A run that started before a rollback has the weights of the model that was undone."""
     base_run_id = run.spec.job.warm_start_run
-    if base_run_id is None or await registry.find_latest(
-        last_number, lambda entry: registry.get_run_id(entry) == base_run_id
-    ):
-        return []
-    for number in await registry.list_run_numbers(base_run_id):
-        if number <= last_number:
-            return [f"the run continues from model {number}, which was rolled back"]
+
+    def is_base(entry: RegistryEntry | DamagedEntry) -> bool:
+        return registry.get_run_id(entry) == base_run_id
+
+    while base_run_id is not None and not await registry.find_latest(last_number, is_base):
+        for number in await registry.list_run_numbers(base_run_id):
+            if number <= last_number:
+                return [f"the run continues from model {number}, which was rolled back"]
+        base = await read_run(run.client, run.spec.buckets, base_run_id)  # It was never promoted.
+        base_run_id = base.spec.job.warm_start_run if base else None
     return []
 
 

@@ -206,12 +206,12 @@ class Registry:
             holder: RegistryEntry | DamagedEntry = stored.record
         else:
             holder = await self.read_entry(entry.number)
-        await map_concurrently(self.restore_entry, range(1, entry.number + 1))
+        await map_concurrently(self._restore_entry, range(1, entry.number + 1))
         # The next command must find what this one reports.
-        await wait_briefly(lambda: self.restore_entry(entry.number))
+        await wait_briefly(lambda: self._restore_entry(entry.number))
         return holder
 
-    async def restore_entry(self, number: int) -> RegistryEntry | None:
+    async def _restore_entry(self, number: int) -> RegistryEntry | None:
         """Give an entry two intact copies and its marker. Return None if no copy is intact."""
         stored = await restore_copies(self._client, self.get_copies(number), RegistryEntry)
         if stored is None:

@@ -10,6 +10,7 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.service.connection import Connection
+from scatterfit.storage.interface import Location
 from tests.released.sample_store import EMULATOR, create_job
 from tests.service.damage import list_locations
 
@@ -37,3 +38,23 @@ def test_run_is_abandoned_once_its_status_is_stalled(tmp_path):
         assert scatterfit.get_status(run_id, platform=platform).state == "stalled"
         assert not scatterfit.prune(run_id, abandon=True, platform=platform).is_resumable
         assert scatterfit.get_status(run_id, platform=platform).state == "failed"
+
+
+def test_uploads_of_a_store_that_shares_a_bucket_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr("scatterfit.service.runs.orphans.HEARTBEAT_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("scatterfit.service.runs.orphans.UNLEASED_TIMEOUT_SECONDS", -60)
+    config = replace(EMULATOR, cold_start_seconds=60)
+    with open_local_emulator(tmp_path / "emulator", config) as platform:
+        scatterfit.submit(create_job(tmp_path, 1), platform=platform)
+        other = replace(platform, store=replace(platform.store, buckets=("scatterfit-1",)))
+        expected_locations = list_locations(other, "runs/")
+        assert scatterfit.prune_all(platform=other) == []
+        assert list_locations(other, "runs/") == expected_locations != []
+
+
+def test_listings_ignore_the_other_objects_of_a_bucket(tmp_path):
+    with open_local_emulator(tmp_path, EMULATOR) as platform:
+        for key in ("index/.DS_Store", "schedules/.DS_Store"):
+            asyncio.run(Connection(platform).client.put(Location("scatterfit-0", key), b"x"))
+        assert scatterfit.list_runs(platform=platform) == []
+        assert scatterfit.list_schedules(platform=platform) == []

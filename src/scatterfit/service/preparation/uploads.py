@@ -39,6 +39,8 @@ CLEANUP_TIMEOUT_SECONDS = 10
 LEASE_NAME = "lease"
 HEARTBEAT_NAME = "heartbeat"
 COMPLETION_NAME = "complete"
+BUCKET_MARKER_NAME = "bucket-"
+"""With the bucket's index. It tells another store that shares the bucket to leave the copies."""
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +56,10 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
     client = connection.client
     uploader = connection.platform.create_uploader(client)
     lease = keys.get_uploaded_input(LEASE_NAME)
+    await gather(
+        client.create(Location(prefix.bucket, f"{prefix.key}{BUCKET_MARKER_NAME}{index}"), b"")
+        for index, prefix in enumerate(keys.list_striped_prefixes("inputs"))
+    )
     await client.create(lease, b"")
     try:
         await wait_until_visible(client, lambda: client.head(lease), lease.key)

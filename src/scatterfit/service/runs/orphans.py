@@ -10,6 +10,7 @@ from scatterfit.protocol.keys import RUN_ID_PATTERN, RUN_INDEX_PREFIX, KeyLayout
 from scatterfit.protocol.run import list_index_markers
 from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.uploads import (
+    BUCKET_MARKER_NAME,
     COMPLETION_NAME,
     HEARTBEAT_INTERVAL_SECONDS,
     HEARTBEAT_NAME,
@@ -58,6 +59,8 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
 
     async def prune_orphan(run_id: str) -> PruneResult | None:
         objects = objects_by_run[run_id]
+        if _belongs_to_other_store(objects, buckets):
+            return None
         run_uploads = uploads_by_run[run_id]
         has_started = _has_started(objects)
         keys = KeyLayout(run_id, buckets)
@@ -84,6 +87,15 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
 
     results = await map_concurrently(prune_orphan, sorted({*objects_by_run, *uploads_by_run}))
     return [result for result in results if result is not None]
+
+
+def _belongs_to_other_store(objects: Objects, buckets: tuple[str, ...]) -> bool:
+    """Return whether a bucket had another index, so that the run's records may be elsewhere."""
+    prefix = f"/inputs/{BUCKET_MARKER_NAME}"
+    return any(
+        prefix in key and not key.endswith(f"{prefix}{buckets.index(bucket)}")
+        for bucket, key in objects
+    )
 
 
 def _has_started(objects: Objects) -> bool:

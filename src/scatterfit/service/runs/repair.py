@@ -4,6 +4,7 @@ from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.errors import RepairError
 from scatterfit.nightly.promotion import Promotion, open_registry
+from scatterfit.nightly.registry import RegistryEntry
 from scatterfit.protocol.backups import restore_copies
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Manifest
@@ -57,8 +58,8 @@ async def restore_registry_copies(run: Run) -> None:
     if await has_model_copy(run):
         await copy_model(run)
         registry = open_registry(run)
-        numbers = await registry.list_run_numbers(run.spec.run_id)
-        await map_concurrently(registry.restore_entry, numbers)
+        for number in await registry.list_run_numbers(run.spec.run_id):
+            await restore_copies(run.client, registry.get_copies(number), RegistryEntry)
 
 
 async def _restore_records(run: Run, control: Control, last_index: int) -> set[int]:
