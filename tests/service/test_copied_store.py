@@ -30,12 +30,16 @@ def current_store(tmp_path_factory):
 
 @pytest.fixture
 def released_store(tmp_path):
+    return extract_released_store(tmp_path)
+
+
+def extract_released_store(directory):
     with tarfile.open(Path(__file__).parents[1] / "released/store-64e03f7.tar.xz") as archive:
         for member in filter(tarfile.TarInfo.isfile, archive):
-            path = tmp_path / "released" / member.name
+            path = directory / "released" / member.name
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(archive.extractfile(member).read())
-    return tmp_path / "released"
+    return directory / "released"
 
 
 def read_runs(source):
