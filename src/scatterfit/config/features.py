@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-FEATURE_VERSION = 3
+FEATURE_VERSION = 4
 """Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
 
 ColumnType = Literal[
@@ -122,6 +122,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""
+    rewritten_notations: dict[str, tuple[str, ...]] = {}
+    """By categorical column, the notations that a sample of this warm-start chain has hashed as
+    canonical text. Empty in what earlier releases stored."""
     object_paths: tuple[str, ...] = ()
     """Where training had maps or NaN, which Python objects do not tell from structs and nulls.
     Examples are `user.tags.MAP` and `prices.[].NaN`."""
@@ -149,6 +152,12 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     def list_fields(self) -> tuple[Field, ...]:
         """The fields of the columns of `RowBatch.list_lengths`."""
         return tuple(field for field in self.fields if field.is_list)
+
+    @property
+    def cross_only_names(self) -> tuple[str, ...]:
+        """The members of crosses that are no fields: the columns of `RowBatch.has_members`."""
+        names = {field.name for field in self.fields}
+        return tuple(sorted({name for field in self.fields for name in field.members} - names))
 
 
 def create_column_fields(names: Sequence[str], numeric_count: int) -> list[Field]:
