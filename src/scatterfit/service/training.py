@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, JobSource, describe_settings
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
-from scatterfit.errors import EmulatorError, InvalidJobError, StoreUnavailableError
+from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.models.export_files import check_export_directory
@@ -25,7 +25,7 @@ from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.operations import operate_on_run, read_billed_status
+from scatterfit.service.operations import add_available_bill, operate_on_run, read_billed_status
 from scatterfit.service.preparation.compilation import (
     fill_kernel_cache,
     start_compilation,
@@ -48,10 +48,12 @@ from scatterfit.service.runs.liveness import add_platform_failures, wait_for_wor
 from scatterfit.service.runs.repair import restore_registry_copies
 from scatterfit.service.runs.status import (
     RunResult,
-    add_bill,
     add_total_seconds,
     summarize_history,
 )
+
+OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
+"""The bill may have to be read from the store, whose outage must not delay the report of a stall."""
 
 OutputDirectory = str | os.PathLike[str] | None
 
@@ -208,12 +210,12 @@ async def finish_run(
         if output_directory is not None:
             preload = scope.start(preload_final_version(run, connection.client))
         result = await follow_run(launcher, run, on_progress, watcher)
-        if result.state == "stalled":
-            with suppress(StoreUnavailableError, EmulatorError):
+        run.client = connection.client
+        if result.state == "stalled" and not result.is_version_lower_bound:
+            with suppress(StoreError):
                 fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
                 result = await add_platform_failures(run, result, fleet)
         on_progress(result)
-        run.client = connection.client
         exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
@@ -221,9 +223,11 @@ async def finish_run(
         if result.state == "succeeded" and output_directory is not None:
             await export_run(run, Path(output_directory), await preload)
         await exits
-    with suppress(StoreUnavailableError, EmulatorError):  # An outage leaves the bill unknown.
-        usage = await connection.platform.read_usage(run)
-        result = add_bill(result, usage, connection.platform.prices)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(
+            OUTAGE_BILL_TIMEOUT_SECONDS if result.is_version_lower_bound else None
+        ):
+            result = await add_available_bill(connection, run, result)
     return result
 
 
