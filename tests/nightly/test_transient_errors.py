@@ -17,7 +17,6 @@ from scatterfit.nightly.manual_entries import promote_manually
 from scatterfit.nightly.promotion import (
     open_registry,
     promote_run,
-    read_latest_verdict,
     read_promotion,
 )
 from scatterfit.nightly.registry import DamagedEntry
@@ -84,7 +83,7 @@ def test_error_of_the_caller_leaves_the_verdict_open(error_type, require_compari
         run = await create_second_night(MemoryStore(), require_comparison=require_comparison)
         verdict = await promote_run(run, create_failing_comparison(error_type), 0.0)
         assert (verdict.is_final, verdict.is_promoted) == (False, False)
-        assert "the cause" in (await read_latest_verdict(run)).format_outcome()
+        assert "the cause" in (await read_status(run, 0.0)).promotion.format_outcome()
         assert await has_holdout(run)
         outcome = await promote_run(run, compare_stored_metrics, 0.0)
         assert (outcome.model_number, outcome.is_compared) == (2, True)

@@ -11,7 +11,6 @@ import pytest
 from msgspec.structs import replace
 
 import scatterfit
-from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.emulator.store.seeding import create_bucket
 from scatterfit.errors import InvalidJobError
@@ -114,8 +113,6 @@ def test_changed_input_is_detected_in_a_copy(tmp_path, current_store):
 
 
 def test_stalled_run_of_the_release_continues_in_a_copy(tmp_path, released_store):
-    if KERNEL_VERSION == 4:
-        pytest.skip("warm_start_version needs a run of another kernel version")
     run_id, _ = read_runs(released_store)["stalled"]
     with open_copy(released_store, tmp_path) as platform:
         with pytest.raises(InvalidJobError, match="warm_start_version = 2"):

@@ -307,7 +307,8 @@ async def _adopt_recent_models(
 
 async def _read_training_input(run: Run) -> TrainingInput:
     commit = await run.get_commit(run.topology.result_round_index)
-    return describe_training_input(run.spec.job, commit.manifest.history)
+    present_counts = (await read_evaluation(run)).present_counts
+    return describe_training_input(run.spec.job, commit.manifest.history, present_counts)
 
 
 async def describe_model(run: Run, number: int) -> RegistryEntry:

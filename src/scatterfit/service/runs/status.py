@@ -17,12 +17,14 @@ from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.fleet.watchdog import read_activity, read_write_time
-from scatterfit.nightly.promotion import Promotion, read_promotion
+from scatterfit.nightly.promotion import Promotion, read_latest_verdict
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.progress import read_stall_time
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
+
+MAX_SPEC_DELAY_SECONDS = 10.0
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
 """Only listings use `damaged`, for a run whose records cannot be read."""
@@ -75,7 +77,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     warm_start_run: str | None = None
     """The id of the run whose model this run continued from."""
     promotion: Promotion | None = None
-    """The outcome of the gate, for a job with a registry, once it is decided."""
+    """The gate's outcome for a job with a registry or, unless `is_final`, why it is open."""
     settings: dict[str, Any] | None = None
     """The tables of the job, with every default filled in."""
     exit_status: int
@@ -164,6 +166,9 @@ async def correct_wall_seconds(run: Run, result: RunResult) -> RunResult:
     """Keep the clock of the worker that committed the result from distorting `wall_seconds`."""
     if result.state != "succeeded" or run.latest is None:
         return result
+    submit_time = await read_write_time(run, run.keys.spec, run.spec.submit_time)
+    if abs(submit_time - run.spec.submit_time) > MAX_SPEC_DELAY_SECONDS:
+        return result  # The store's times are those of a restore, or its own clock is wrong.
     end_time = await read_write_time(run, run.keys.result, run.latest.manifest.commit_time)
     return msgspec.structs.replace(result, wall_seconds=round(end_time - run.spec.submit_time, 3))
 
@@ -205,7 +210,7 @@ async def read_status(
             reason = await describe_stall(run, control, cause)
             control = derive_stall(control, activity.last_time, reason)
     result = await correct_wall_seconds(run, describe_run(run, control, now))
-    return msgspec.structs.replace(result, promotion=await read_promotion(run))
+    return msgspec.structs.replace(result, promotion=await read_latest_verdict(run))
 
 
 def add_bill(result: RunResult, usage: Usage, prices: Prices) -> RunResult:
