@@ -53,7 +53,7 @@ from scatterfit.service.runs.status import (
 )
 
 OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
-"""The bill may have to be read from the store, whose outage must not delay the report of a stall."""
+"""The bill may come from the store, whose outage must not delay the report of a stall."""
 
 OutputDirectory = str | os.PathLike[str] | None
 
