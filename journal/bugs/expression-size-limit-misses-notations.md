@@ -6,7 +6,7 @@
 
 **Cause:** The size was the sum of the runs of digits in the literal.
 
-**Fix:** The engine converts the literal to its number, and a format that takes a width from an argument is
-refused.
+**Fix:** A new job must write each size in decimal digits. The first fix corrected the estimate in the parser,
+which also checks stored exports, and so would have kept some from loading.
 
 **Test:** `test_size_limit_knows_every_notation` in `tests/data/arrow/test_expression_types.py`.

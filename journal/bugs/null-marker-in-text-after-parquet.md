@@ -6,8 +6,7 @@
 
 **Cause:** The format of the training files decided which markers are null.
 
-**Fix:** Text always has its null markers. This also corrects the predictions of earlier exports for such
-text.
+**Fix:** From feature version 4, text always has its null markers. Earlier exports keep their predictions.
 
 **Test:** `test_null_marker_of_text_is_null_after_training_on_parquet` in
 `tests/data/arrow/test_expression_types.py`.

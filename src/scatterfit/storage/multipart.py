@@ -11,16 +11,14 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 from isal import isal_zlib
-from msgspec import structs
 
-from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
+from scatterfit.config.platform import Credentials, StoreConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.errors import ObjectNotFoundError, StoreError, StoreUnavailableError
+from scatterfit.errors import ObjectNotFoundError
+from scatterfit.storage.boto_requests import BotoRequests
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.credentials import read_environment_credentials
 from scatterfit.storage.interface import Location
-from scatterfit.storage.s3 import TRANSIENT_CODES
 
 MIN_PART_BYTES = 16 * 2**20
 MAX_PART_COUNT = 10_000
@@ -46,9 +44,7 @@ class Uploader:
         self, client: StoreClient, config: StoreConfig, credentials: Credentials | None
     ) -> None:
         self._client = client
-        self._config = config
-        self._credentials = credentials or read_environment_credentials()
-        self._get_boto_client = functools.cache(self._create_boto_client)
+        self._requests = BotoRequests(config, credentials, PART_CONCURRENCY)
         self._part_semaphore = asyncio.Semaphore(PART_CONCURRENCY)
 
     async def upload_object(self, location: Location, size: int, read_range: RangeReader) -> None:
@@ -107,51 +103,9 @@ class Uploader:
                 raise
 
     async def _send_request(self, operation: str, bucket: str, **parameters: Any) -> Any:
-        from botocore import exceptions
-
-        method = getattr(self._get_boto_client(self._config.get_endpoint(bucket)), operation)
-        context = f"s3://{bucket}/{parameters.get('Key', '')}"
-
-        async def send_once() -> Any:
-            try:
-                return await asyncio.to_thread(method, Bucket=bucket, **parameters)
-            except exceptions.ClientError as error:
-                raise _classify_response(error.response)(f"{context}: {error}") from None
-            except (exceptions.HTTPClientError, exceptions.ConnectionError) as error:
-                raise StoreUnavailableError(f"{context}: {error}") from None
-            except exceptions.BotoCoreError as error:
-                raise StoreError(f"{context}: {error}") from None
-
+        send_once = functools.partial(self._requests.send_request, operation, bucket, **parameters)
         return await self._client.retry(send_once, MIN_ATTEMPT_COUNT)
-
-    def _create_boto_client(self, endpoint: str | None) -> Any:
-        import boto3  # This takes 0.2 s, which a job with small files does not spend.
-        from botocore.config import Config
-
-        config = Config(
-            retries={"total_max_attempts": 1},
-            max_pool_connections=PART_CONCURRENCY,
-            proxies={} if is_loopback_endpoint(endpoint) else None,
-            ignore_configured_endpoint_urls=True,
-            # A signed payload would add a SHA-256 of each part to its CRC-32.
-            s3={
-                "addressing_style": "path" if endpoint else "auto",
-                "payload_signing_enabled": False,
-            },
-        )
-        keys = structs.asdict(self._credentials) if self._credentials else {}
-        session = boto3.Session(**{f"aws_{name}": value for name, value in keys.items()})
-        return session.client("s3", self._config.region, endpoint_url=endpoint, config=config)
 
 
 def _compute_checksum(data: Buffer) -> str:
     return base64.b64encode(isal_zlib.crc32(data).to_bytes(4, "big")).decode()
-
-
-def _classify_response(response: dict[str, Any]) -> type[StoreError]:
-    status = response["ResponseMetadata"]["HTTPStatusCode"]
-    code = response["Error"].get("Code")
-    if code == "NoSuchUpload":
-        return ObjectNotFoundError
-    is_transient = status >= 500 or status in (408, 409, 429) or code in TRANSIENT_CODES
-    return StoreUnavailableError if is_transient else StoreError

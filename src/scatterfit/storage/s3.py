@@ -16,6 +16,7 @@ from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
+from scatterfit.storage.boto_requests import TRANSIENT_CODES, BotoRequests
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
 from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import (
@@ -44,14 +45,6 @@ MAX_SUBDIRECTORY_COUNT = 400
 LISTING_CONCURRENCY = 16
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
-TRANSIENT_CODES = (
-    "RequestTimeout",
-    "IncompleteBody",
-    "BadDigest",
-    "XAmzContentChecksumMismatch",
-    "XAmzContentSHA256Mismatch",
-)
-"""The codes of status 400 for a request body that arrived late, truncated or altered."""
 _ECHOED_CREDENTIALS = re.compile(
     r"<(AWSAccessKeyId|CanonicalRequest|StringToSign|SignatureProvided|Token-0).*", re.DOTALL
 )
@@ -172,6 +165,7 @@ class S3Store:
         self._credentials = credentials or read_environment_credentials()
         self._user_agent = "scatterfit" if run_id is None else f"scatterfit-run/{run_id}"
         self._clients: dict[str, obstore.store.S3Store] = {}
+        self._boto_requests = BotoRequests(config, credentials, LISTING_CONCURRENCY)
         self._intact_buckets: set[str] = set()
         if self._credentials is None and (config.endpoint or config.bucket_endpoints):
             raise errors.InvalidJobError(
@@ -211,17 +205,26 @@ class S3Store:
             await self._write_object(location, data, is_exclusive=False)
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        with _translate_errors(prefix):
-            path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
-            listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
-        # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
-        objects = sorted(_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key))
+        try:
+            objects = sorted(await self._list_paths(prefix))
+        except errors.StoreError as error:
+            # obstore fails the whole listing for one key that it cannot address.
+            if "Encountered object with invalid path" not in str(error):
+                raise
+            objects = sorted(await self._boto_requests.list_objects(prefix))
         return [info for info in objects if info.size or not _has_children(info.key, objects)]
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         if keys:
             with _translate_errors(Location(bucket, keys[0])):
                 await obstore.delete_async(self._get_client(bucket), list(map(_validate_key, keys)))
+
+    async def _list_paths(self, prefix: Location) -> list[ObjectInfo]:
+        with _translate_errors(prefix):
+            path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
+            listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
+        # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
+        return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)

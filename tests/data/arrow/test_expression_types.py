@@ -6,10 +6,12 @@ import random
 from decimal import Decimal
 
 import duckdb
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
+from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.config.data import DataConfig
@@ -228,3 +230,38 @@ def test_format_without_a_width_argument_is_allowed(text):
 @pytest.mark.xfail(strict=True, reason="the engine evaluates both operands of a nested AND")
 def test_cast_that_no_row_reaches_is_not_evaluated(tmp_path):
     assert count_values(write_values(tmp_path, "parquet", [1]), "NOT (x IS NULL AND 'NA')") == 1
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [
+        ({"weight": ""}, r"data\.weight is empty"),
+        ({"categorical": ["Y"]}, r"data\.derived\.y differs from the column 'Y' only in letter"),
+    ],
+)
+def test_empty_or_ambiguous_column_name_is_refused(data, message):
+    with pytest.raises(InvalidJobError, match=message):
+        load_feature("left(y, 5)", **data)
+
+
+def test_duration_has_one_value_in_a_frame_and_in_its_csv_file(tmp_path):
+    durations = pd.to_timedelta([3600.5, 90_000, -30, None], unit="s")
+    frame = pd.DataFrame({"label": [0, 1, 1, 0], "x": durations})
+    frame.to_parquet(tmp_path / "logs.parquet")
+    frame.to_csv(tmp_path / "logs.csv", index=False)
+    derived = {"y": "x::VARCHAR"}
+    train_model(tmp_path / "logs.parquet", tmp_path / "model", categorical=["y"], derived=derived)
+    model = scatterfit.load_model(tmp_path / "model")
+    assert model.predict(tmp_path / "logs.csv").tolist() == model.predict(frame).tolist()
+
+
+@pytest.mark.parametrize(("value", "text"), [(r"\N", r"\N"), (Decimal("0.10"), "0.104")])
+def test_feature_version_3_keeps_its_conversions(value, text, tmp_path):
+    path = write_values(tmp_path, "parquet", [value])
+    storage = MemoryStorage(path.read_bytes())
+    config = DataConfig(train=(), categorical=("y",), derived={"y": "x || '_'"})
+    config = inspect_files(storage.files, config, storage)[0].config
+    config = replace(config, features=replace(config.features, version=3))
+    sources = (path, write_values(tmp_path, "csv", [text]))
+    expected, rows = (list_rows(iterate_input_batches(source, config)) for source in sources)
+    assert rows[0][1:] == expected[0][1:]

@@ -77,7 +77,18 @@ def check_expressions(config: DataConfig) -> None:
             raise ValueError(f"{step.key}: a feature must not read the label {config.label!r}")
 
 
-def check_column_names(config: DataConfig) -> None:
+def check_new_job(config: DataConfig) -> None:
+    """Like `check_expressions`, with the further rules that a stored export need not follow."""
+    check_expressions(config)
+    _check_column_names(config)
+    check_label_sources(config)
+    for step in list_steps(config, config.derived, has_filter=True):
+        from scatterfit.config.sql.size_arguments import check_size_arguments
+
+        check_size_arguments(step.expression.sql, step.key)
+
+
+def _check_column_names(config: DataConfig) -> None:
     """Raise `ValueError` for a name that is empty, or may mean a stored or a derived column."""
     if config.weight == "":
         raise ValueError("data.weight is empty; remove the key to train without weights")

@@ -12,7 +12,6 @@ from typing import NamedTuple
 import duckdb
 
 from scatterfit.config.sql import allowlist
-from scatterfit.config.sql.database import open_connection
 from scatterfit.config.sql.trees import (
     Node,
     fill_template,
@@ -31,11 +30,6 @@ MIN_VALUE_SIZE = 16
 """The bytes that the engine holds for any value."""
 
 _TOKEN = re.compile(rb"\w+|.", re.DOTALL)
-_WIDTH_ARGUMENTS = {
-    "printf": re.compile(r"(?:[^%]|%[^a-zA-Z%*]*+[a-zA-Z%])*+%[^a-zA-Z%*]*+\*"),
-    "format": re.compile(r"(?:[^{]|\{\{|\{[^{}]*+\})*+\{[^{}]++\{"),
-}
-"""Match a format string that takes a width or a precision from a further argument."""
 _ANY_TEMPLATE = """list_reduce(
     list_transform(coalesce(items, []), lambda __item: comparison), lambda a, b: a OR b, false
 )"""
@@ -215,19 +209,11 @@ def _get_function_growth_factor(node: Node) -> int:
     indices = slice(2, 3) if is_replacing else allowlist.SIZE_ARGUMENTS.get(name, slice(0))
     factor = allowlist.FUNCTION_GROWTH_FACTORS[name]
     for literal in map(get_literal, arguments[indices]):
-        if literal is None or (name in _WIDTH_ARGUMENTS and _WIDTH_ARGUMENTS[name].match(literal)):
+        if literal is None:
             raise ValueError(f"the argument that sets the size of {name!r} must be a literal")
-        factor = max(factor, _compute_size(name, literal))
+        sizes = [2 + len(literal.encode())] if is_replacing else re.findall(r"\d+", literal)
+        factor = max(factor, sum(map(int, sizes)))
     return factor
-
-
-def _compute_size(name: str, literal: str) -> int:
-    """Return the growth factor that the argument `literal` gives to the function `name`."""
-    if name in allowlist.REPLACING_FUNCTIONS:
-        return 2 + len(literal.encode())
-    with open_connection() as connection:  # The engine has notations such as 1_000 and '0x10'.
-        size = connection.execute("SELECT TRY_CAST(?::TEXT AS BIGINT)", [literal]).fetchall()[0][0]
-    return sum(map(int, re.findall(r"\d+", literal))) if size is None else abs(int(size))
 
 
 def _check_case_operands(text: str) -> None:

@@ -53,12 +53,16 @@ def resolve_column_type(column_type: str) -> InputType:
     return InputType(_SQL_TYPE_NAMES[name] + "[]" * bool(bracket), True, name == "verbatim")
 
 
-def convert_column(array: pa.Array, input_type: InputType) -> TypedArray:
-    """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`."""
+def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True) -> TypedArray:
+    """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`.
+
+    Without `is_exact`, as before feature version 4, the engine casts decimals and durations.
+    """
     is_version_2 = input_type.is_version_2
     input_type = resolve_column_type(input_type.name) if is_version_2 else input_type
     try:
-        converted = _Converter(input_type, is_version_2).convert(array, parse_type(input_type.name))
+        converter = _Converter(input_type, is_version_2, is_exact)
+        converted = converter.convert(array, parse_type(input_type.name))
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
         raise ColumnTypeError(str(error)[:200]) from None
     return TypedArray(converted, input_type.name)
@@ -77,9 +81,10 @@ def get_value_type(array: pa.Array) -> pa.DataType:
 
 
 class _Converter:
-    def __init__(self, input_type: InputType, is_version_2: bool) -> None:
+    def __init__(self, input_type: InputType, is_version_2: bool, is_exact: bool) -> None:
         self._input_type = input_type
         self._is_version_2 = is_version_2
+        self._is_exact = is_exact
 
     def convert(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         if pa.types.is_dictionary(array.type) and array.dictionary.null_count:
@@ -99,6 +104,10 @@ class _Converter:
             return pa.nulls(len(array))
         if target.id == "varchar":
             _check_type(array, not self._input_type.is_verbatim)
+        if self._is_exact and target.id == "decimal":
+            _check_scale(array, target)
+        if self._is_exact and target.id == "interval" and is_string:
+            return _parse_durations(array)
         # "timestamp with time zone", "utinyint" and so on have the conversion of their family.
         family = next((name for name in _CONVERSIONS if name in target.id), None)
         return array if family is None else _CONVERSIONS[family](array, target)
@@ -202,7 +211,6 @@ def _convert_to_integer(array: pa.Array, target: DuckDBPyType | None = None) -> 
 
 
 def _convert_to_decimal(array: pa.Array, target: DuckDBPyType) -> pa.Array:
-    _check_scale(array, target)
     if pa.types.is_decimal256(array.type) or pa.types.is_floating(array.type):
         return _check_exact_floats(array).cast(pa.large_string())
     return array
@@ -267,6 +275,12 @@ def _parse_instants(array: pa.Array) -> pa.Array:
     if len(others := array.filter(instants.is_null()).drop_null()):
         raise ColumnTypeError(f"{others[0].as_py()!r:.60} is not a timestamp")
     return instants
+
+
+def _parse_durations(array: pa.Array) -> pa.Array:
+    """pandas writes 25 hours as `1 days 01:00:00`, but the interval of a duration has no days."""
+    sql = "to_microseconds(epoch_us(replace(c0, ' +', ' ')::INTERVAL))"
+    return run_query(sql, [TypedArray(array)], len(array)).array
 
 
 def _convert_to_date(array: pa.Array, target: DuckDBPyType) -> pa.Array:

@@ -68,7 +68,7 @@ class Evaluator:
         value_sizes = {name: _measure_values(array) for name, array in inputs.items()}
         step_sizes = [_bound_row_size(step, value_sizes) for step in self.steps]
         if sum(step_sizes) * len(rows) <= MAX_SLICE_SIZE:
-            yield self._run_steps(_Slice(columns, rows, self.origins), inputs)
+            yield self._run_steps(_Slice(columns, rows, self), inputs)
         elif len(rows) > 1:
             for half in (rows[: len(rows) // 2], rows[len(rows) // 2 :]):
                 yield from self.evaluate_rows(arrays, half)
@@ -163,9 +163,10 @@ def create_evaluator(
 class _Slice:
     """The state of consecutive rows between two steps."""
 
-    def __init__(self, arrays: Arrays, rows: range, origins: Mapping[str, Origin]) -> None:
+    def __init__(self, arrays: Arrays, rows: range, evaluator: Evaluator) -> None:
         self.arrays = dict(arrays)
-        self._origins = origins
+        self._origins = evaluator.origins
+        self._is_exact = evaluator.features.version >= 4
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
         self._converted: dict[tuple[str, InputType], TypedArray] = {}
@@ -206,13 +207,15 @@ class _Slice:
         if name not in types:
             raise ColumnTypeError(f"the feature spec has no type for column {name!r}")
         input_type = types[name]
-        if self._origins[name] in TEXT_ORIGINS:
+        if self._is_exact and self._origins[name] in TEXT_ORIGINS:
             input_type = replace(input_type, is_text=True)
         if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
             input_type = replace(input_type, name="TIMESTAMP")
         if (name, input_type) not in self._converted:
             try:
-                self._converted[name, input_type] = convert_column(self.arrays[name], input_type)
+                self._converted[name, input_type] = convert_column(
+                    self.arrays[name], input_type, self._is_exact
+                )
             except ColumnTypeError as error:
                 raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
         return self._converted[name, input_type]
