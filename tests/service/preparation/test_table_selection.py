@@ -221,6 +221,7 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
 
 
 @pytest.mark.parametrize("is_delta", [True, False])
+@pytest.mark.parametrize("keys", [None, ["site"]])
 @pytest.mark.parametrize(
     ("values", "is_restored"),
     [
@@ -230,10 +231,14 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
         ([(17 + index // 2) % 24 for index in range(16)], False),
     ],
 )
-def test_rewritten_file_keeps_its_position_if_a_column_follows_time(values, is_restored, is_delta):
+def test_rewritten_file_keeps_its_position_if_a_column_follows_time(
+    values, is_restored, is_delta, keys
+):
     rows = pa.table({"row_id": [float(index) for index in range(16)], "value": values})
-    table = None if is_delta else create_iceberg_table("table", rows.schema)
-    append_rows = partial(write_deltalake, "table", mode="append") if is_delta else table.append
+    rows = rows.append_column("site", [["a"] * 16])
+    table = None if is_delta else create_iceberg_table("table", rows.schema, keys or ())
+    append_delta_rows = partial(write_deltalake, "table", mode="append", partition_by=keys)
+    append_rows = append_delta_rows if is_delta else table.append
     for start in range(0, 16, 2):
         append_rows(rows[start : start + 2])
     (table or DeltaTable("table")).delete("row_id = 2")

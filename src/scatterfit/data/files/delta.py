@@ -24,6 +24,7 @@ from scatterfit.data.files.snapshots import (
     read_whole_file,
     resolve_location,
 )
+from scatterfit.data.files.table_order import format_partition_time
 from scatterfit.errors import InvalidInputError
 
 MAX_READER_VERSION = 3
@@ -60,7 +61,7 @@ def read_snapshot(root: str, file_system: FileSystem) -> Snapshot:
             raise InvalidInputError(f"{root}: cannot read the Delta Lake log: {reason}") from None
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
     files = [_convert_action(row, root) for row in actions.drop_columns(statistics).to_pylist()]
-    if not any(file.partition for file in files):
+    if not any(map(format_partition_time, files)):
         files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
     return Snapshot(files, schema)
 

@@ -34,6 +34,7 @@ from scatterfit.data.files.snapshots import (
     resolve_location,
 )
 from scatterfit.data.files.table_formats import ICEBERG_METADATA_NAME
+from scatterfit.data.files.table_order import format_partition_time
 from scatterfit.errors import InvalidInputError
 
 _METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
@@ -190,9 +191,9 @@ class _EntryConverter:
         }
         partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
         commit_order = (number, self._snapshot_ranks[entry.snapshot_id])
-        ranges = {} if partition or bounds else dict(self._iterate_ranges(file))
-        size = file.file_size_in_bytes
-        return LiveFile(name, size, partition, commit_order, feature, bounds, ranges)
+        live = LiveFile(name, file.file_size_in_bytes, partition, commit_order, feature, bounds)
+        ranges = () if format_partition_time(live) else self._iterate_ranges(file)
+        return live._replace(ranges=dict(ranges))
 
     def _iterate_ranges(self, file: DataFile) -> Iterator[tuple[str, ValueRange]]:
         for field in self._schema.fields:

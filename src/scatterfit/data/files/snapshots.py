@@ -50,7 +50,7 @@ class LiveFile(NamedTuple):
     bounds: Mapping[str, tuple[str, str]] = {}
     """The lowest and highest value of time partition fields that are newer than the file."""
     ranges: Mapping[str, ValueRange] = {}
-    """For a file without a partition, the bounds of its integer, date and timestamp columns."""
+    """Without a time partition, the bounds of the integer, date and timestamp columns."""
 
 
 class Snapshot(NamedTuple):

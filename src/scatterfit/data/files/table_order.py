@@ -31,10 +31,10 @@ _DATE_VALUE = re.compile(
 
 
 def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
-    """Order by time partitions and by commit. Without partitions, statistics find old rows."""
+    """Order by time partitions and by commit. Without the former, statistics find old rows."""
 
     def get_order(file: LiveFile) -> tuple[object, ...]:
-        time_key = get_natural_sort_key(_format_partition_time(file))
+        time_key = get_natural_sort_key(format_partition_time(file))
         return time_key, file.commit_order, get_natural_sort_key(file.name)
 
     ordered = sorted(files, key=get_order)
@@ -45,7 +45,8 @@ def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
     return ordered
 
 
-def _format_partition_time(file: LiveFile) -> str:
+def format_partition_time(file: LiveFile) -> str:
+    """Return the values of the time partitions of `file`, the longest unit first, or ""."""
     partition = {key: lower for key, (lower, _) in file.bounds.items()} | file.partition
     values = {key: value or "" for key, value in partition.items()}
     dates = [value for value in values.values() if _DATE_VALUE.fullmatch(value)]
