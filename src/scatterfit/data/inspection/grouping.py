@@ -13,7 +13,8 @@ from scatterfit.config.features import Field
 from scatterfit.data.batches import compute_field_hashes, concatenate_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.inspection.paths import is_time_name
-from scatterfit.data.inspection.sampling import RowSample, select_evenly
+from scatterfit.data.inspection.sample_scales import RowSample
+from scatterfit.data.inspection.sampling import select_evenly
 from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, MIN_PAIR_COUNT, Agreements, Mask
 
 MIN_BLOCK_COUNT = 8
@@ -22,6 +23,13 @@ MIN_TIME_AGREEMENT = 1 / 4096
 """A finer time field has too few rows for each value for their order to matter."""
 MIN_ALTERNATION_COUNT = 8
 """Values that occur in this many separate ranges are mixed well enough in file order."""
+
+_RELEASE_NAME = re.compile(
+    r"((server|service|software|code|config|schema|model)[ _]?)?"
+    r"(release|version|build|revision|deployment)([ _]?(id|name|number|tag|version))?",
+    re.IGNORECASE,
+)
+"""The versions of clients, such as `app_version`, coexist, so only sorting clusters them."""
 
 
 class GroupingResult(NamedTuple):
@@ -74,6 +82,10 @@ def detect_grouping(
     is_ordered |= (within_blocks == 1) & (not dataset.is_exact)
     is_coarse = agreements.compute_mean(agreements.distinct_pairs) >= MIN_TIME_AGREEMENT
     time_indices = np.flatnonzero(is_time & is_ordered & is_coarse).tolist()
+    is_recurring = agreements.find_recurring_fields()
+    # Successive releases and sorted campaigns give the same samples, so only the name can tell.
+    is_release = [bool(_RELEASE_NAME.fullmatch(name.split(".")[-1])) for name in names]
+    is_time |= np.array(is_release) & ~is_recurring & (not is_label_sorted)
     is_key = is_clustered & ~is_time
     if not is_key.any():
         return GroupingResult(time_indices=time_indices)
@@ -90,7 +102,6 @@ def detect_grouping(
         and not is_label_sorted
     ):
         return GroupingResult(reason=f"the values of {names[key_index]!r} alternate")
-    is_recurring = agreements.find_recurring_fields()
     is_ascending = is_clustered & is_time & ~is_recurring
     if is_ascending.any() and not (has_periods or (is_recurring[key_index] and is_label_sorted)):
         reason = f"rows are in the order of {names[is_ascending.argmax()]!r}"
