@@ -29,7 +29,7 @@ from scatterfit.config.nightly import (
 from scatterfit.config.overrides import Overrides, apply_overrides
 from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
-from scatterfit.config.sql.program import check_expressions, check_label_sources, list_steps
+from scatterfit.config.sql.program import check_new_job, list_steps
 from scatterfit.config.validation import describe_validation_error
 from scatterfit.errors import InvalidJobError
 
@@ -281,8 +281,7 @@ def load_job_template(source: JobSource, overrides: Overrides | None = None) -> 
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
     try:
         data = _expand_expression_dates(job.data, job.date or get_utc_date(0))
-        check_expressions(data)
-        check_label_sources(data)
+        check_new_job(data)
         for step in list_steps(data, data.list_feature_columns(), has_filter=False):
             if has_date_template(job.data.derived[str(step.name)]):
                 raise ValueError(f"{step.key}: a feature must not depend on {{date}}")
