@@ -1,5 +1,6 @@
 """A sample covers the files, partitions, labels and times of a large input."""
 
+import gc
 import gzip
 
 import numpy as np
@@ -7,7 +8,7 @@ import pyarrow as pa
 import pytest
 import zstandard
 from msgspec.structs import replace
-from pyarrow import csv
+from pyarrow import csv, parquet
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
@@ -230,3 +231,17 @@ def test_lists_and_types_are_found_in_any_partition(large_input):
     features = inspect_contents(contents, config).dataset.config.features
     assert [field.name for field in features.list_fields] == ["tags"]
     assert features.column_types["code"] == "DOUBLE"
+
+
+def test_footers_are_freed_without_the_garbage_collector(large_input):
+    def count_footers():
+        return sum(type(value) is parquet.FileMetaData for value in gc.get_objects())
+
+    contents = dict.fromkeys("abcdefgh", ENCODERS["parquet"](generate_table(5000)))
+    gc.disable()
+    try:
+        initial_count = count_footers()
+        inspect_contents(contents)
+        assert count_footers() <= initial_count + 1  # A thread may still be returning.
+    finally:
+        gc.enable()

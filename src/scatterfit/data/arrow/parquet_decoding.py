@@ -13,7 +13,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.arrow.parquet_footer import Footer, Leaf, RandomAccessFile, open_reader
+from scatterfit.data.arrow.parquet_footer import (
+    Footer,
+    Leaf,
+    RandomAccessFile,
+    get_stored_schema,
+    open_reader,
+)
 from scatterfit.data.arrow.parquet_pages import (
     MAX_UNCHECKED_CHUNK_SIZE,
     InvalidEntryError,
@@ -95,7 +101,7 @@ class SpanDecoder:
         self._field_count = field_count
         self._openers: dict[str, Callable[[], PageDecoder]] = {}
         is_paged = len(groups) == 1 and self._row_count >= MIN_PAGED_ROW_COUNT
-        schema = footer.metadata.schema
+        schema = get_stored_schema(footer.metadata)
         other_chunks = {}
         few_valued = []
         for leaf in leaves:

@@ -65,6 +65,11 @@ def read_footer(reader: FileReader) -> Footer:
     return footer
 
 
+def get_stored_schema(metadata: pq.FileMetaData) -> pq.ParquetSchema:
+    """Unlike `metadata.schema`, this creates no reference cycle that keeps the footer alive."""
+    return pq.ParquetSchema(metadata)
+
+
 def locate_leaves(reader: FileReader, footer: Footer, paths: ColumnPaths) -> list[Leaf]:
     """Return the leaves under `paths`, in the order of the file.
 
@@ -112,7 +117,7 @@ def count_row_group_rows(footer: Footer, leaves: Sequence[Leaf]) -> tuple[int, .
     metadata = footer.metadata
     groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     for leaf in leaves[:1]:
-        if metadata.schema[leaf.leaf_index].max_repetition_level:
+        if get_stored_schema(metadata)[leaf.leaf_index].max_repetition_level:
             break
         for group in groups:
             value_count = group.column(leaf.leaf_index).num_values
@@ -173,7 +178,9 @@ def _decode_footer(reader: FileReader) -> Footer:
         )
     with RandomAccessFile(tail_reader) as source:
         metadata = open_reader(source).metadata
-    return Footer(metadata, metadata.schema.to_arrow_schema(), metadata.serialized_size < size)
+    return Footer(
+        metadata, get_stored_schema(metadata).to_arrow_schema(), metadata.serialized_size < size
+    )
 
 
 def _check_not_encrypted(reader: FileReader, footer: Footer, leaf: Leaf) -> None:

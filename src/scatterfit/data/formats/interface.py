@@ -19,6 +19,9 @@ FORMATS = {
 """Each format's module, and the pattern of its first bytes. The first match applies. A module has
 an `open_cursor` with the signature of the one here, and is imported only if a file needs it."""
 
+MAX_OPEN_FOOTER_SIZE = 24 << 20
+"""Decoding a footer takes about twenty times its stored size."""
+
 _SIGNATURE_SIZE = 64
 
 
@@ -41,6 +44,12 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Whether a file's bytes are read in order, so that its first request can be a large one."""
     unit_offsets: tuple[int, ...] = ()
     """The bounds of the row groups of one file, from 0 to its size."""
+    footer_size: int = 0
+    """The stored bytes of the metadata that each cursor decodes."""
+
+    def limit_concurrency(self, max_count: int) -> int:
+        """Return how many cursors may be open at a time."""
+        return max(1, min(max_count, MAX_OPEN_FOOTER_SIZE // max(1, self.footer_size)))
 
 
 class RowRequest(NamedTuple):

@@ -137,13 +137,17 @@ class ParquetCursor:
         read_size = sum(map(len, ranges))
         row_size = self._size / max(1, self._offsets[-1])
         first_size = row_size * self._offsets[min(1, group_count)]
-        ends = {self._size, *(row * self._size // self._offsets[-1] for row in self._offsets if row)}
+        ends = {
+            self._size,
+            *(row * self._size // self._offsets[-1] for row in self._offsets if row),
+        }
         return Layout(
             format="parquet",
             row_size=row_size,
             unit_size=self._size // (1 if self._is_in_memory else max(1, group_count)),
             read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
             range_count=len(ranges),
+            footer_size=self._footer.metadata.serialized_size,
             unit_offsets=() if self._is_in_memory else (0, *sorted(ends - {0})),
         )
 

@@ -52,7 +52,7 @@ def count_rows(dataset: Dataset, source: FileSource) -> tuple[Dataset, float]:
         return totals, block_counts.tolist()
 
     wholes = [whole for whole in list_whole_ranges(dataset.files) if whole.size]
-    results = list(map_ahead(count_file, wholes, SCANNER_COUNT))
+    results = list(map_ahead(count_file, wholes, dataset.layout.limit_concurrency(SCANNER_COUNT)))
     totals = _Totals(*map(sum, zip(*(t for parts, _ in results for t in parts), strict=True)))
     check_skipped_row_count(totals.skipped_row_count, dataset.config)
     summary = replace(

@@ -59,7 +59,8 @@ def scan_files(
         ]
 
     wholes = [FileRange(i, 0, dataset.files[i].size) for i in indices if dataset.files[i].size]
-    ranges = [r for ranges in map_ahead(scan_file, wholes, SCANNER_COUNT) for r in ranges]
+    concurrency = dataset.layout.limit_concurrency(SCANNER_COUNT)
+    ranges = [r for ranges in map_ahead(scan_file, wholes, concurrency) for r in ranges]
     rate = sum(r.positive_count for r in ranges) / max(1, sum(r.row_count for r in ranges))
     result = []
     for label, group in groupby(ranges, lambda r: _choose_label([r], rate, r.label)):

@@ -142,12 +142,16 @@ class Sampler:
 
     @property
     def _concurrency(self) -> int:
-        return CONCURRENCY if self.is_exact or self.layout.is_streamed else ROW_GROUP_CONCURRENCY
+        count = CONCURRENCY if self.is_exact or self.layout.is_streamed else ROW_GROUP_CONCURRENCY
+        return min(
+            (file.limit_concurrency(count) for file in self._file_layouts.values()), default=1
+        )
 
     def _describe_layout(self, request: RowRequest) -> Layout:
         """Describe evenly spaced files, which include the first and the last."""
         offsets = select_evenly(self.size, DESCRIBED_FILE_COUNT)
         indices = [bisect_right(self._offsets, offset) - 1 for offset in offsets]
+        self._describe_files(indices[-1:], request)  # Its footer limits the concurrency.
         layouts = list(map(self._describe_files(indices, request).__getitem__, indices))
         typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
