@@ -38,6 +38,8 @@ MAX_HOLDOUT_FACTOR = 1.5
 """The holdout moves the level by at most this multiple of the change in the last training rows."""
 LAST_ROWS_POSITIVE_COUNT = 625
 """The last rows miss the later level by about 4%, as does a holdout with this many positives."""
+MAX_CORRECTION_ERROR = 40 * OFFSET_RESOLUTION
+"""Logits that are too close to their mean exaggerate the correction for new rows by up to this."""
 
 Reals = NDArray[np.float64]
 
@@ -86,7 +88,7 @@ def fit_intercept(
         cells = _sum_cells(rows, positive_count, offset) or cells
         calibration_range = _measure_range(cells, cell_count)
     return InterceptFit(
-        offset=offset + correction,
+        offset=_add_correction(offset, correction),
         basis=basis,
         training_calibration_before=_predict_rate(rows["logit"], rows["weight"], 0) / rate,
         holdout_calibration_before=_compute_calibration(holdout, 0),
@@ -130,6 +132,13 @@ def _estimate_unseen_correction(
     weights = rows["weight"] * np.where(rows["is_positive"], 1, class_weight_ratio)
     logits = rows["logit"] - np.float32(compute_log(class_weight_ratio))
     return solve_offset(logits, weights, rate / (rate + class_weight_ratio * (1 - rate))) - offset
+
+
+def _add_correction(offset: float, correction: float) -> float:
+    """Return the sum, limited so that it is no worse than 0 even if `correction` is exaggerated."""
+    total = offset + correction
+    cautious_total = total - _limit_change(correction, MAX_CORRECTION_ERROR)
+    return _limit_change(total, math.copysign(2, total) * cautious_total) or 0.0
 
 
 def _sum_cells(rows: NDArray[Any], positive_count: int, offset: float) -> _Cells | None:
