@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.core.model import Metrics
+from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error, list_gate_failures
 from scatterfit.protocol.manifest import Evaluation
 
@@ -16,6 +16,13 @@ def test_standard_error_matches_the_spread_of_the_ratio():
     errors = list(map(estimate_ratio_error, candidate.tolist(), incumbent.tolist()))
     ratios = candidate.mean(axis=1) / incumbent.mean(axis=1)
     assert np.mean(errors) == pytest.approx(ratios.std(), rel=0.1)
+
+
+@pytest.mark.parametrize(("round_count", "failure_count"), [(1, 0), (2, 1)])
+def test_loss_of_the_untrained_model_does_not_refuse_a_single_round(round_count, failure_count):
+    history = [Statistics(1000, 500, round(1000 * np.log(2) * LOSS_SCALE))] * round_count
+    evaluation = Evaluation(model_digest="", metrics=Metrics(0.6, 0.9, 0.7, 1.0))
+    assert len(list_gate_failures(RegistryConfig(), evaluation, history, None)) == failure_count
 
 
 def test_groups_without_rows_are_ignored():

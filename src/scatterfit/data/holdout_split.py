@@ -23,34 +23,56 @@ MAX_CONTEXT_COPY_COUNT = 2
 """Further occurrences in a sequence are a frequent value and not copies: each gets its own hash."""
 CACHE_SET_COUNT = 2**14
 MAX_INDEPENDENT_REPEAT_SHARE = 0.05
+MIN_SAMPLED_PAIR_COUNT = 8
+PAIRS_PER_LARGER_GROUP = 4
+"""A few frequent values give a sample up to this many pairs for each group of more rows."""
 MAX_FEW_VALUE_COUNT = 2000
 MIN_ROWS_PER_VALUE = 8
 """Features with so few, frequent values repeat independently even if labels never differ."""
 
 
 def choose_holdout_key(
-    features: FeatureSpec, sample: Sequence[RowBatch], base: FeatureSpec | None
+    features: FeatureSpec,
+    sample: Sequence[RowBatch],
+    base: FeatureSpec | None,
+    row_count: int = 0,
 ) -> HoldoutKey:
-    """Return the key of the warm start's `base` if its fields remain, or else one for `sample`."""
+    """Return the key of the warm start's `base` if its fields remain, or else one for `sample`.
+
+    `row_count` is that of the whole input, if it is larger than the sample.
+    """
     hash_keys = tuple(field.hash_key for field in features.fields)
     if base and base.holdout_key and set(base.holdout_key.hash_keys) <= set(hash_keys):
         return base.holdout_key
     fingerprints = np.concatenate([compute_fingerprints(batch, features) for batch in sample])
     labels = np.concatenate([batch.labels for batch in sample])
-    return HoldoutKey(hash_keys, has_context=has_independent_repeats(fingerprints, labels))
+    return HoldoutKey(hash_keys, has_independent_repeats(fingerprints, labels, row_count))
 
 
-def has_independent_repeats(fingerprints: Fingerprints, labels: NDArray[np.float32]) -> bool:
-    """Copies of a row have the same label. Independent rows differ about as often as any two."""
+def has_independent_repeats(
+    fingerprints: Fingerprints, labels: NDArray[np.float32], row_count: int = 0
+) -> bool:
+    """Copies of a row have the same label. Independent rows differ about as often as any two.
+
+    A sample from `row_count` rows seldom has a rare value twice, so such a pair stands for many.
+    """
     if len(np.unique(fingerprints)) <= min(MAX_FEW_VALUE_COUNT, len(labels) / MIN_ROWS_PER_VALUE):
         return True
     order = np.argsort(fingerprints, kind="stable")
-    has_other_label = np.diff(labels[order]) != 0
-    is_repeat = np.diff(fingerprints[order]) == 0
+    is_repeat = np.pad(np.diff(fingerprints[order]) == 0, 1)
+    is_conflict = is_repeat[1:-1] & (np.diff(labels[order]) != 0)
+    conflict_count = float(np.count_nonzero(is_conflict))
+    has_third_row = is_repeat[2:][is_conflict & ~is_repeat[:-2]]
+    pair_count = len(has_third_row) - (1 + PAIRS_PER_LARGER_GROUP) * int(has_third_row.sum())
+    if pair_count >= MIN_SAMPLED_PAIR_COUNT:
+        conflict_count += pair_count * max(row_count / len(labels) - 1, 0)
+    return conflict_count > MAX_INDEPENDENT_REPEAT_SHARE * count_expected_conflicts(labels)
+
+
+def count_expected_conflicts(labels: NDArray[np.float32]) -> float:
+    """Return how many `labels` are expected to differ from a random one."""
     _, label_counts = np.unique(labels, return_counts=True)
-    conflict_count = np.count_nonzero(has_other_label & is_repeat)
-    expected_count = len(labels) - int(np.square(label_counts).sum()) / max(len(labels), 1)
-    return bool(conflict_count > MAX_INDEPENDENT_REPEAT_SHARE * expected_count)
+    return len(labels) - int(np.square(label_counts).sum()) / max(len(labels), 1)
 
 
 class SplitHasher:

@@ -38,8 +38,8 @@ class _Group(msgspec.Struct, array_like=True):
     """The non-empty cells of the logit histogram, each as `label * BIN_COUNT + bin`."""
     counts: list[int]
     weights: list[int]
-    positions: bytes
-    """The mean position of each cell's logits within its bin."""
+    positions: list[int]
+    """The sum of the positions of each cell's logits within its bin."""
 
 
 class _Payload(msgspec.Struct, array_like=True):
@@ -50,11 +50,11 @@ class _Payload(msgspec.Struct, array_like=True):
     cells: list[int]
     counts: list[int]
     weighted_groups: list[_Group] = []
-    positions: bytes = b""
+    positions: list[int] = []
     bin_step: int = 1
 
     def list_groups(self) -> list[_Group]:
-        positions = self.positions or bytes(len(self.cells))
+        positions = self.positions or [0] * len(self.cells)
         sums = [0, self.scaled_loss_sum, 0, self.scaled_probability_sum]
         groups = [
             _Group(0, sums, self.cells, self.counts, self.counts, positions),
@@ -118,9 +118,7 @@ class LogitSums:
         for exponent, (histogram, sums) in sorted(self._groups.items()):
             labels, bins = np.nonzero(histogram[:, :, 0])
             cells = (labels * BIN_COUNT + bins * self._bin_step).tolist()
-            columns = histogram[labels, bins].T
-            counts, weights = columns[:2].tolist()
-            positions = np.rint(columns[2] / columns[0]).astype(np.uint8).tobytes()
+            counts, weights, positions = histogram[labels, bins].T.tolist()
             if exponent == 0 and weights == counts:
                 payload = _Payload(*_join_halves(sums.astype(object)), cells, counts, [], positions)
             else:
@@ -144,8 +142,7 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
             cells = np.array(group.cells)
             cell_counts = np.array(group.counts)
             counts[cells] += cell_counts
-            positions = (np.frombuffer(group.positions, np.uint8) + 0.5) * payload.bin_step
-            position_sums[cells] += positions * cell_counts
+            position_sums[cells] += (group.positions + cell_counts / 2) * payload.bin_step
             histogram[cells] += group.weights
             sums += np.array(group.sums, object)
     weights = np.zeros(2 * BIN_COUNT, object)

@@ -51,13 +51,15 @@ def list_gate_failures(
     rate = totals.positive_weight_sum / totals.weight_sum if totals.weight_sum else 0.0
     checks = [
         ("holdout normalized entropy", metrics.normalized_entropy, "max_normalized_entropy"),
-        ("training normalized entropy", _compute_late_entropy(history), "max_normalized_entropy"),
         (
             "holdout calibration ratio",
             _compute_calibration_ratio(evaluation, comparison),
             "max_calibration_ratio",
         ),
     ]
+    if len(history) != 1:  # The shards of a first round score their rows with the untrained model.
+        entropy = _compute_late_entropy(history)
+        checks.insert(1, ("training normalized entropy", entropy, "max_normalized_entropy"))
     if comparison is None:
         checks.append(("training positive rate", rate, "max_first_positive_rate"))
     else:

@@ -105,7 +105,8 @@ def _inspect_selection(
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
     if job.data.holdout_fraction:
         features = get_features(train.config)
-        key = choose_holdout_key(features, [rows], base.features if base else None)
+        base_features = base.features if base else None
+        key = choose_holdout_key(features, [rows], base_features, train.summary.row_count)
         train = replace(
             train, config=replace(train.config, features=replace(features, holdout_key=key))
         )

@@ -2,14 +2,17 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from scatterfit.config.job import Job
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.added_crosses import add_crosses
 from scatterfit.data.inspection.files import Inspection
+from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.schema import fold_name
 from scatterfit.models.tuning.search import SearchSpace, search_settings
@@ -34,6 +37,7 @@ MIN_CROSS_SHARE = 0.002
 MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
 EPOCH_COUNTS = (1, 2, 4, 8)
+MAX_AGGREGATED_EPOCH_COUNT = 32
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
 MAX_THREAD_COUNT = 4
@@ -42,6 +46,36 @@ MAX_THREAD_COUNT = 4
 
 def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
+    epoch_count = _count_aggregated_epochs(job, inputs.train, inspection.rows)
+    if epoch_count <= 1:
+        return _run_trials(job, inputs, inspection)
+    job = replace(job, training=replace(job.training, epoch_count=epoch_count))
+    inputs = _run_trials(job, inputs, inspection)
+    tuned = inputs.tuned or TunedSettings(row_count=inspection.rows.row_count)
+    return Inputs(inputs.train, inputs.holdout, replace(tuned, epoch_count=epoch_count))
+
+
+def _count_aggregated_epochs(job: Job, train: Dataset, rows: RowBatch) -> int:
+    """Return the epochs that replace the steps which grouping rows into counts has removed.
+
+    No trial can choose them, since each scored row is a combination that training has not seen.
+    The lightest row gets at most the weight of one step in all epochs together.
+    """
+    is_open = job.training.tune and job.model.type in TUNED_TYPES and not _fixes_epochs(job)
+    if not (is_open and train.is_exact and is_aggregated(rows, get_features(train.config))):
+        return 1
+    assert rows.weights is not None
+    step_count = int(train.summary.unit_weight / float(rows.weights[rows.weights > 0].min()))
+    return min(step_count, MAX_AGGREGATED_EPOCH_COUNT)
+
+
+def _fixes_epochs(job: Job) -> bool:
+    """More epochs need more rounds, and exclude a pilot round."""
+    training = job.training
+    return bool(training.epoch_count or training.round_count or training.pilot_fraction)
+
+
+def _run_trials(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     train = inputs.train
     row_count = _choose_sample_size(train.summary)
     if not job.training.tune or _define_space(job, train, row_count) is None:
@@ -87,9 +121,7 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
     if has_factors and training.factor_learning_rate is None and is_representative:
         factor_scales = (0.25, 0.5, 1, 2, 4, 8) if is_complete else (1, 2, 4)
     epoch_counts: tuple[int, ...] = (min(training.epoch_count or 1, MAX_IMITATED_EPOCH_COUNT),)
-    # More epochs need more rounds, and exclude a pilot round.
-    fixes_epochs = training.epoch_count or training.round_count or training.pilot_fraction
-    if is_complete and not fixes_epochs:
+    if is_complete and not _fixes_epochs(job):
         epoch_counts = EPOCH_COUNTS
     space = SearchSpace(
         linear_scales=(0.5, 1, 2, 4, 8, 16) if training.linear_learning_rate is None else (1,),

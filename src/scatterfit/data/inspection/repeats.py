@@ -1,0 +1,65 @@
+"""What rows with equal features say about how the logs were written."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.features import FeatureSpec
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
+from scatterfit.data.holdout_split import (
+    MAX_INDEPENDENT_REPEAT_SHARE,
+    count_expected_conflicts,
+    has_independent_repeats,
+)
+
+MIN_NEAR_COPY_SHARE = 0.05
+
+
+def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | None:
+    """Return a hash that the copies of a row share, or None if there are none.
+
+    Copies may differ in one field, such as the server that has logged them.
+    """
+    fingerprints = compute_fingerprints(rows, features)
+    if has_independent_repeats(fingerprints, rows.labels):
+        return None
+    repeat_count = _count_repeats(fingerprints)
+    result = fingerprints if repeat_count else None
+    conflict_rate = count_expected_conflicts(rows.labels) / rows.row_count
+    hash_keys = [field.hash_key for field in features.fields]
+    for hash_key in hash_keys:
+        fingerprints = compute_fingerprints(rows, features, set(hash_keys) - {hash_key})
+        count = _count_repeats(fingerprints)
+        if count < repeat_count + MIN_NEAR_COPY_SHARE * rows.row_count:
+            continue
+        order = np.argsort(fingerprints, kind="stable")
+        conflict_count = np.count_nonzero(_find_conflicts(fingerprints[order], rows.labels[order]))
+        has_same_labels = conflict_count <= MAX_INDEPENDENT_REPEAT_SHARE * conflict_rate * count
+        if has_same_labels and not has_independent_repeats(fingerprints, rows.labels):
+            result = fingerprints
+            repeat_count = count
+    return result
+
+
+def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
+    """Return whether most of the weight belongs to features that have one row for each label."""
+    if rows.weights is None:
+        return False
+    fingerprints = compute_fingerprints(rows, features)
+    order = np.argsort(fingerprints, kind="stable")
+    _, starts, counts = np.unique(fingerprints[order], return_index=True, return_counts=True)
+    starts = starts[counts == 2]
+    starts = starts[_find_conflicts(fingerprints[order], rows.labels[order])[starts]]
+    paired_weights = rows.weights[order[np.concatenate([starts, starts + 1])]]
+    return 2 * math.fsum(paired_weights.tolist()) > math.fsum(rows.weights.tolist())
+
+
+def _count_repeats(fingerprints: Fingerprints) -> int:
+    return int(np.count_nonzero(np.diff(np.sort(fingerprints)) == 0))
+
+
+def _find_conflicts(fingerprints: Fingerprints, labels: NDArray[np.float32]) -> NDArray[np.bool_]:
+    """Return which rows have the features of the next row, and another label."""
+    return np.asarray((np.diff(fingerprints) == 0) & (np.diff(labels) != 0))
