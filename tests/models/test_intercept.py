@@ -66,6 +66,15 @@ def test_offset_reaches_the_level_of_later_rows(seed, levels, holdout_level, bas
     assert basis in (None, fit.basis)
 
 
+@pytest.mark.xfail(strict=True, reason="delayed labels or a long weekend give the same logs")
+@pytest.mark.parametrize(
+    ("levels", "holdout_level"), [(-0.9 * (DAYS >= 13), -0.9), (0.34 * (DAYS >= 11), None)]
+)
+def test_offset_follows_a_lasting_step_in_the_last_days(levels, holdout_level):
+    fit = fit_levels(0, levels, holdout_level)
+    assert fit.offset + MODEL_ERROR == pytest.approx(levels[-1], abs=0.1)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_small_holdout_does_not_override_a_trend(seed):
     fit = fit_levels(seed, 0.03 * DAYS, 0.42, holdout_count=1000)

@@ -69,6 +69,13 @@ def test_shuffled_copies_of_a_row_are_on_one_side(copy_count):
     assert result.metrics.auc == pytest.approx(0.5, abs=0.03)
 
 
+@pytest.mark.xfail(strict=True, reason="independent rows of the same users look alike")
+def test_shuffled_copies_of_rows_with_repeated_features_are_on_one_side():
+    table = generate_table(25_000, 5000)
+    write_tables(train=shuffle_rows(pa.concat_tables([table] * 5)))
+    assert scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
+
+
 @pytest.mark.parametrize("user_count", [5000, 10**9])
 def test_warm_start_has_not_seen_the_holdout_after_a_compaction_and_a_new_feature(
     user_count, tmp_path
