@@ -31,7 +31,9 @@ label conflicts among equal rows and chooses the hash. The choice and the hashed
 chain, so a new feature moves no row. The label itself is not hashed, which would put a value's clicks on one
 side and its other rows on the other.
 
-Within a task, a small cache counts each hash. A frequent one, such as the row with all fields missing, is
+The reader hashes rows in file order, in sequences that no task or mixed order affects: a whole small input, or
+one MiB of a file. Hashing each task's rows leaked (`bugs/holdout-fraction-rows-trained-in-later-epochs.md`).
+Within a sequence, a small cache counts each hash. A frequent one, such as the row with all fields missing, is
 divided by a running hash instead of going to one side whole.
 
 A cold start with other features gets another hash, and the incumbent has trained on most of its holdout. The gate
@@ -45,9 +47,7 @@ Wrong guesses:
   that are a function of the features. Twenty shuffled copies then gave 1.000. That rule now also requires at
   most 2,000 distinct rows.
 
-What remains: the last row of the table, where the parsed rows cannot tell copies from repeats. And a sample of a
-large input can miss that millions of values each repeat. If one field then determines all others, the metrics
-are those of unseen values.
+What remains is the last row of the table, where the parsed rows cannot tell copies from repeats.
 
 ## A separate holdout
 

@@ -53,9 +53,30 @@ changes fastest in its last rows. A trend that is smaller than the cycle is not 
 The sample's labels were not tried as evidence: at a click rate of 0.3%, a window of it has 85 positives. So
 each sampled row carries the exact sums since the previous one, for 1.5 ns per unweighted training row.
 
+## Weights
+
+The sampled rows have been trained on, so each has moved its own logit toward its label, in proportion to its
+weight. Those moves cancel only if both classes have the same weights. Calibration on new rows of default `fm`
+jobs, one run each, when the negative weights are scaled by a power of the sampling rate for the fit:
+
+| Logs | Kept negatives | No fit | Power 0 | Power 0.5 | Power 1 (chosen) |
+| --- | --- | --- | --- | --- | --- |
+| `generate`, 1 million rows | 10% | 0.975 | 1.077 | 1.035 | 0.970 |
+| | 2% | 0.962 | 1.198 | 1.113 | 0.993 |
+| Criteo sample, 55,000 rows | 10% | 1.004 | 1.141 | 1.063 | 0.996 |
+| | 2% | 1.101 | 1.251 | 1.102 | 1.010 |
+| 20,000 users, 500,000 rows | 10% | 1.001 | 1.067 | 1.037 | 0.989 |
+| | 2% | 0.992 | 1.120 | 1.069 | 0.999 |
+
+Three epochs on a tenth of the Criteo sample's negatives overfit so much that 1.50 falls only to 1.24.
+
+The correction assumes that the logits have the right spread. On counts with a Zipf distribution, where the
+model underfits, it turned 1.01 into 0.97. So the offset is limited to what is no worse than 0 if the
+correction is too large by 0.04.
+
 ## Cost
 
-The fit adds no request and no round. Each evaluation task returns 16 bytes per sampled row, 6.4 MB in all.
+The fit adds no request and no round. Each evaluation task returns 17 bytes per sampled row, 6.8 MB in all.
 The commit fits in 0.19 s, and decodes 300 holdout histograms once (0.5 s) instead of twice (1.1 s). It also
 computes the digest, which shard 0's evaluation task did before.
 

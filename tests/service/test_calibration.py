@@ -91,6 +91,15 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
     assert digests[0] == digests[1]
 
 
+@pytest.mark.xfail(strict=True, reason="the fit knows only the training order")
+def test_shuffled_fit_sees_late_labels():
+    rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
+    rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
+    job = create_job(rows, [], tune=False)
+    job["data"]["shuffle"] = True
+    assert scatterfit.train_reference(job).intercept.basis == "mature rows"
+
+
 def generate_visits(row_count, seed):
     random = np.random.default_rng(seed)
     users = random.integers(0, 4000, row_count)

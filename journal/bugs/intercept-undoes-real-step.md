@@ -1,0 +1,14 @@
+# Without a holdout, the intercept undoes a real step
+
+**Found by:** a model that tested the served model independently.
+
+**Symptom:** After a lasting rise of 40% three days before the end, the calibration is 0.78.
+
+**Cause:** An abrupt change in the last third counts as part of a cycle.
+
+**Status:** open. Eleven ordinary days and a sale of three days give the same rows. Following the step would
+give that input a calibration of 1.4, where the level of all rows gives 1.09. A holdout of the next day tells
+the two apart, and is then followed.
+
+**Test:** `tests/models/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
+expected to fail.

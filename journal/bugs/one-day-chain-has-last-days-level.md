@@ -1,0 +1,16 @@
+# A chain of single days serves the last day's level
+
+**Found by:** a model that tested the nightly chain independently.
+
+**Symptom:** Sunday's model has a calibration of 1.26 on Monday.
+
+**Cause:** The fit sees only the rows of its own run.
+
+**Status:** open. Five weekdays and a weekend that is 25% higher give the same seven nights as a lasting rise
+on Saturday. The week's mean would give the second a calibration of 0.86. A chain of several weeks could tell
+them apart if each run carried the levels of earlier nights. That was not built. A date range of seven days
+avoids it.
+
+**Test:**
+`tests/service/test_calibration.py::test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday`.
+It is expected to fail.

@@ -1,0 +1,15 @@
+# A real fall of the click rate counts as late labels
+
+**Found by:** a model that tested the served model independently.
+
+**Symptom:** After a lasting fall of 60% on the last day, which the holdout has too, the calibration is 2.53.
+
+**Cause:** The test for incomplete labels precedes the one that reads the holdout.
+
+**Status:** open. Two inputs have the same distribution and need different answers. In one, the rate falls to
+40% on day 14. In the other, the rate is constant, but 60% of the conversions come from a partner's report
+that is two days late, so day 14 and the holdout both have 40%. Letting the holdout decide would give the
+second a calibration of 0.4 that no metric shows. As it is, the holdout's calibration of 2.5 is reported.
+
+**Test:** `tests/models/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
+expected to fail.
