@@ -10,9 +10,9 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.fingerprints import compute_fingerprints
-from scatterfit.data.holdout_split import SplitHasher, has_independent_repeats, select_held_out
+from scatterfit.data.holdout_split import SplitHasher, select_held_out
 from scatterfit.data.inspection.files import Inspection
+from scatterfit.data.inspection.repeats import identify_copies
 from scatterfit.data.inspection.sample_scales import RowSample
 from scatterfit.data.mixing import order_rows
 
@@ -63,8 +63,7 @@ def _gather_copies(
 
     Otherwise a learner would be rewarded on later rows for memorizing earlier ones.
     """
-    fingerprints = compute_fingerprints(rows, features)
-    if np.diff(np.sort(fingerprints)).all() or has_independent_repeats(fingerprints, rows.labels):
+    if (fingerprints := identify_copies(rows, features)) is None:
         return rows
     order = generator.permutation(rows.row_count)
     _, firsts, groups = np.unique(fingerprints[order], return_index=True, return_inverse=True)
