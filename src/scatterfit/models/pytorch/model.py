@@ -14,7 +14,11 @@ from scatterfit.models.metrics import compute_reliability
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.pytorch.learner import TorchLearner, TorchSpec
 from scatterfit.models.pytorch.network import Network, create_network_factory, load_tensors
-from scatterfit.models.pytorch.probe import check_probe_outputs, compute_probe_outputs
+from scatterfit.models.pytorch.probe import (
+    check_probe_outputs,
+    compute_probe_outputs,
+    find_intercept_name,
+)
 from scatterfit.models.pytorch.settings import derive_embedding_settings, derive_outer_step
 from scatterfit.models.pytorch.tasks import TASKS
 from scatterfit.models.pytorch.tensor_groups import get_tensor, prepare_module, read_tensors
@@ -101,5 +105,5 @@ def _create_composite_model(
         create_learner=lambda: TorchLearner(spec, build_network),
         combine_evaluations=TASKS[model.task].combine_evaluations,
         combine_bins=compute_reliability if model.task == "binary" else lambda _: (),
-        intercept_name=source.intercept_name,
+        intercept_name=source.intercept_name or find_intercept_name(build_network, model, summary),
     )

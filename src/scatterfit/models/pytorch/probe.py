@@ -5,12 +5,14 @@ processes that train a model and those that serve it. See journal/pinned-modules
 """
 
 import math
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import numpy as np
 import torch
 import xxhash
-from torch import Tensor
+from torch import Tensor, nn
 
 from scatterfit.config.model import ModelConfig
 from scatterfit.core.rows import InputSummary, RowBatch
@@ -77,6 +79,39 @@ def check_independent_rows(network: Network, batch: RowBatch) -> None:
             f"same row differ by {difference:.3g}, so no export would reproduce the metrics. Use "
             "random numbers and the statistics of a batch only if self.training is true"
         )
+
+
+def find_intercept_name(
+    build_network: Callable[[], Network], model: ModelConfig, summary: InputSummary
+) -> str | None:
+    """Return the parameter that is added to every logit, if the loss is the plain log loss.
+
+    Another loss may miscalibrate the model on purpose.
+    """
+    if model.task != "binary" or not _has_log_loss(network := build_network()):
+        return None
+    outputs = compute_probe_outputs(network, summary)
+    state = network.module.state_dict(keep_vars=True)
+    use_counts = Counter(map(id, state.values()))
+    for name, tensor in sorted(network.module.named_parameters()) if outputs else ():
+        is_exported_once = state.get(name) is tensor and use_counts[id(tensor)] == 1
+        if is_exported_once and tensor.requires_grad and tensor.numel() == 1:
+            tensor.data += 1
+            with suppress(ModelError), seed_random_state(0):
+                [(shifted, _)] = network.iterate_outputs([_generate_rows(summary)])
+                if np.abs(shifted - outputs - 1).max() < INDEPENDENCE_TOLERANCE:
+                    return name
+            tensor.data -= 1
+    return None
+
+
+def _has_log_loss(network: Network) -> bool:
+    logits = torch.linspace(-5, 3, PROBE_ROW_COUNT)
+    labels = (torch.arange(PROBE_ROW_COUNT) % 3 == 0).float()
+    expected = nn.functional.binary_cross_entropy_with_logits(logits, labels)
+    with suppress(ModelError), seed_random_state(0), translate_errors("probing the loss"):
+        return torch.allclose(network.loss(logits, labels).mean(), expected)
+    return False
 
 
 def _generate_tensor(name: str, tensor: Tensor) -> Tensor:

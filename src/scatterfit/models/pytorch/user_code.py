@@ -37,7 +37,7 @@ class ModuleSource(NamedTuple):
     draws_random_numbers: bool = True
     """Whether training uses the global generators, which one thread at a time may do."""
     intercept_name: str | None = None
-    """See `CompositeModel`. A user's loss need not be the log loss, so a user's module has none."""
+    """See `CompositeModel`. That of a user's module is the result of `find_intercept_name`."""
     source_digests: Mapping[str, str] = {}
     import_settings: dict[str, Any] | None = None
     """The settings of PyTorch after the import of a user's builder. None for a built-in module."""
