@@ -8,6 +8,7 @@ import msgspec
 
 from scatterfit.config.job import JobSource, convert_table, load_job_template
 from scatterfit.config.platform import PlatformConfig
+from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.operations import apply_deployment, check_scheduled_job
 from scatterfit.platforms.aws.settings import Deployment
 from scatterfit.service.scheduling.operations import schedule
@@ -28,6 +29,10 @@ def deploy(
     loaded_jobs = [load_job_template(job) for job in jobs]
     for job in loaded_jobs:
         check_scheduled_job(deployment, job)
+        if sum(other.name == job.name for other in loaded_jobs) > 1:
+            raise InvalidJobError(
+                f"several jobs have name = {job.name!r}, and a name has only one schedule"
+            )
     platform = apply_deployment(deployment, platform_path)
     for job in loaded_jobs:
         schedule(job, platform=platform)

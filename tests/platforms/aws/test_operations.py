@@ -124,8 +124,41 @@ def test_remove_deletes_only_a_stack_of_scatterfit(stubber):
         ({"workers": {"memory_mb": 2048}}, "--memory-mb 2048"),
         ({"workers": {"lifetime_seconds": 60}}, "--lifetime-seconds 60"),
         ({"schedule": None}, "needs a .schedule. table"),
+        ({"data": {"train": "s3://ads/logs/{date-1d}/"}}, "date-1d"),
+        ({"data": {"train": "s3://ads/logs/{date-1..date-7}/"}}, "date-1..date-7"),
+        ({"function": {"name": "worker"}}, "needs a .store. table"),
+        ({"warm_start_version": 1}, "needs warm_start_run"),
     ],
 )
 def test_job_that_cannot_run_is_refused_before_any_request(stubber, tables, message):
     with pytest.raises(InvalidJobError, match=message):
         scatterfit.deploy(DEPLOYMENT, jobs=[JOB | tables])
+
+
+def test_jobs_with_one_name_are_refused_before_any_request(stubber):
+    with pytest.raises(InvalidJobError, match="several jobs have name = 'job'"):
+        scatterfit.deploy(DEPLOYMENT, jobs=[JOB, JOB | {"data": {"train": "s3://ads/logs/a"}}])
+
+
+def test_policy_above_the_iam_limit_is_refused_before_any_request(stubber):
+    deployment = scatterfit.Deployment(
+        image=DEPLOYMENT.image,
+        bucket_count=24,
+        memory_sizes_mb=tuple(range(1000, 1012)),
+        log_locations=tuple(f"s3://advertising-logs-{index}/clicks/daily" for index in range(40)),
+    )
+    with pytest.raises(InvalidJobError, match=r"40 --logs.*IAM allows 10240"):
+        scatterfit.deploy(deployment)
+
+
+def test_job_on_a_catalog_table_is_scheduled(stubber, monkeypatch):
+    scheduled = []
+    monkeypatch.setattr(
+        "scatterfit.service.deployment.schedule", lambda job, platform: scheduled.append(job)
+    )
+    expect_states(stubber, None)
+    expect_change_set(stubber, "CREATE")
+    expect_states(stubber, "CREATE_COMPLETE")
+    url = "iceberg://prod/ads.clicks/dt={date-1}"
+    scatterfit.deploy(DEPLOYMENT, jobs=[JOB | {"data": {"train": url}}])
+    assert [job.data.train for job in scheduled] == [(url,)]

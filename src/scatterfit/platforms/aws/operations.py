@@ -1,6 +1,7 @@
 """Sets up and removes a platform on AWS."""
 
 import os
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,7 +12,7 @@ import msgspec
 import tomli_w
 from botocore.exceptions import BotoCoreError, ClientError
 
-from scatterfit.config.job import Job, list_patterns
+from scatterfit.config.job import CATALOG_URL, Job, list_patterns, load_job
 from scatterfit.config.platform import PlatformConfig, check_function_exists
 from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_NAME, Deployment
@@ -55,11 +56,18 @@ def check_scheduled_job(deployment: Deployment, job: Job) -> None:
     """Raise `InvalidJobError` unless the stack of `deployment` can run `job` on a schedule."""
     if job.schedule is None or job.date is not None:
         raise InvalidJobError(f"job {job.name} needs a [schedule] table and no `date` key")
+    if job.function is not None and job.store is None:
+        raise InvalidJobError(f"job {job.name} has a [function] table, which needs a [store] table")
+    if job.warm_start_version is not None and job.warm_start_run is None:
+        raise InvalidJobError(f"job {job.name}: warm_start_version needs warm_start_run")
+    load_job(job, job.schedule.get_due_date(time.time()))  # This validates the date templates.
     platform = deployment.get_platform()
     memory_mb = job.workers.memory_mb or platform.function.memory_sizes_mb[0]
     check_function_exists(platform.function, memory_mb, job.workers.lifetime_seconds)
     locations = (*deployment.log_locations, *(f"s3://{name}" for name in platform.store.buckets))
     for pattern in list_patterns(job.data.train) + list_patterns(job.data.holdout):
+        if CATALOG_URL.match(pattern):  # Only the catalog knows the table's location.
+            continue
         if not any(f"{pattern}/".startswith(url.rstrip("/") + "/") for url in locations):
             raise InvalidJobError(f"job {job.name} reads {pattern}, which is outside all --logs")
 

@@ -3,10 +3,15 @@
 from collections.abc import Iterable
 from typing import Any
 
+import msgspec
+
+from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.settings import Deployment
 
 Json = dict[str, Any]
 
+MAX_POLICY_LENGTH = 10_240
+MAX_LOG_GROUP_ARN_LENGTH = 90
 DELETABLE_PREFIXES = ("runs/", "active/", "index/")
 """Outside these, notably in the registry and its models, the role cannot delete."""
 
@@ -33,7 +38,20 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
         ("lambda:InvokeFunction",): [{"Fn::Sub": function_arn + name} for name in function_names],
         ("logs:CreateLogStream", "logs:PutLogEvents"): [get_arn("LogGroup")],
     }
-    return _create_role({"Principal": {"Service": "lambda.amazonaws.com"}}, resources_by_actions)
+    role = _create_role({"Principal": {"Service": "lambda.amazonaws.com"}}, resources_by_actions)
+    _check_policy_size(deployment, role["Properties"]["Policies"][0]["PolicyDocument"])
+    return role
+
+
+def _check_policy_size(deployment: Deployment, policy: Json) -> None:
+    """A function's ARN is shorter than its `Fn::Sub`, so this is an upper bound."""
+    character_count = len(msgspec.json.encode(policy)) + MAX_LOG_GROUP_ARN_LENGTH
+    if character_count > MAX_POLICY_LENGTH:
+        raise InvalidJobError(
+            f"with {len(deployment.log_locations)} --logs and {len(deployment.kms_key_arns)} "
+            f"--kms-key, the role's policy has {character_count} characters, and IAM allows "
+            f"{MAX_POLICY_LENGTH}: replace several --logs by their parent directory"
+        )
 
 
 def create_schedule_role(function_id: str) -> Json:
