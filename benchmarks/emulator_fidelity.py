@@ -41,7 +41,7 @@ async def start_emulator(directory, settings):
     start_time = time.monotonic()
     with emulator.start_store_server(directory, ROOT, settings, process_count=PROCESS_COUNT) as s:
         print(f"(server started in {time.monotonic() - start_time:.2f} s)")
-        async with await start_link_arbiter(listener):
+        async with await start_link_arbiter(listener, ROOT):
             store = S3Store(StoreConfig(buckets=BUCKETS, endpoint=s.endpoint), worker, run_id)
             yield store, lambda: emulator.fetch_store_report(s.endpoint, ROOT, run_id)
 

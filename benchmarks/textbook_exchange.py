@@ -117,7 +117,7 @@ async def run_fleet(arguments, store, root):
     listener = socket.create_server(("127.0.0.1", 0))
     context = multiprocessing.get_context("forkserver")
     loop = asyncio.get_running_loop()
-    async with await start_link_arbiter(listener):
+    async with await start_link_arbiter(listener, root):
         with (
             context.Manager() as manager,
             ProcessPoolExecutor(arguments.shard_count, context) as executor,

@@ -1,5 +1,6 @@
 """Commands that stand in for real logs and a real cloud."""
 
+import os
 import shlex
 from pathlib import Path
 from typing import Annotated, Literal
@@ -12,8 +13,13 @@ from scatterfit.cli.application import app
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_table
 from scatterfit.errors import InvalidJobError
-from scatterfit.platforms.local.servers import serve_emulator
-from scatterfit.platforms.selection import LOCAL_DIRECTORY, PLATFORM_VARIABLE, load_platform
+from scatterfit.platforms.local.servers import prepare_function_directory, serve_emulator
+from scatterfit.platforms.selection import (
+    LOCAL_DIRECTORY,
+    PLATFORM_VARIABLE,
+    load_external_store,
+    load_platform,
+)
 from scatterfit.synthetic.retail_workload import RetailWorkload
 from scatterfit.synthetic.workload import Workload
 
@@ -131,16 +137,31 @@ def run_emulator(
         int, typer.Option(min=0, max=65535, help="With --platform: for bandwidth limits.")
     ] = LINK_PORT,
 ) -> None:
-    """Run the object-store and function emulators until interrupted."""
+    """Run the object-store and function emulators until interrupted.
+
+    If --platform or SCATTERFIT_PLATFORM names an external store, run only the functions for it.
+    """
 
     def announce_platform(path: Path) -> None:
         print(f"export {PLATFORM_VARIABLE}={shlex.quote(str(path))}", flush=True)
 
     config = load_table(config_path, EmulatorConfig) if config_path else EmulatorConfig()
-    if platform_path is None:
+    external_path = platform_path or Path(os.environ.get(PLATFORM_VARIABLE, ""))
+    external = load_external_store(external_path) if external_path.is_file() else None
+    if platform_path is None or external is not None:
         if listen_address or worker_core_count:
-            raise InvalidJobError("--listen and --worker-core-count require --platform")
-        serve_emulator(directory, config, host, store_port, function_port, announce_platform)
+            raise InvalidJobError(
+                "--listen and --worker-core-count require --platform with a function.endpoint"
+            )
+        serve_emulator(
+            prepare_function_directory(directory) if external else directory,
+            config,
+            host,
+            store_port,
+            function_port,
+            lambda path: announce_platform(external_path.absolute() if external else path),
+            external,
+        )
         return
     if store_port or function_port:
         raise InvalidJobError("--platform excludes --store-port and --function-port: it has both")

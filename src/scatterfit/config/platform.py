@@ -11,6 +11,8 @@ from scatterfit.errors import InvalidJobError
 
 WORKER_BYTES_PER_SECOND = 78e6
 """The bandwidth of a function to the store, in each direction."""
+UNFINISHED_RUNS_RESPONSE = "the watchdog checked all schedules and runs, and a run is unfinished"
+"""After this response of the function, the emulator of a detached run keeps running."""
 
 
 class StoreConfig(ConfigSection, frozen=True, kw_only=True):

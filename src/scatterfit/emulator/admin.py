@@ -1,7 +1,9 @@
 """Signed requests to the admin routes of the emulators."""
 
 import contextlib
+import functools
 import urllib.request
+from http.client import HTTPException
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -10,12 +12,20 @@ import msgspec
 from scatterfit.config.platform import Credentials
 from scatterfit.errors import EmulatorError
 
-_TIMEOUT_SECONDS = 30
 _Report = TypeVar("_Report")
 
 
+@functools.cache
+def _get_opener() -> urllib.request.OpenerDirector:
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
 def fetch_report(
-    url: str, credentials: Credentials, run_id: str | None, report_type: type[_Report]
+    url: str,
+    credentials: Credentials,
+    run_id: str | None,
+    report_type: type[_Report],
+    timeout_seconds: float = 30,
 ) -> _Report:
     """Return the JSON report at `url` on `run_id`, or on all runs. No proxy is used."""
     import botocore.auth
@@ -26,16 +36,15 @@ def fetch_report(
     request = botocore.awsrequest.AWSRequest("GET", url + query)
     key = botocore.credentials.Credentials(credentials.access_key_id, credentials.secret_access_key)
     botocore.auth.S3SigV4Auth(key, "s3", "us-east-1").add_auth(request)
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     signed_request = urllib.request.Request(request.url, headers=dict(request.headers))
 
     def fetch_once() -> _Report:
-        with opener.open(signed_request, timeout=_TIMEOUT_SECONDS) as response:
+        with _get_opener().open(signed_request, timeout=timeout_seconds) as response:
             return msgspec.json.decode(response.read(), type=report_type)
 
     try:
         with contextlib.suppress(ConnectionResetError):  # The store may be restarting.
             return fetch_once()
         return fetch_once()
-    except OSError as error:
+    except (OSError, HTTPException) as error:
         raise EmulatorError(f"cannot fetch the report at {url}: {error}") from error

@@ -54,10 +54,13 @@ class LaunchRequest(msgspec.Struct, kw_only=True):
     """The arguments of an emulator."""
 
     directory: str
+    """A relative path stays valid if the working directory is renamed."""
     config: EmulatorConfig
     is_automatic: bool
     external_credentials: Credentials | None = None
     """The key of an external store. If set, only the function emulator runs."""
+    external_store: StoreConfig | None = None
+    """An external store that the watchdog checks from the start."""
     host: str = "127.0.0.1"
     store_port: int = 0
     function_port: int = 0

@@ -80,11 +80,15 @@ async def _serve_until_stopped(
         )
         platform_path = directory / PLATFORM_FILE_NAME
         if has_store:
-            write_platform_file(platform_path, state.get_platform())
+            platform_path.unlink(missing_ok=True)
+            # Attached clients need no file, and `prune` must work on a full disk.
+            with contextlib.suppress(OSError) if request.is_automatic else contextlib.nullcontext():
+                write_platform_file(platform_path, state.get_platform())
             stack.callback(platform_path.unlink, missing_ok=True)
         on_ready(platform_path)
         scheduler = await stack.enter_async_context(function_server.serve_requests(listener))
-        scheduler.event = None if store is None else WatchdogEvent(store, state.function)
+        if watched_store := store or request.external_store:
+            scheduler.add_store(WatchdogEvent(watched_store, state.function))
         attachments = Attachments(state, scheduler.probe_idle_seconds, stop_event)
         # The socket's address is an alias that was valid only while it was being bound.
         options: dict[str, Any] = {"cleanup_socket": False} if sys.version_info >= (3, 13) else {}
@@ -147,9 +151,13 @@ def write_platform_file(path: Path, platform: PlatformConfig) -> None:
         else value
         for name, value in msgspec.to_builtins(platform).items()
     }
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(msgspec.toml.encode(tables))
-    Path(file.name).replace(path)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent)
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(msgspec.toml.encode(tables))
+        Path(temporary_name).replace(path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
 
 
 if __name__ == "__main__":

@@ -72,6 +72,16 @@ class Request:
         """Return when the whole body is in memory. It can still be read afterwards."""
         self._chunks = [chunk async for chunks in self.iterate_body() for chunk in chunks]
 
+    def send_continue(self) -> None:
+        """Send an interim response, which restarts the client's read timeout."""
+        if not self._transport.is_closing():
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def get_addresses(self) -> tuple[tuple[str, int], tuple[str, int]]:
+        """Return the address of the client and that of the server."""
+        get_info = self._transport.get_extra_info
+        return get_info("peername"), get_info("sockname")
+
     def _append_chunk(self, chunk: bytes) -> None:
         self._chunks.append(chunk)
         self._buffered_bytes += len(chunk)
@@ -206,7 +216,7 @@ class _Connection(asyncio.Protocol):
 
     async def _call_handler(self, request: Request) -> Response:
         if request.headers.get("expect", "").lower() == "100-continue":
-            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            request.send_continue()
         try:
             return await self._handler(request)
         except BodyTooLargeError as error:

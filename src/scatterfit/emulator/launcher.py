@@ -1,6 +1,7 @@
 """Starts the emulators, or attaches to the ones that already run on a directory."""
 
 import contextlib
+import fcntl
 import logging
 import os
 import select
@@ -70,23 +71,38 @@ def serve_emulator(
     store_port: int,
     function_port: int,
     on_ready: Callable[[Path], None],
+    external: PlatformConfig | None = None,
 ) -> None:
     """Run both servers until SIGINT or SIGTERM. Call this from the main thread.
 
     `on_ready` receives the path of the platform file. A port of 0 selects a free port.
+    With `external`, only the functions run, for its store, and no platform file is written.
     """
     from scatterfit.emulator.daemon import run_emulator  # Clients need none of the servers.
 
     request = LaunchRequest(
-        directory=str(directory.absolute()),
+        directory=str(directory),
         config=config,
         is_automatic=False,
+        external_credentials=external.credentials if external else None,
+        external_store=external.store if external else None,
         host=host,
         store_port=store_port,
         function_port=function_port,
     )
     with lock_emulator_directory(directory), control.create_listener(directory) as listener:
         run_emulator(request, listener, on_ready)
+
+
+@contextlib.contextmanager
+def open_running_emulator(directory: Path) -> Iterator[ServerState | None]:
+    """Attach to the emulator on `directory`, or yield None if none runs. This writes nothing."""
+    connection = control.try_connect(directory)
+    if connection is None or (state := _read_state(connection)) is None:
+        yield None
+        return
+    with connection:
+        yield state
 
 
 @contextlib.contextmanager
@@ -116,7 +132,7 @@ def _attach_client(
     keep_running: bool,
 ) -> Iterator[ServerState]:
     request = LaunchRequest(
-        directory=str(directory.absolute()),
+        directory=str(directory),
         config=config or EmulatorConfig(),
         is_automatic=True,
         external_credentials=external_credentials,
@@ -165,15 +181,24 @@ def _start_daemon(
     directory: Path, request: LaunchRequest, lock_file: BinaryIO
 ) -> tuple[socket.socket, subprocess.Popen[bytes]]:
     """Connect before the daemon exists, so that it sees this client die at any later time."""
-    with control.create_listener(directory) as listener, (directory / _LOG_NAME).open("wb") as log:
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(control.create_listener(directory))
+        log = stack.enter_context((directory / _LOG_NAME).open("wb"))
+        # If this process has closed a standard stream, a file can have that stream's descriptor.
+        descriptors = [
+            fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, 3)
+            for file in (listener.fileno(), lock_file.fileno())
+        ]
+        for descriptor in descriptors:
+            stack.callback(os.close, descriptor)
         connection = control.try_connect(directory)
         assert connection is not None
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "scatterfit.emulator.daemon", str(listener.fileno())],
+            [sys.executable, "-P", "-m", "scatterfit.emulator.daemon", str(descriptors[0])],
             stdin=subprocess.PIPE,
             stdout=log,
             stderr=log,
-            pass_fds=[listener.fileno(), lock_file.fileno()],
+            pass_fds=descriptors,
             start_new_session=True,
         )
     assert process.stdin is not None
@@ -217,8 +242,8 @@ def _wait_for_exit(pid: int) -> None:
 def _check_store(directory: Path, state: ServerState, credentials: Credentials | None) -> None:
     if credentials != (state.credentials if state.store is None else None):
         raise EmulatorError(
-            f"the emulator on {directory} (pid {state.pid}) serves another store; "
-            "wait until it stops, or use another directory"
+            f"the emulator on {directory} (pid {state.pid}) serves another store, or has other "
+            "credentials; wait until it stops, or use another directory"
         )
 
 

@@ -2,13 +2,16 @@
 
 Each host of workers runs one `LinkArbiter`. A store process reports a transfer to the arbiter
 named in the worker's access key, and withholds the end of the transfer until the arbiter answers.
-Injected faults use the same connection to kill or pause a worker.
+Injected faults use the same connection to kill or pause a worker, so the store first signs a
+challenge with the root credentials.
 Concurrent transfers share a link equally, as TCP connections do. See journal/worker-bandwidth.md.
 """
 
 import asyncio
 import contextlib
+import hmac
 import itertools
+import secrets
 import socket
 import struct
 import time
@@ -16,6 +19,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from enum import IntEnum
 
+from scatterfit.config.platform import Credentials
 from scatterfit.emulator.auth import WorkerIdentity
 
 MIN_REPORTED_BYTES = 16 * 1024
@@ -23,6 +27,7 @@ MIN_REPORTED_BYTES = 16 * 1024
 _TRANSFER = struct.Struct("<QQBd")
 """Transfer id, environment id, direction, and seconds on an idle link (0 cancels the transfer)."""
 _COMPLETION = struct.Struct("<Q")
+_CHALLENGE_BYTES = 32
 _TIMER_RESOLUTION_SECONDS = 0.001
 PEER_TIMEOUT_SECONDS = 4
 
@@ -56,6 +61,10 @@ def set_peer_timeout(writer: asyncio.StreamWriter) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, PEER_TIMEOUT_SECONDS)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, PEER_TIMEOUT_SECONDS * 1000)
+
+
+def _sign_challenge(credentials: Credentials, challenge: bytes) -> bytes:
+    return hmac.digest(credentials.secret_access_key.encode(), b"link" + challenge, "sha256")
 
 
 class _SharedLink:
@@ -114,7 +123,8 @@ class _SharedLink:
 class LinkArbiter:
     """The links of one host's workers. It has no settings: the store supplies the rate."""
 
-    def __init__(self, deliver_signal: SignalHandler) -> None:
+    def __init__(self, credentials: Credentials, deliver_signal: SignalHandler) -> None:
+        self._credentials = credentials
         self._deliver_signal = deliver_signal
         self._links: dict[tuple[int, int], _SharedLink] = {}
 
@@ -126,6 +136,7 @@ class LinkArbiter:
         expected_errors = (asyncio.IncompleteReadError, asyncio.CancelledError, OSError)
         with contextlib.closing(writer), contextlib.suppress(*expected_errors):
             set_peer_timeout(writer)
+            await self._authenticate_store(reader, writer)
             while True:
                 message = await reader.readexactly(_TRANSFER.size)
                 transfer_id, environment_id, direction, seconds = _TRANSFER.unpack(message)
@@ -142,6 +153,15 @@ class LinkArbiter:
         for environment_id in paused_ids:
             self._deliver_signal(environment_id, Signal.RESUME)
 
+    async def _authenticate_store(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        challenge = secrets.token_bytes(_CHALLENGE_BYTES)
+        expected = _sign_challenge(self._credentials, challenge)
+        writer.write(challenge)
+        if not hmac.compare_digest(await reader.readexactly(len(expected)), expected):
+            raise PermissionError("the peer has other credentials")
+
     def _get_link(self, link_id: tuple[int, int]) -> _SharedLink:
         if link_id not in self._links:
             self._links[link_id] = _SharedLink(lambda: self._links.pop(link_id))
@@ -149,27 +169,40 @@ class LinkArbiter:
 
 
 async def start_link_arbiter(
-    listener: socket.socket, deliver_signal: SignalHandler = lambda *_: None
+    listener: socket.socket,
+    credentials: Credentials,
+    deliver_signal: SignalHandler = lambda *_: None,
 ) -> asyncio.Server:
     """Run a `LinkArbiter` on the running loop. Put the address of `listener` in worker keys."""
-    arbiter = LinkArbiter(deliver_signal)
+    arbiter = LinkArbiter(credentials, deliver_signal)
     return await asyncio.start_server(arbiter.serve_connection, sock=listener, backlog=4096)
 
 
+async def _connect_to_arbiter(
+    host: str, port: int, credentials: Credentials
+) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    connecting = asyncio.open_connection(host, port)
+    reader, writer = await asyncio.wait_for(connecting, PEER_TIMEOUT_SECONDS)
+    try:
+        set_peer_timeout(writer)
+        writer.write(_sign_challenge(credentials, await reader.readexactly(_CHALLENGE_BYTES)))
+    except (asyncio.IncompleteReadError, OSError) as error:
+        writer.close()
+        raise ConnectionError("the link arbiter disconnected") from error
+    return reader, writer
+
+
 class _ArbiterConnection:
-    def __init__(self, host: str, port: int) -> None:
+    def __init__(self, host: str, port: int, credentials: Credentials) -> None:
         self._pending: dict[int, asyncio.Future[None]] = {}
         self._transfer_ids = itertools.count()
-        self._connecting = asyncio.create_task(
-            asyncio.wait_for(asyncio.open_connection(host, port), PEER_TIMEOUT_SECONDS)
-        )
+        self._connecting = asyncio.create_task(_connect_to_arbiter(host, port, credentials))
         self.receiver = asyncio.create_task(self._receive_completions())
 
     async def _receive_completions(self) -> None:
         with contextlib.suppress(asyncio.IncompleteReadError, OSError):
             reader, writer = await self._connecting
             with contextlib.closing(writer):
-                set_peer_timeout(writer)
                 while True:
                     (transfer_id,) = _COMPLETION.unpack(await reader.readexactly(_COMPLETION.size))
                     future = self._pending.get(transfer_id)
@@ -199,7 +232,8 @@ class _ArbiterConnection:
 class LinkClient:
     """A store process's access to the arbiters of all hosts."""
 
-    def __init__(self, bytes_per_second: float) -> None:
+    def __init__(self, bytes_per_second: float, credentials: Credentials) -> None:
+        self._credentials = credentials
         self.bytes_per_second = bytes_per_second
         self._connections: dict[tuple[str, int], _ArbiterConnection] = {}
         self._unreported_bytes: dict[tuple[WorkerIdentity, Direction], int] = defaultdict(int)
@@ -225,5 +259,7 @@ class LinkClient:
         address = worker.arbiter_host, worker.arbiter_port
         connection = self._connections.get(address)
         if connection is None or connection.receiver.done():
-            connection = self._connections[address] = _ArbiterConnection(*address)
+            connection = self._connections[address] = _ArbiterConnection(
+                *address, self._credentials
+            )
         return connection

@@ -29,6 +29,13 @@ class FleetReport(NamedTuple):
     platform_start_time: float
     failures: list[TimedFailure]
     """The failed invocations, and the quota if an invocation is waiting for it."""
+    launch_epochs: frozenset[int | None] | None = None
+    """The launches that the platform has served, if other platforms can serve the store too."""
+
+    def is_conclusive(self, launch_epoch: int) -> bool:
+        """Return False if the workers of `launch_epoch` may be running on another platform."""
+        epochs = self.launch_epochs
+        return self.invocation_count > 0 or epochs is None or launch_epoch in epochs
 
     def is_alive(self, launch_time: float, now: float) -> bool:
         """Return whether workers run, or the launch at `launch_time` is about to start them."""

@@ -13,8 +13,13 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.planner.environment import Environment
 from scatterfit.platforms.aws.platform import AwsPlatform
 from scatterfit.platforms.interface import Platform
+from scatterfit.platforms.local.external import ExternalStorePlatform
 from scatterfit.platforms.local.platform import EmulatedPlatform, describe_local_environment
-from scatterfit.platforms.local.servers import open_local_functions, open_local_platform
+from scatterfit.platforms.local.servers import (
+    get_function_directory,
+    open_local_functions,
+    open_local_platform,
+)
 from scatterfit.storage.credentials import read_environment_credentials
 
 PLATFORM_VARIABLE = "SCATTERFIT_PLATFORM"
@@ -25,12 +30,17 @@ PlatformSource = Platform | PlatformConfig | Path | str | None
 
 
 def open_platform(
-    source: PlatformSource, job: Job | None = None, *, keep_running: bool = False
+    source: PlatformSource,
+    job: Job | None = None,
+    *,
+    keep_running: bool = False,
+    invokes_functions: bool = True,
 ) -> AbstractContextManager[Platform]:
     """Open `source`, else the job's store, else the environment's platform file.
 
     Whatever is not configured is emulated under `./.scatterfit` while the context is open, or
-    with `keep_running` until the submitted run ends.
+    with `keep_running` until the submitted run ends. An external store gets emulated functions
+    only if the caller `invokes_functions`.
     """
     config = job.emulator if job else None
     platform = find_platform(source, job)
@@ -44,6 +54,9 @@ def open_platform(
     if isinstance(platform, PlatformConfig):
         platform = _add_credentials(platform)
         if _needs_local_functions(platform):
+            if not invokes_functions:
+                directory = get_function_directory(LOCAL_DIRECTORY)
+                return nullcontext(ExternalStorePlatform(platform, directory))
             return open_local_functions(
                 LOCAL_DIRECTORY, config, platform, keep_running=keep_running
             )
@@ -86,6 +99,12 @@ def find_platform(source: PlatformSource, job: Job | None) -> Platform | Platfor
 
 def load_platform(path: Path) -> PlatformConfig:
     return load_table(path, PlatformConfig)
+
+
+def load_external_store(path: Path) -> PlatformConfig | None:
+    """Return the platform in `path`, with credentials, if its workers run on this machine."""
+    platform = load_platform(path)
+    return _add_credentials(platform) if _needs_local_functions(platform) else None
 
 
 def _add_credentials(config: PlatformConfig) -> PlatformConfig:

@@ -29,6 +29,7 @@ class Span(NamedTuple):
 class InvocationReport(msgspec.Struct, frozen=True, kw_only=True):
     invocation_id: str
     worker_index: int
+    launch_epoch: int | None = None
     start_time: float
     duration_seconds: float
     exit_reason: str

@@ -29,8 +29,14 @@ class Connection:
 
 @contextmanager
 def open_connection(
-    source: PlatformSource, job: Job | None = None, *, keep_running: bool = False
+    source: PlatformSource,
+    job: Job | None = None,
+    *,
+    keep_running: bool = False,
+    invokes_functions: bool = False,
 ) -> Iterator[Connection]:
     """Connect to the platform that `open_platform` opens with these arguments."""
-    with open_platform(source, job, keep_running=keep_running) as platform:
+    with open_platform(
+        source, job, keep_running=keep_running, invokes_functions=invokes_functions
+    ) as platform:
         yield Connection(platform)

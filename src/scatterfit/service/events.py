@@ -7,14 +7,21 @@ from functools import partial
 
 import msgspec
 
-from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
+from scatterfit.config.platform import (
+    UNFINISHED_RUNS_RESPONSE,
+    FunctionConfig,
+    PlatformConfig,
+    StoreConfig,
+)
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import ScatterfitError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
 from scatterfit.nightly.promotion import read_promotion
 from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
-from scatterfit.protocol.outcome import read_success
+from scatterfit.protocol.control import find_last_control_record
+from scatterfit.protocol.outcome import has_succeeded, read_success
+from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
 
@@ -61,7 +68,19 @@ async def handle_action(connection: Connection, action: Promote | Submit | None)
         run.client = connection.create_billed_client(action.run_id)
         return repr(await repair_and_promote(connection.platform.create_launcher(), run))
     await check_store(connection, time.time())
+    if await has_running_run(connection):
+        return UNFINISHED_RUNS_RESPONSE
     return "the watchdog checked all schedules and active runs"
+
+
+async def has_running_run(connection: Connection) -> bool:
+    for run_id in await list_active_runs(connection.client, connection.buckets):
+        if run := await read_run(connection.client, connection.buckets, run_id):
+            control = await find_last_control_record(run)
+            view = await read_replay_view(run, control.replay)
+            if control.state == "running" and not has_succeeded(view, control):
+                return True
+    return False
 
 
 async def check_store(connection: Connection, now: float) -> None:

@@ -24,7 +24,7 @@ from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.run import Run, list_index_markers, read_run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.runs.lifecycle import cancel_run
-from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
+from scatterfit.service.runs.liveness import add_platform_failures, is_known_dead, wait_for_workers
 from scatterfit.service.runs.logs import LogEntry, read_logs
 from scatterfit.service.runs.orphans import prune_orphans
 from scatterfit.service.runs.pruning import PruneResult, describe_skipped_run, prune_run
@@ -48,11 +48,14 @@ def operate_on_run(
     platform: PlatformSource,
     operation: Callable[[Connection, Run], Awaitable[Result]],
     keep_running: bool = False,
+    invokes_functions: bool = False,
 ) -> Result:
     async def open_and_operate(connection: Connection) -> Result:
         return await operation(connection, await connection.open_run(run_id))
 
-    with open_connection(platform, keep_running=keep_running) as connection:
+    with open_connection(
+        platform, keep_running=keep_running, invokes_functions=invokes_functions
+    ) as connection:
         return run_coroutine(open_and_operate(connection))
 
 
@@ -223,7 +226,7 @@ async def read_listed_status(connection: Connection, run: Run) -> RunResult:
 
 async def read_current_status(connection: Connection, run: Run) -> RunResult:
     fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
-    is_fleet_dead = fleet is not None and not fleet.invocation_count
+    is_fleet_dead = await is_known_dead(run, fleet)
     platform_start_time = fleet.platform_start_time if fleet else 0.0
     status = await read_status(run, time.time(), is_fleet_dead, platform_start_time)
     return await add_platform_failures(run, status, fleet)

@@ -87,7 +87,9 @@ def train(
     with ExitStack() as stack:
         loaded_job = stack.enter_context(open_job(job))
         start_imports()
-        connection = stack.enter_context(open_connection(platform, loaded_job))
+        connection = stack.enter_context(
+            open_connection(platform, loaded_job, invokes_functions=True)
+        )
         return add_total_seconds(run_coroutine(submit_and_finish(connection)), start_time)
 
 
@@ -99,7 +101,9 @@ def submit(job: JobSource, *, platform: PlatformSource = None) -> RunResult:
 
     with (
         open_job(job) as loaded_job,
-        open_connection(platform, loaded_job, keep_running=True) as connection,
+        open_connection(
+            platform, loaded_job, keep_running=True, invokes_functions=True
+        ) as connection,
     ):
         return run_coroutine(submit_and_describe(connection))
 
@@ -133,7 +137,9 @@ def resume(
         function = connection.platform.function
         check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
         fleet = await connection.platform.fetch_fleet_report(run_id)
-        is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time()) if fleet else None
+        is_alive = None
+        if fleet is not None and fleet.is_conclusive(control.launch_epoch):
+            is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time())
         watcher = DeathWatcher(launcher)
         invoke = None if detach else watcher.invoke
         control = await resume_run(
@@ -147,7 +153,9 @@ def resume(
         result = await finish_run(connection, run, output_directory, on_progress, watcher)
         return add_total_seconds(result, start_time)
 
-    return operate_on_run(run_id, platform, resume_and_finish, keep_running=detach)
+    return operate_on_run(
+        run_id, platform, resume_and_finish, keep_running=detach, invokes_functions=True
+    )
 
 
 def train_reference(

@@ -9,6 +9,7 @@ import functools
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
+from urllib.parse import unquote_plus
 
 from isal import isal_zlib
 
@@ -59,19 +60,22 @@ class Uploader:
     async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]:
         """List the whole bucket, because MinIO matches a prefix only if it is a whole key."""
         uploads: list[IncompleteUpload] = []
-        markers: dict[str, str] = {}
+        parameters = {"EncodingType": "url"}  # XML forbids some characters of keys.
         while True:
-            page = await self._send_request("list_multipart_uploads", bucket, **markers)
+            page = await self._send_request("list_multipart_uploads", bucket, **parameters)
+            decode = unquote_plus if page.get("EncodingType") == "url" else str
             uploads += (
                 IncompleteUpload(
-                    Location(bucket, item["Key"]), item["UploadId"], item["Initiated"].timestamp()
+                    Location(bucket, decode(item["Key"])),
+                    item["UploadId"],
+                    item["Initiated"].timestamp(),
                 )
                 for item in page.get("Uploads", [])
             )
             if not page["IsTruncated"]:
                 return uploads
-            markers["KeyMarker"] = page["NextKeyMarker"]
-            markers["UploadIdMarker"] = page["NextUploadIdMarker"]
+            parameters["KeyMarker"] = decode(page["NextKeyMarker"])
+            parameters["UploadIdMarker"] = page["NextUploadIdMarker"]
 
     async def abort_upload(self, upload: IncompleteUpload) -> None:
         bucket, key = upload.location

@@ -90,6 +90,7 @@ class _Worker:
         report = InvocationReport(
             invocation_id=self._runtime.launcher_id,
             worker_index=self._invocation.worker_index,
+            launch_epoch=self._invocation.launch_epoch,
             start_time=start_time,
             duration_seconds=self._timeline.get_elapsed_seconds(),
             exit_reason=exit_reason,

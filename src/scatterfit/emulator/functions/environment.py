@@ -36,6 +36,7 @@ class Invocation:
     payload: bytes
     result: asyncio.Future[Result] = field(default_factory=asyncio.Future)
     worker_index: int | None = None
+    launch_epoch: int | None = None
     is_scheduled: bool = False
     """A scheduled invocation does not keep the emulator alive."""
     kill_delay_seconds: float | None = None
@@ -89,11 +90,12 @@ class Environment:
         record = InvocationRecord(
             request_id=invocation.request_id,
             run_id=invocation.run_id,
+            launch_epoch=invocation.launch_epoch,
             function_name=self.function.name,
             memory_mb=self.function.memory_mb,
             is_cold_start=self._process is None,
             start_time=time.time(),
-            log_path=str(self.log_path),
+            log_path=str(self.log_path.absolute()),
         )
         self._current = (invocation, record)
         self._result = None

@@ -121,4 +121,7 @@ def _parse_invocation(function: Function, payload: bytes) -> Invocation:
             invocation.worker_index = worker_index
         case {"run_id": str(run_id)}:
             invocation.run_id = run_id
+    match event:
+        case {"invocation": {"launch_epoch": int(launch_epoch)}}:
+            invocation.launch_epoch = launch_epoch
     return invocation

@@ -11,6 +11,7 @@ import msgspec
 from scatterfit.core.billing import Usage
 
 USAGE_PATH = "/_emulator/usage"
+LEDGER_FILE_NAME = "invocations.jsonl"
 
 Outcome = Literal[
     "running",
@@ -30,6 +31,8 @@ class InvocationRecord(msgspec.Struct, kw_only=True):
 
     request_id: str
     run_id: str | None
+    launch_epoch: int | None = None
+    """The launch of a worker. All workers of one launch run on the same emulator."""
     function_name: str
     memory_mb: int
     is_cold_start: bool
@@ -74,6 +77,20 @@ def compute_usage(records: list[InvocationRecord]) -> Usage:
     return Usage(invocation_count=len(records), gb_seconds=mb_milliseconds / 1024 / 1000)
 
 
+def decode_ledger(contents: bytes) -> list[InvocationRecord]:
+    """Return the last record of each invocation in the file of an emulator that has stopped."""
+    records = {}
+    for line in contents.splitlines():
+        try:
+            record = msgspec.json.decode(line, type=InvocationRecord)
+        except ValueError:  # A crash or a full disk can leave a partial line.
+            continue
+        if record.outcome == "running":
+            record.outcome = "emulator_stopped"
+        records[record.request_id] = record
+    return list(records.values())
+
+
 class Ledger:
     """Invocation records by run. They survive a restart of the emulator."""
 
@@ -82,13 +99,7 @@ class Ledger:
         self._file = path.open("a+b", buffering=0)
         contents = path.read_bytes()
         self._unwritten = bytearray(b"\n" if contents and not contents.endswith(b"\n") else b"")
-        for line in contents.splitlines():
-            try:
-                record = msgspec.json.decode(line, type=InvocationRecord)
-            except ValueError:  # A crash or a full disk can leave a partial line.
-                continue
-            if record.outcome == "running":
-                record.outcome = "emulator_stopped"
+        for record in decode_ledger(contents):
             self._records[record.run_id][record.request_id] = record
 
     def add_record(self, record: InvocationRecord) -> None:

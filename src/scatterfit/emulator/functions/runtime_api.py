@@ -6,6 +6,7 @@ import time
 from scatterfit.emulator.functions.environment import Environment, Result, create_failure
 from scatterfit.emulator.functions.ledger import Outcome
 from scatterfit.emulator.functions.limits import MAX_SYNCHRONOUS_PAYLOAD_BYTES
+from scatterfit.emulator.functions.socket_owner import is_own_connection
 from scatterfit.emulator.http import BodyTooLargeError, Request, Response
 
 _PREFIX = "/2018-06-01/runtime"
@@ -13,7 +14,9 @@ _RESULT_PATH = re.compile(f"{_PREFIX}/invocation/([^/]+)/(response|error)")
 
 
 async def handle_runtime_request(environment: Environment, request: Request) -> Response:
-    """Serve one request of the runtime of `environment`."""
+    """Serve one request of the runtime of `environment`. The protocol has no credentials."""
+    if not is_own_connection(*request.get_addresses()):
+        return Response(403, closes_connection=True)
     if (request.method, request.path) == ("GET", f"{_PREFIX}/invocation/next"):
         return await _deliver_invocation(environment)
     if (request.method, request.path) == ("POST", f"{_PREFIX}/init/error"):

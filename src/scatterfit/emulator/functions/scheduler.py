@@ -8,16 +8,19 @@ from collections.abc import Callable
 
 import msgspec
 
-from scatterfit.config.platform import FunctionConfig, StoreConfig, get_function_name
+from scatterfit.config.platform import (
+    UNFINISHED_RUNS_RESPONSE,
+    FunctionConfig,
+    StoreConfig,
+    get_function_name,
+)
 from scatterfit.emulator.functions.environment import Invocation
 from scatterfit.emulator.functions.limits import parse_function_name
 
 WATCHDOG_MEMORY_MB = 1024
 WATCHDOG_LIFETIME_SECONDS = 300
 PROBE_DELAY_SECONDS = 1.0
-SUCCESSFUL_PROBE_COUNT = 2
-"""A late write can make a dead run look alive to one probe."""
-MAX_PROBE_COUNT = 4
+MAX_FAILED_PROBE_COUNT = 4
 """The watchdog fails while the store is down, which must not keep the emulator alive forever."""
 
 
@@ -29,62 +32,78 @@ class WatchdogEvent(msgspec.Struct, frozen=True):
 
 
 class Scheduler:
-    """Without an emulated store, it learns the watchdog's event from the first worker's."""
+    """Invokes the watchdog for each store that it was given, or that an Invoke request named."""
 
     def __init__(
         self, submit: Callable[[Invocation], object], get_idle_seconds: Callable[[], float]
     ) -> None:
-        self.event: WatchdogEvent | None = None
+        self._events: dict[tuple[str | None, str], WatchdogEvent] = {}
         self._submit = submit
         self._get_pool_idle_seconds = get_idle_seconds
-        self._request_time: float | None = None
-        """The time of the last Invoke request, or None if all runs are known to have ended."""
-        self._probe: Invocation | None = None
-        self._probe_outcomes: list[bool] = []
+        self._activity_time: float | None = None
+        """When a run was last seen to be unfinished, or None if all are known to have ended."""
+        self._probes: list[Invocation] = []
+        self._failed_probe_count = 0
+
+    def add_store(self, event: WatchdogEvent) -> None:
+        """Check the store of `event`. Its first bucket identifies it, since that lists its runs."""
+        bucket = event.store.buckets[0]
+        self._events.setdefault((event.store.get_endpoint(bucket), bucket), event)
 
     def observe_request(self, payload: bytes) -> None:
         """Note an Invoke request, which may have started a run."""
-        if self.event is None:
-            with contextlib.suppress(msgspec.ValidationError):
-                self.event = msgspec.json.decode(payload, type=WatchdogEvent)
-        if self.event is not None:
-            self._request_time = time.monotonic()
-            self._probe = None
-            self._probe_outcomes = []
+        with contextlib.suppress(msgspec.ValidationError):
+            self.add_store(msgspec.json.decode(payload, type=WatchdogEvent))
+        if self._events:
+            self._record_activity()
 
     async def send_periodic_events(self, interval_seconds: float) -> None:
         while True:
             await asyncio.sleep(interval_seconds)
-            self._invoke_watchdog()
+            for event in self._events.values():
+                self._invoke_watchdog(event)
 
     def probe_idle_seconds(self) -> float:
         """Return how long no worker has run, or 0 while a run may be unfinished.
 
-        Polling this invokes the watchdog once the workers are gone. The watchdog restarts any
-        unfinished run, so all runs have ended if it completes without an Invoke request.
+        Polling this invokes the watchdog of each store once the workers are gone. It restarts or
+        stalls a dead run, and its response says whether any run is unfinished.
         """
         idle_seconds = self._get_pool_idle_seconds()
-        if self._request_time is None:
+        if self._activity_time is None:
             return idle_seconds
-        if self._probe is not None and (result := self._probe.result).done():
-            self._probe = None
-            self._probe_outcomes += [
-                not result.cancelled() and result.result().outcome == "succeeded"
-            ]
-        outcomes = self._probe_outcomes
-        quiet_seconds = min(idle_seconds, time.monotonic() - self._request_time)
-        if sum(outcomes) >= SUCCESSFUL_PROBE_COUNT or len(outcomes) >= MAX_PROBE_COUNT:
-            self._request_time = None
-        elif self._probe is None and quiet_seconds > PROBE_DELAY_SECONDS:
-            self._probe = self._invoke_watchdog()
+        if self._probes:
+            if all(probe.result.done() for probe in self._probes):
+                self._evaluate_probes()
+        elif min(idle_seconds, time.monotonic() - self._activity_time) > PROBE_DELAY_SECONDS:
+            self._probes = list(map(self._invoke_watchdog, self._events.values()))
         return 0.0
 
-    def _invoke_watchdog(self) -> Invocation | None:
-        if self.event is None:
-            return None
-        name = get_function_name(self.event.function, WATCHDOG_MEMORY_MB, WATCHDOG_LIFETIME_SECONDS)
-        payload = msgspec.json.encode(self.event)
+    def _record_activity(self) -> None:
+        self._activity_time = time.monotonic()
+        self._probes = []
+        self._failed_probe_count = 0
+
+    def _evaluate_probes(self) -> None:
+        futures = [probe.result for probe in self._probes]
+        self._probes = []
+        unfinished = msgspec.json.encode(UNFINISHED_RUNS_RESPONSE)
+        if any(future.cancelled() or future.result().body == unfinished for future in futures):
+            self._record_activity()
+        elif all(future.result().outcome == "succeeded" for future in futures):
+            self._activity_time = None
+        else:
+            self._failed_probe_count += 1
+            if self._failed_probe_count >= MAX_FAILED_PROBE_COUNT:
+                self._activity_time = None
+
+    def _invoke_watchdog(self, event: WatchdogEvent) -> Invocation:
+        """The result of a throttled invocation is cancelled."""
+        name = get_function_name(event.function, WATCHDOG_MEMORY_MB, WATCHDOG_LIFETIME_SECONDS)
+        payload = msgspec.json.encode(event)
         invocation = Invocation(
             str(uuid.uuid4()), parse_function_name(name), None, payload, is_scheduled=True
         )
-        return invocation if self._submit(invocation) else None
+        if not self._submit(invocation):
+            invocation.result.cancel()
+        return invocation

@@ -19,7 +19,7 @@ from scatterfit.emulator.faults.presets import list_rules
 from scatterfit.emulator.functions.faults import InvocationFaults
 from scatterfit.emulator.functions.host import FunctionHost
 from scatterfit.emulator.functions.invoke_api import InvokeApi
-from scatterfit.emulator.functions.ledger import FunctionUsage, Ledger
+from scatterfit.emulator.functions.ledger import LEDGER_FILE_NAME, FunctionUsage, Ledger
 from scatterfit.emulator.functions.pool import EnvironmentPool
 from scatterfit.emulator.functions.queue import InvocationQueue
 from scatterfit.emulator.functions.scheduler import Scheduler
@@ -57,18 +57,21 @@ class FunctionServer:
     ) -> AsyncIterator[EnvironmentPool]:
         """Host workers on this machine. The store reaches `arbiter_listener` at `arbiter_host`."""
         _raise_file_limit()
-        log_directory = self.directory.absolute() / "logs"
+        log_directory = self.directory / "logs"
         log_directory.mkdir(parents=True, exist_ok=True)
         async with contextlib.AsyncExitStack() as stack:
             arbiter_address = arbiter_host, arbiter_listener.getsockname()[1]
             host = FunctionHost(
                 self.config, self.handler, partial(self._issue_credentials, *arbiter_address)
             )
-            ledger = Ledger(self.directory / "invocations.jsonl")
+            ledger = Ledger(self.directory / LEDGER_FILE_NAME)
             stack.callback(ledger.close)
             pool = EnvironmentPool(ledger, log_directory, concurrency_quota, host.host_environment)
             stack.push_async_callback(pool.close)
-            stack.callback((await start_link_arbiter(arbiter_listener, pool.deliver_signal)).close)
+            arbiter = await start_link_arbiter(
+                arbiter_listener, self.credentials, pool.deliver_signal
+            )
+            stack.callback(arbiter.close)
             # If the supervisor fails, the group ends the server: workers never run unlimited.
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             stack.callback(tasks.create_task(pool.enforce_limits()).cancel)

@@ -22,8 +22,9 @@ from scatterfit.emulator.functions.server import FunctionServer
 from scatterfit.emulator.launcher import lock_emulator_directory
 from scatterfit.emulator.machines.dispatcher import open_dispatcher
 from scatterfit.emulator.machines.host_agent import HostAgent
+from scatterfit.emulator.machines.revision_check import RevisionCheck
 from scatterfit.emulator.store.counters import sync_counters
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import EmulatorError, InvalidJobError
 
 COUNTER_SYNC_SECONDS = 1.0
 
@@ -46,9 +47,18 @@ class Machine:
 
     def get_store_endpoints(self) -> dict[str, str]:
         """Return the endpoint of each bucket that this machine holds."""
-        store = self.platform.store
-        endpoints = dict.fromkeys(store.buckets, store.endpoint or "") | store.bucket_endpoints
+        endpoints = self._get_bucket_endpoints()
         return {name: url for name, url in endpoints.items() if self.is_own_endpoint(url)}
+
+    def get_peer_endpoints(self) -> dict[str, str]:
+        """Return the endpoint of each bucket that another machine holds."""
+        endpoints = self._get_bucket_endpoints()
+        return {name: url for name, url in endpoints.items() if not self.is_own_endpoint(url)}
+
+    def _get_bucket_endpoints(self) -> dict[str, str]:
+        store = self.platform.store
+        defaults = dict.fromkeys(store.buckets, store.endpoint) if store.endpoint else {}
+        return defaults | store.bucket_endpoints
 
     def is_own_endpoint(self, url: str | None) -> bool:
         return urlsplit(url or "").hostname == self.host.lower()
@@ -68,7 +78,13 @@ def serve_machine(machine: Machine, on_ready: Callable[[], None]) -> None:
     if not (has_endpoint or machine.worker_core_count):
         raise InvalidJobError(f"{machine.host} has no endpoint and no --worker-core-count")
     with lock_emulator_directory(machine.directory):
-        uvloop.run(_serve_until_stopped(machine, platform.credentials, on_ready))
+        try:
+            uvloop.run(_serve_until_stopped(machine, platform.credentials, on_ready))
+        except* EmulatorError as group:  # Each task group on the way has wrapped it.
+            error: Exception = group
+            while isinstance(error, ExceptionGroup):
+                error = error.exceptions[0]
+            raise error from None
 
 
 async def _serve_until_stopped(
@@ -79,9 +95,17 @@ async def _serve_until_stopped(
     # Without this, the same request of every machine would draw the same latency.
     seed = zlib.crc32(f"{machine.config.seed}/{machine.host}".encode())
     config = replace(machine.config, seed=seed)
-    directory = machine.directory.absolute()
+    directory = machine.directory
+    revision_check = None
     async with contextlib.AsyncExitStack() as stack:
         if endpoints := machine.get_store_endpoints():
+            revision_check = RevisionCheck(
+                directory / STORE_DIRECTORY_NAME,
+                tuple(endpoints),
+                machine.get_peer_endpoints(),
+                credentials,
+            )
+            await revision_check.check_directory()
             address = machine.listen_address, _parse_address(next(iter(endpoints.values())))[1]
             stack.enter_context(
                 open_store(
@@ -108,6 +132,8 @@ async def _serve_until_stopped(
         for coroutine in coroutines:
             stack.callback(tasks.create_task(coroutine).cancel)
         on_ready()
+        if revision_check is not None:
+            await revision_check.exchange_revisions(stop_event)
         await stop_event.wait()
 
 
@@ -124,7 +150,7 @@ async def _start_invoke_endpoint(
         open_dispatcher(server.directory, quota, server.credentials, dispatch_listener)
     )
     scheduler = await stack.enter_async_context(server.serve_api(invoke_listener, dispatcher))
-    scheduler.event = WatchdogEvent(machine.platform.store, machine.platform.function)
+    scheduler.add_store(WatchdogEvent(machine.platform.store, machine.platform.function))
 
 
 async def _sync_counters_periodically(store_directory: Path) -> None:

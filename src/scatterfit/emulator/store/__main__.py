@@ -10,7 +10,6 @@ import fcntl
 import os
 import resource
 import select
-import shutil
 import signal
 import socket
 import sys
@@ -47,11 +46,11 @@ def _lock_directory(directory: Path) -> None:
 
 
 def _recover_directory(directory: Path) -> None:
-    """Clean up after the previous server processes."""
-    for name in ("staging", "volatile"):
-        shutil.rmtree(directory / name, ignore_errors=True)
-        (directory / name).mkdir(exist_ok=True)
-    get_process_list_path(directory).mkdir()
+    """Clean up after the previous processes. Directories stay: a full disk cannot create one."""
+    for path in [*directory.glob("staging/*"), *directory.glob("volatile/*/*")]:
+        path.unlink()
+    (directory / "staging").mkdir(exist_ok=True)
+    get_process_list_path(directory).mkdir(parents=True, exist_ok=True)
     # A killed writer may have named a file without syncing its directory.
     for bucket_path in (directory / "buckets").iterdir():
         sync_directory(bucket_path)
@@ -158,6 +157,8 @@ def main() -> int:
         listeners = _create_listeners(arguments)
         _lock_directory(Path(arguments.directory))
         _recover_directory(Path(arguments.directory))
+        os.chdir(arguments.directory)  # Relative paths stay valid if the directory is renamed.
+        arguments.directory = os.curdir
     except (OSError, OverflowError, ValueError, msgspec.DecodeError) as error:
         print(error, flush=True)
         return 1

@@ -30,17 +30,35 @@ _TIME = struct.Struct("d")
 
 
 def _map_file(path: Path, size: int) -> mmap.mmap:
+    """Raise `OSError` on a full disk, where a write to a sparse mapping would cause SIGBUS."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("a+b") as file:
-        file.truncate(size)
+        os.posix_fallocate(file.fileno(), 0, size)
         return mmap.mmap(file.fileno(), size)
 
 
-@functools.lru_cache(maxsize=64)
-def open_counters(directory: Path, run_id: str, process_index: int) -> memoryview:
-    """Return one process's counters for `run_id`, indexed by `Counter`. They outlive it."""
-    path = directory / "usage" / f"run={run_id}" / str(process_index)
-    return memoryview(_map_file(path, _COUNTERS.size)).cast("q")
+class RunCounters:
+    """One process's counters for each run. They outlive it."""
+
+    def __init__(self, directory: Path, process_index: int) -> None:
+        self._directory = directory
+        self._process_index = process_index
+        self._get_mapping = functools.lru_cache(maxsize=64)(self._open_mapping)
+        self._unsaved: dict[str, memoryview] = {}
+
+    def get_counters(self, run_id: str) -> memoryview:
+        """Return counters indexed by `Counter`. They stay in memory while the disk is full."""
+        try:
+            counters = self._get_mapping(run_id)
+        except OSError:
+            return self._unsaved.setdefault(run_id, memoryview(bytearray(_COUNTERS.size)).cast("q"))
+        for index, count in enumerate(self._unsaved.pop(run_id, ())):
+            counters[index] += count
+        return counters
+
+    def _open_mapping(self, run_id: str) -> memoryview:
+        path = self._directory / "usage" / f"run={run_id}" / str(self._process_index)
+        return memoryview(_map_file(path, _COUNTERS.size)).cast("q")
 
 
 def sync_counters(directory: Path, start_time: float) -> None:
@@ -94,7 +112,10 @@ class BucketLimits:
 
     def admit_request(self, bucket: str, is_read: bool, token_count: int) -> bool:
         """Return whether the request is within the rate limit of `bucket`."""
-        limiter = self._get_limiter(bucket, is_read)
+        try:
+            limiter = self._get_limiter(bucket, is_read)
+        except OSError:  # A full disk must not prevent the requests that free it.
+            return True
         return limiter is None or limiter.admit_request(time.monotonic(), token_count)
 
     def _open_limiter(self, bucket: str, is_read: bool) -> RateLimiter | None:

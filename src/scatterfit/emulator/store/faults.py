@@ -8,6 +8,7 @@ import re
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 
+from scatterfit.config.platform import Credentials
 from scatterfit.emulator.faults.log import Entry
 from scatterfit.emulator.faults.plan import FaultPlan, Target
 from scatterfit.emulator.http import AbortConnectionError, Response
@@ -42,11 +43,11 @@ Serve = Callable[[Operation, Call], Awaitable[Response]]
 class StoreFaults:
     """Wraps `serve`. A fault with timing `after` follows only a request that has succeeded."""
 
-    def __init__(self, plan: FaultPlan, serve: Serve) -> None:
+    def __init__(self, plan: FaultPlan, serve: Serve, credentials: Credentials) -> None:
         self._plan = plan
         self._serve = serve
         self._corrupts_bodies = any(rule.fault == "corrupt_body" for rule in plan.rules)
-        self._hosts = LinkClient(math.inf)
+        self._hosts = LinkClient(math.inf, credentials)
         self._tasks: set[asyncio.Task[Response]] = set()
 
     async def serve_call(self, operation: Operation, call: Call) -> Response:

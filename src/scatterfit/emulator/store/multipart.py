@@ -6,12 +6,15 @@ import functools
 import hashlib
 import json
 import os
+import re
 import secrets
 import shutil
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
+from urllib.parse import quote
 
-from scatterfit.emulator.http import Response
+from scatterfit.emulator.http import Request, Response
 from scatterfit.emulator.store.call import Call
 from scatterfit.emulator.store.disk import StagedFile, create_directory, get_etag
 from scatterfit.emulator.store.upload import publish_object, receive_body, receive_xml, stage_file
@@ -19,7 +22,9 @@ from scatterfit.emulator.store.wire import S3Error, XmlFields, build_xml_respons
 
 MIN_PART_BYTES = 5 * 2**20
 PART_NUMBERS = range(1, 10_001)
+KEEP_ALIVE_SECONDS = 1.0
 _IDENTITY_FILE_NAME = "identity.json"
+_FORBIDDEN_IN_XML = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
 
 def _get_upload_path(call: Call, upload_id: str) -> Path:
@@ -38,6 +43,11 @@ def _build_missing_upload_error() -> S3Error:
     return S3Error(404, "NoSuchUpload", "uploadId is unknown, completed or aborted")
 
 
+def _describe_object(call: Call) -> list[tuple[str, str]]:
+    """The client knows the key, so a substitute is better than a document that it cannot parse."""
+    return [("Bucket", call.bucket.name), ("Key", _FORBIDDEN_IN_XML.sub("\ufffd", call.key))]
+
+
 async def create_upload(call: Call) -> Response:
     upload_id = secrets.token_hex(16)
     path = _get_upload_path(call, upload_id)
@@ -47,7 +57,7 @@ async def create_upload(call: Call) -> Response:
         staged.append([json.dumps(identity).encode()])
         await asyncio.to_thread(staged.sync)
         await asyncio.to_thread(staged.publish, path / _IDENTITY_FILE_NAME, is_exclusive=False)
-    fields = [("Bucket", call.bucket.name), ("Key", call.key), ("UploadId", upload_id)]
+    fields = [*_describe_object(call), ("UploadId", upload_id)]
     return build_xml_response("InitiateMultipartUploadResult", fields)
 
 
@@ -65,7 +75,7 @@ async def upload_part(call: Call) -> Response:
 
 async def complete_upload(call: Call) -> Response:
     upload_path, parts = _find_upload(call), await _receive_parts(call)
-    with stage_file(call) as staged:
+    with _keep_connection_alive(call.request), stage_file(call) as staged:
         for number, etag in parts:
             min_bytes = 0 if number == parts[-1][0] else MIN_PART_BYTES
             await asyncio.to_thread(
@@ -77,8 +87,24 @@ async def complete_upload(call: Call) -> Response:
             raise S3Error(400, "InvalidRequest", f"x-amz-mp-object-size is not {size}")
         await publish_object(call, staged, status.st_size)
     await asyncio.to_thread(shutil.rmtree, upload_path, ignore_errors=True)
-    fields = [("Bucket", call.bucket.name), ("Key", call.key), ("ETag", get_etag(status))]
+    fields = [*_describe_object(call), ("ETag", get_etag(status))]
     return build_xml_response("CompleteMultipartUploadResult", fields)
+
+
+@contextlib.contextmanager
+def _keep_connection_alive(request: Request) -> Iterator[None]:
+    """Prevent the client's read timeout, as S3 does, since a copy takes time for each byte."""
+
+    async def send_interim_responses() -> None:
+        while True:
+            await asyncio.sleep(KEEP_ALIVE_SECONDS)
+            request.send_continue()
+
+    task = asyncio.create_task(send_interim_responses())
+    try:
+        yield
+    finally:
+        task.cancel()
 
 
 async def _receive_parts(call: Call) -> list[tuple[int, str]]:
@@ -117,12 +143,16 @@ async def list_uploads(call: Call) -> Response:
     """Return all incomplete uploads under the prefix in one page."""
     prefix = call.request.query.get("prefix", "")
     identities = await asyncio.to_thread(_read_identities, call.bucket.directory / "uploads")
+    is_url_encoded = call.request.query.get("encoding-type") == "url"
+    encode = functools.partial(quote, safe="/") if is_url_encoded else str
     uploads: XmlFields = [
-        ("Upload", [("Key", key), ("UploadId", upload_id), ("Initiated", start_time)])
+        ("Upload", [("Key", encode(key)), ("UploadId", upload_id), ("Initiated", start_time)])
         for bucket_name, key, upload_id, start_time in identities
         if bucket_name == call.bucket.name and key.startswith(prefix)
     ]
-    fields: XmlFields = [("Bucket", call.bucket.name), ("IsTruncated", "false"), *uploads]
+    fields = [("Bucket", call.bucket.name), ("IsTruncated", "false"), *uploads]
+    if is_url_encoded:
+        fields.append(("EncodingType", "url"))
     return build_xml_response("ListMultipartUploadsResult", fields)
 
 

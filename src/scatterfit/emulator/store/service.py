@@ -12,11 +12,12 @@ from scatterfit.emulator.faults.plan import FaultPlan
 from scatterfit.emulator.http import Request, Response
 from scatterfit.emulator.link import Direction, LinkClient
 from scatterfit.emulator.store.call import Call, sleep_until
-from scatterfit.emulator.store.counters import BucketLimits, Counter, open_counters
+from scatterfit.emulator.store.counters import BucketLimits, Counter, RunCounters
 from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.faults import Serve, StoreFaults
 from scatterfit.emulator.store.latency import draw_latency_seconds
 from scatterfit.emulator.store.report import REPORT_PATH, RUN_ID_PATTERN, serve_report
+from scatterfit.emulator.store.revisions import REVISIONS_PATH, serve_revisions
 from scatterfit.emulator.store.routes import Operation, count_tokens, create_bucket, find_operation
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.emulator.store.wire import S3Error
@@ -38,11 +39,13 @@ class StoreService:
         self._directory = directory
         self._credentials = credentials
         self._settings = settings
-        self._process_index = process_index
+        self._run_counters = RunCounters(directory, process_index)
         self._generator = random.Random(f"{settings.seed}/{process_index}")
         self._limits = BucketLimits(directory, settings)
         bytes_per_second = settings.worker_bytes_per_second
-        self._links = None if bytes_per_second is None else LinkClient(bytes_per_second)
+        self._links = (
+            None if bytes_per_second is None else LinkClient(bytes_per_second, credentials)
+        )
         self._existing_buckets: dict[str, Bucket] = {}
         self._serve: Serve = self._serve_call
         if settings.fault_rules:
@@ -51,7 +54,7 @@ class StoreService:
             offset = log.get_size() - fault_log_offset
             generator = random.Random(f"faults/{settings.seed}/{process_index}/{offset}")
             plan = FaultPlan(settings.fault_rules, log, generator)
-            self._serve = StoreFaults(plan, self._serve_call).serve_call
+            self._serve = StoreFaults(plan, self._serve_call, credentials).serve_call
 
     async def handle_request(self, request: Request) -> Response:
         """Return the S3 response to `request`."""
@@ -59,6 +62,8 @@ class StoreService:
             worker = verify_request(request, self._credentials)
             if request.path == REPORT_PATH:
                 return await serve_report(request, worker, self._directory)
+            if request.path == REVISIONS_PATH:
+                return await serve_revisions(self._directory)
             operation, call = self._parse_call(request, worker)
         except AuthenticationError as error:
             return S3Error(403, error.code, str(error)).build_response()
@@ -102,7 +107,7 @@ class StoreService:
             raise S3Error(400, "InvalidURI", "the key is not valid UTF-8") from None
         token = _RUN_TOKEN.search(request.headers.get("user-agent", ""))
         run_id = token[1] if token else ""
-        counters = open_counters(self._directory, run_id, self._process_index)
+        counters = self._run_counters.get_counters(run_id)
         latency = draw_latency_seconds(self._settings, _is_read(request), self._generator)
         bucket = self._get_bucket(bucket_name)
         response_time = time.monotonic() + latency

@@ -12,15 +12,17 @@ from msgspec.structs import replace
 
 from scatterfit.config.emulator import EmulatorConfig, list_bucket_names
 from scatterfit.config.platform import is_loopback_endpoint
-from scatterfit.core.billing import Usage
+from scatterfit.core.billing import Usage, sum_usage
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
+from scatterfit.emulator.functions.ledger import FunctionUsage, InvocationRecord, compute_usage
 from scatterfit.errors import BucketNotFoundError, EmulatorError
 from scatterfit.planner.environment import Environment
 from scatterfit.platforms.aws.platform import AwsPlatform
 from scatterfit.platforms.interface import FleetReport
 from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
+from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -49,11 +51,7 @@ class EmulatedPlatform(AwsPlatform):
         metered = await asyncio.to_thread(get_run_usage, self.config, run.spec.run_id)
         if metered.is_store_metered:
             return metered.usage
-        return replace(
-            await super().read_usage(run),
-            gb_seconds=metered.usage.gb_seconds,
-            invocation_count=metered.usage.invocation_count,
-        )
+        return await add_reported_usage(run, metered.invocations)
 
     async def list_all_buckets(self, client: StoreClient) -> tuple[str, ...]:
         """An earlier job may have had a higher `emulator.bucket_count`."""
@@ -67,12 +65,8 @@ class EmulatedPlatform(AwsPlatform):
         return buckets
 
     async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
-        endpoint = self.function.endpoint
-        credentials = self.config.credentials
-        if not (endpoint and credentials):
-            return None
         try:
-            usage = await asyncio.to_thread(fetch_function_usage, endpoint, credentials, run_id)
+            usage = await asyncio.to_thread(self._fetch_function_usage, run_id)
         except EmulatorError:  # The state of a run follows from the store alone.
             return None
         failures = [
@@ -82,12 +76,34 @@ class EmulatedPlatform(AwsPlatform):
         ]
         if usage.queued_count:
             failures.append(TimedFailure(time.time(), QUOTA_FAILURE))
+        launch_epochs = frozenset(record.launch_epoch for record in usage.invocations)
         return FleetReport(
             usage.running_count + usage.queued_count,
             max((record.start_time for record in usage.invocations), default=0.0),
             time.time() - usage.uptime_seconds,
             failures,
+            None if usage.has_emulated_store else launch_epochs,
         )
+
+    def _fetch_function_usage(self, run_id: str) -> FunctionUsage:
+        if self.function.endpoint is None or self.config.credentials is None:
+            raise EmulatorError("an emulated platform needs function.endpoint and credentials")
+        return fetch_function_usage(self.function.endpoint, self.config.credentials, run_id)
+
+
+async def add_reported_usage(run: Run, records: list[InvocationRecord]) -> Usage:
+    """Return the usage of a run on an external store, given the `records` of one emulator.
+
+    The workers' reports supply the requests, and the function time of other emulators' launches.
+    """
+    launch_epochs = {record.launch_epoch for record in records}
+    reported = [
+        replace(report.usage, gb_seconds=0.0, invocation_count=0)
+        if report.launch_epoch in launch_epochs
+        else report.usage
+        for report in await read_reports(run)
+    ]
+    return sum_usage([compute_usage(records), *reported])
 
 
 def describe_local_environment(config: EmulatorConfig) -> Environment:

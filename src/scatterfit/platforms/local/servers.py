@@ -35,9 +35,22 @@ def open_local_functions(
 ) -> Iterator[EmulatedPlatform]:
     """Emulate only the functions of `directory`, for the store and credentials of `external`."""
     assert external.credentials is not None
-    with translate_os_errors(directory):
-        create_private_directory(directory)
     with open_function_emulator(
-        directory / "functions", config, external.credentials, keep_running=keep_running
+        prepare_function_directory(directory),
+        config,
+        external.credentials,
+        keep_running=keep_running,
     ) as function:
         yield EmulatedPlatform(replace(external, function=function, is_emulated=True))
+
+
+def get_function_directory(directory: Path) -> Path:
+    """Return the directory of the emulator that serves external stores."""
+    return directory / "functions"
+
+
+def prepare_function_directory(directory: Path) -> Path:
+    """Like `get_function_directory`, after making `directory` private."""
+    with translate_os_errors(directory):
+        create_private_directory(directory)
+    return get_function_directory(directory)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.platforms.interface import FleetReport, Platform
-from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.control import find_last_control_record, find_latest_control
 from scatterfit.protocol.failures import list_latest_messages
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
@@ -26,6 +26,13 @@ async def wait_for_workers(platform: Platform, run_id: str) -> None:
         if fleet is None or not fleet.invocation_count:
             return
         await asyncio.sleep(0.1)
+
+
+async def is_known_dead(run: Run, fleet: FleetReport | None) -> bool:
+    """Return whether `fleet` shows that no worker of the run's current launch is alive."""
+    if fleet is None or fleet.invocation_count:
+        return False
+    return fleet.is_conclusive((await find_last_control_record(run)).launch_epoch)
 
 
 async def add_platform_failures(

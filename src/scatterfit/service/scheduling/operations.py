@@ -20,6 +20,7 @@ from scatterfit.nightly.schedules import (
     read_schedule,
     write_schedule,
 )
+from scatterfit.platforms.local.external import ExternalStorePlatform
 from scatterfit.platforms.selection import PlatformSource, find_platform
 from scatterfit.protocol.model_copies import open_promoted_model, read_model
 from scatterfit.protocol.run import Run
@@ -70,6 +71,11 @@ def schedule(
     if find_platform(platform, template) is None:
         _logger.warning("note: a local schedule fires only while `scatterfit emulator` runs here")
     with open_connection(platform, template) as connection:
+        if isinstance(connection.platform, ExternalStorePlatform):
+            _logger.warning(
+                "note: this schedule fires only while `scatterfit emulator --platform FILE` runs, "
+                "where FILE has the [store] table of this store"
+            )
         return run_coroutine(store_schedule(connection))
 
 
@@ -166,7 +172,7 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
         )
         return await promote_manually(run, outcome, time.time())
 
-    return operate_on_run(run_id, platform, promote_model)
+    return operate_on_run(run_id, platform, promote_model, invokes_functions=True)
 
 
 def _open_registry(connection: Connection, name: str) -> Registry:
