@@ -126,8 +126,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """By categorical column, the notations that a sample of this warm-start chain has hashed as
     canonical text. Empty in what earlier releases stored."""
     object_paths: tuple[str, ...] = ()
-    """Where training had maps or NaN, which Python objects do not tell from structs and nulls.
-    Examples are `user.tags.MAP` and `prices.[].NaN`."""
+    """Where training had maps, JSON, NaN or words for null, which Python objects do not tell from
+    structs and nulls. Examples are `user.tags.MAP`, `user.JSON`, `prices.[].NaN` and `os.NULL`."""
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""
@@ -140,6 +140,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
         """Return the types for the expression `key`, which depends on the columns `input_names`."""
         if key in self.expression_types:
             return self.expression_types[key]
+        if self.version == 2 and not input_names:  # A constant needs a type to select the rules.
+            return {"": InputType("timestamp")}
         types = self.column_types
         return {name: InputType(types[name]) for name in input_names if name in types}
 

@@ -427,7 +427,7 @@ def test_iceberg_metadata_file_resolves_an_ambiguous_version(tmp_path):
     [
         (Delta, "_delta_log/*.json", "cannot read the Delta Lake log"),
         (Iceberg, "metadata/*.json", "PyIceberg cannot read the metadata"),
-        (Iceberg, "metadata/*.avro", "PyIceberg cannot read the metadata"),
+        (Iceberg, "metadata/*.avro", "PyIceberg cannot read the metadata: a truncated Avro file"),
     ],
 )
 def test_truncated_metadata_is_an_input_error(create_table, pattern, message, tmp_path):

@@ -14,17 +14,23 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Format
 from scatterfit.config.features import FeatureSpec
 from scatterfit.data.arrow.column_selection import ColumnSelector
+from scatterfit.data.arrow.json_objects import select_member
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.features.columns import ObjectPathError, get_features
+from scatterfit.data.features.notations import NULL_MARKERS
 from scatterfit.data.files.local import translate_os_errors
-from scatterfit.data.schema import fold_name, list_source_names
+from scatterfit.data.schema import ColumnFinder, fold_name, list_job_steps, list_source_names
 from scatterfit.errors import InvalidInputError
 
+TABLE_NAME = "the table"
+
 _LIST_TYPES = (list, tuple, set, np.ndarray)
+_NULL_WORDS = pa.array([word for word in NULL_MARKERS if word != rb"\N"], pa.large_string())
+"""pandas reads these as null, and an expression as strings."""
 
 
 @contextmanager
@@ -62,11 +68,13 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
     # Other columns may hold objects that Arrow cannot convert.
     names = select_names(list(map(str, frame)))
-    arrays = {
-        str(key): _convert_column(frame[key], _select_paths(paths, key))
-        for key in frame
-        if str(key) in names
-    }
+    arrays: dict[str, pa.Array] = {}
+    for key in frame:
+        if str(key) in names:
+            members = _convert_members(frame[key], str(key), names, config, has_label)
+            arrays |= members or {str(key): _convert_column(frame[key], _select_paths(paths, key))}
+    if _is_data_frame(frame, "pandas"):
+        _check_null_markers(arrays, name, config)
     return pa.table(arrays).to_reader()
 
 
@@ -78,13 +86,70 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
         pq.write_table(table, path)
 
 
-def check_object_paths(batch: pa.RecordBatch, features: FeatureSpec, has_expressions: bool) -> None:
-    """Raise `ObjectPathError` if `batch` has maps or NaN at a path that `features` lacks."""
+def check_object_paths(
+    batch: pa.RecordBatch, features: FeatureSpec, has_expressions: bool, file_format: Format
+) -> None:
+    """Raise `ObjectPathError` if `batch` has an entry of `object_paths` that `features` lacks."""
     paths = set(_iterate_object_paths(batch.to_struct_array()))
     # NaN is a missing value of a feature, so only an expression tells it from null.
     paths = {path for path in paths if has_expressions or path.endswith("MAP")}
+    if file_format != "parquet":
+        paths.update(_iterate_text_paths(batch, features, is_json=file_format == "jsonl"))
     if not paths.issubset(features.object_paths):
         raise ObjectPathError(paths)
+
+
+def _iterate_text_paths(
+    batch: pa.RecordBatch, features: FeatureSpec, is_json: bool
+) -> Iterator[str]:
+    """Yield the columns that may have JSON objects, or else that write null as a word."""
+    types = {fold_name(name): kind for name, kind in features.column_types.items()}
+    for name, array in zip(map(fold_name, batch.schema.names), batch.columns, strict=True):
+        is_string = types.get(name, "").startswith("VARCHAR")
+        if is_json and (is_string or "." in name):
+            yield f"{name.partition('.')[0]}.JSON"
+        elif is_string and pc.is_in(array, _NULL_WORDS).true_count > array.null_count:
+            yield f"{name}.NULL"
+
+
+def _check_null_markers(arrays: Mapping[str, pa.Array], name: str, config: DataConfig) -> None:
+    features = get_features(config)
+    string_keys = {
+        key
+        for step in list_job_steps(config, has_label=False)
+        for key, kind in features.get_input_types(step.key, step.input_names).items()
+        if kind.name == "VARCHAR" and "NULL" in _select_paths(features.object_paths, key)
+    }
+    for key, array in arrays.items():
+        if array.null_count and fold_name(key) in map(fold_name, string_keys):
+            raise InvalidInputError(
+                f"{name}: column {key!r} has missing values, which pandas may have read from "
+                "strings such as 'NULL' or 'NA' that an expression saw in training; read the file "
+                "with keep_default_na=False, or write a missing value as an empty string"
+            )
+
+
+def _convert_members(
+    values: Any, key: str, keys: list[str], config: DataConfig, has_label: bool
+) -> dict[str, pa.Array]:
+    """Return the job's columns in the Python objects `values` if training read JSON, or none."""
+    features = get_features(config)
+    has_objects = isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object"
+    if not has_objects or "JSON" not in _select_paths(features.object_paths, key):
+        return {}
+    required_names = {profile.name for profile in features.profiles if not profile.missing_share}
+    finder = ColumnFinder(keys, TABLE_NAME)
+    arrays = {}
+    for name in list_source_names(config, has_label):
+        if (path := finder.find_path(name)) and keys[path.column_index] == key:
+            is_list = features.column_types.get(name, "").endswith("[]")
+            members = [select_member(value, path.field_name, is_list) for value in values]
+            if name in required_names and all(member is None for member in members):
+                # The key may have been renamed, for which the selector raises an error.
+                batch = pa.record_batch({key: _convert_column(values, [])})
+                ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
+            arrays[name] = _convert_objects(members, [])
+    return arrays
 
 
 def _is_data_frame(frame: Any, library: str) -> bool:
@@ -135,7 +200,7 @@ def _convert_column(values: Any, paths: list[str]) -> pa.Array:
         paths = [path for path in paths if path != "NaN"]
     if is_typed:
         return pa.array(values, from_pandas="NaN" not in paths)
-    return _convert_objects(list(values), paths)
+    return _convert_objects(values.tolist() if np.ma.isMaskedArray(values) else list(values), paths)
 
 
 def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
@@ -171,6 +236,8 @@ def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
             for key in keys
         ]
         return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
+    if kinds == {np.datetime64}:  # Arrow converts days only in a typed array.
+        return pa.array(np.array([np.datetime64(value) for value in values]), from_pandas=True)
     if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):
         return pa.array(values, pa.float64())
     if len(kinds) <= 1:

@@ -12,7 +12,12 @@ from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.entry_hashes import EntryCache
-from scatterfit.data.arrow.frames import check_object_paths, read_frame, translate_conversion_errors
+from scatterfit.data.arrow.frames import (
+    TABLE_NAME,
+    check_object_paths,
+    read_frame,
+    translate_conversion_errors,
+)
 from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
@@ -29,7 +34,6 @@ from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import list_job_steps, list_source_names
 
 BATCH_VALUE_COUNT = 1 << 20
-TABLE_NAME = "the table"
 
 Indices = NDArray[np.int64]
 Hashes = NDArray[np.uint32]
@@ -120,7 +124,7 @@ class TableConverter:
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
         if self._context.features.is_provisional:
-            check_object_paths(batch, self._context.features, bool(self._evaluator))
+            check_object_paths(batch, self._context.features, bool(self._evaluator), self._format)
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
         if self._evaluator is None:

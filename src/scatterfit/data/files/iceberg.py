@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NoReturn
 
 from pyiceberg import io as iceberg_io
+from pyiceberg.avro.file import MAGIC, AvroFile
 from pyiceberg.catalog import load_catalog
 from pyiceberg.conversions import from_bytes
 from pyiceberg.exceptions import ValidationError
@@ -21,6 +22,7 @@ from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
+from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, IntegerType, LongType, TimestampType, TimestamptzType
 
 from scatterfit.data.files.reading import map_ahead
@@ -250,7 +252,12 @@ class _FileIO(iceberg_io.FileIO):
 
     def new_input(self, location: str) -> iceberg_io.InputFile:
         file = self._file_system.describe_file(self.resolve_name(location))
-        return _MemoryFile(location, read_whole_file(file, self._file_system))
+        content = read_whole_file(file, self._file_system)
+        if content.startswith(MAGIC):  # The library decodes past the end of a truncated block.
+            with AvroFile[Record](_MemoryFile(location, content)) as avro_file:
+                if not content.endswith(avro_file.header.sync):
+                    raise EOFError(f"a truncated Avro file: {file.name}")
+        return _MemoryFile(location, content)
 
     def new_output(self, location: object) -> NoReturn:
         raise io.UnsupportedOperation("input tables are read-only")

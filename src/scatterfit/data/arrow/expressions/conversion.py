@@ -8,6 +8,7 @@ import json
 from collections.abc import Callable
 from typing import Any
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -56,7 +57,8 @@ def resolve_column_type(column_type: str) -> InputType:
 def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True) -> TypedArray:
     """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`.
 
-    Without `is_exact`, as before feature version 4, the engine casts decimals and durations.
+    Without `is_exact`, as before feature version 4, the engine's lenient casts apply to decimals,
+    durations and JSON.
     """
     is_version_2 = input_type.is_version_2
     input_type = resolve_column_type(input_type.name) if is_version_2 else input_type
@@ -104,6 +106,8 @@ class _Converter:
             return pa.nulls(len(array))
         if target.id == "varchar":
             _check_type(array, not self._input_type.is_verbatim)
+            if self._is_exact and pa.types.is_struct(array.type):
+                return _format_json(array)
         if self._is_exact and target.id == "decimal":
             _check_scale(array, target)
         if self._is_exact and target.id == "interval" and is_string:
@@ -143,6 +147,10 @@ class _Converter:
             offsets, elements = flatten_lists(array)
             values = self.convert(elements, children["child"])
             return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+        if array.type == pa.large_string():  # An object of JSON lines.
+            if not self._is_exact:
+                return _parse_json(array, target)
+            return self.convert(_parse_json(array, _replace_scalar_types(target)), target)
         if target.id == "map":
             offsets, *entries = flatten_map(array)
             if not len(entries[0]):  # Arrow has no map with keys of the null type.
@@ -151,8 +159,6 @@ class _Converter:
                 ).array
             keys, values = map(self.convert, entries, children.values())
             return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
-        if array.type == pa.large_string():  # An object of JSON lines.
-            return _parse_json(array, target)
         _check_type(array, pa.types.is_struct(array.type))
         stored = dict(
             zip((field.name.casefold() for field in array.type), array.flatten(), strict=True)
@@ -165,6 +171,23 @@ class _Converter:
 def _parse_json(array: pa.Array, target: DuckDBPyType) -> pa.Array:
     structure = json.dumps(str(target)).replace("'", "''")
     return run_query(f"from_json(c0, '{structure}')", [TypedArray(array)], len(array)).array
+
+
+def _replace_scalar_types(kind: DuckDBPyType) -> DuckDBPyType:
+    """Return `kind` with strings as its scalars. `from_json` would round others, or drop them."""
+    if kind.id not in ("list", "map", "struct"):
+        return kind if kind.id == "varchar" else parse_type("VARCHAR")
+    children: dict[str, Any] = dict(kind.children)
+    types = {name: _replace_scalar_types(child) for name, child in children.items()}
+    if kind.id == "struct":
+        return duckdb.struct_type(types)
+    return parse_type(("{}[]" if kind.id == "list" else "MAP({}, {})").format(*types.values()))
+
+
+def _format_json(array: pa.Array) -> pa.Array:
+    """Omit null members, because a struct also has the keys of the other rows of its source."""
+    sql = "if(c0 IS NULL, NULL, json_merge_patch('{}', to_json(c0)))"
+    return run_query(sql, [TypedArray(array)], len(array)).array
 
 
 def _decode_dictionary(array: pa.Array) -> pa.Array:

@@ -63,7 +63,7 @@ class _Query:
         self._connection = open_connection()
         self._connection.register("input", self._input)
         casts = [
-            f"c{index}::{parse_type(name)} AS c{index}"
+            f"{_format_cast(f'c{index}', kind, name)} AS c{index}"
             for index, (kind, name) in enumerate(zip(types, type_names, strict=True))
             if name is not None and name != get_type_name(kind)
         ]
@@ -77,6 +77,13 @@ class _Query:
             return self._relation.to_arrow_table()[0].combine_chunks()
         finally:
             self._input.batches = []
+
+
+def _format_cast(column: str, kind: pa.DataType, type_name: str) -> str:
+    if type_name == "UHUGEINT" and pa.types.is_decimal(kind):  # Its bits left the engine as signed.
+        signed = f"{column}::HUGEINT"
+        return f"if({signed} < 0, ~((~({signed}))::UHUGEINT), {signed}::UHUGEINT)"
+    return f"{column}::{parse_type(type_name)}"
 
 
 class _Input:

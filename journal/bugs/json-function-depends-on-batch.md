@@ -1,0 +1,13 @@
+# A JSON function saw the keys of other rows
+
+**Found by:** a model that tested clients and serving independently.
+
+**Symptom:** `json_exists(attrs, '$.coupon')` was true for every dict of a batch in which one had that key.
+
+**Cause:** Dicts became one struct with the keys and the number types of all rows, which was then serialized.
+
+**Fix:** Inspection records the columns that came from JSON, and each of their dicts is serialized alone. A
+typed struct is serialized without null members. Its reader has already merged null with absent, and integers
+with floats, which cannot be undone.
+
+**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/arrow/test_expression_sources.py`.
