@@ -11,5 +11,5 @@ The rows cannot decide this: five successive releases under drift need file orde
 own ad effects need a shuffle, and the two inputs can differ in nothing but the column's name. Under another name,
 such as `ranker`, the logs are still shuffled, with a note.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_successive_releases_keep_file_order`, whose last case
-is expected to fail.
+**Test:** `tests/data/inspection/test_sample_coverage.py::test_successive_releases_keep_file_order`.
+`tests/data/inspection/test_ambiguous_order.py` has the open case, and is expected to fail.

@@ -195,11 +195,6 @@ def test_small_input_has_no_estimate_of_its_size(monkeypatch):
         ("model_version", False),
         ("campaign", True),
         ("app_version", True),
-        pytest.param(
-            "ranker",
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="Only its name reveals a release"),
-        ),
     ],
 )
 def test_successive_releases_keep_file_order(name, is_shuffled):
