@@ -54,6 +54,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     faults = faults or [random.choice(candidates)]
     faults += _draw_orphaned_writes(Random(f"{seed}/orphaned writes"))
     faults += _draw_slow_workers(Random(f"{seed}/slow workers"))
+    faults += _draw_partitions(Random(f"{seed}/partitions"))
 
     def draw_times(probability: float) -> tuple[float, ...]:
         return tuple(
@@ -195,6 +196,12 @@ def _draw_slow_workers(random: Random) -> list[Fault]:
         for kind in ("slow_cpu", "slow_cpu", "slow_link")
         if random.random() < FAULT_PROBABILITY
     ]
+
+
+def _draw_partitions(random: Random) -> list[Fault]:
+    bucket = random.choice(["logs-0", "bucket-1"])
+    fault = Fault("partition", bucket=bucket, at_seconds=random.uniform(0, ACTIVE_SECONDS))
+    return [fault] if random.random() < FAULT_PROBABILITY else []
 
 
 def _list_severe_faults(random: Random) -> list[Fault]:

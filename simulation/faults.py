@@ -18,11 +18,12 @@ WRITES = ("create", "put")
 READS = ("get", "head", "list")
 STORE_METHODS = (*WRITES, *READS, "delete")
 
-FAULT_KINDS = (*FAULT_METHODS, "kill_all", "orphaned_write", "slow_cpu", "slow_link")
+FAULT_KINDS = (*FAULT_METHODS, "kill_all", "orphaned_write", "slow_cpu", "slow_link", "partition")
 """The emulator's faults, the death of all invocations, a dead worker's late write whose key is
-deleted just before it arrives, and a slow invocation. See docs/design/fault-testing.md."""
+deleted just before it arrives, a slow invocation, and one that cannot reach a bucket. See
+docs/design/fault-testing.md."""
 SLOW_SPEED_FACTOR = 0.1
-PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew", "slow_cpu", "slow_link"}
+PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew", "slow_cpu", "slow_link", "partition"}
 WORKER_FAULTS = {*PROCESS_FAULTS, "kill_all", "orphaned_write"}
 PLATFORM_FAULTS = {
     "kill_all",
@@ -56,6 +57,8 @@ class Fault:
     """A process fault begins at a uniform random time up to this long after its trigger."""
     at_seconds: float | None = None
     """A process fault at a fixed time selects a random worker, and an object fault an object."""
+    bucket: str | None = None
+    """The bucket that a `partition` makes unreachable for the rest of the invocation."""
     timing: Literal["before", "after"] = "before"
     """Whether a kill or an error precedes or follows the execution of the request."""
 
@@ -136,6 +139,8 @@ class FaultInjector:
                 agent.pause(fault.seconds)
             case "cut_off":
                 agent.cut_off_end_time = self._world.loop.now + fault.seconds
+            case "partition":
+                agent.unreachable_bucket = fault.bucket
             case "slow_cpu":
                 agent.processor.scale_speed(SLOW_SPEED_FACTOR)
             case "slow_link":

@@ -61,6 +61,7 @@ class SimulatedRuntime(Process):
         self.report: InvocationReport | None = None
         self.has_died: asyncio.Future[bool] = world.loop.create_future()
         self.clock_offset_seconds = self.cut_off_end_time = self._charged_seconds = 0.0
+        self.unreachable_bucket: str | None = None
         self._serial_lock = asyncio.Lock()
         self._invoker_lock = asyncio.Lock()
         self._has_invoker = not is_function

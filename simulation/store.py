@@ -123,7 +123,8 @@ class SimulatedStore:
         profile = self._world.scenario.latency_profile
         one_way_seconds = interpolate_quantile(quantiles[profile], self._random.random()) / 2000
         response = self._loop.create_future()
-        if kind != "drop" and self._loop.now >= agent.cut_off_end_time:
+        is_dropped = kind == "drop" or location.bucket == agent.unreachable_bucket
+        if not is_dropped and self._loop.now >= agent.cut_off_end_time:
             delay = one_way_seconds + (fault.seconds if fault and kind in LATE_FAULTS else 0)
             call = Call(agent, method, location, argument, fault)
             self._loop.schedule(delay, self._serve_request, call, response, one_way_seconds)

@@ -54,6 +54,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The time since the writer began to store that claim."""
     utilization: Utilization | None = None
     """The writer's recent use of its CPU and link. None if unknown, or if the store limited it."""
+    is_partitioned: bool = False
+    """Whether a failing request has kept the writer's task from advancing for a long time."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:

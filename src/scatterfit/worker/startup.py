@@ -21,7 +21,7 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
-from scatterfit.worker.liveness.starvation import hand_over_when_starved
+from scatterfit.worker.liveness.starvation import hand_over_when_partitioned, hand_over_when_starved
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import MeteredRowSource, UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher, RowKey
@@ -145,6 +145,7 @@ class Startup:
                     runtime, self.client, self.progress, claim_manager, memory_mb
                 )
             )
+            self.scope.start(hand_over_when_partitioned(supervisor, claim_manager))
         if supervisor.is_core_worker:
             self.scope.start(supervisor.record_stalls())
         self.scope.start(store_failures(run, self.children, supervisor.find_own_failure))

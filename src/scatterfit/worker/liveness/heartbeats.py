@@ -107,5 +107,6 @@ class HeartbeatWriter:
             is_retry=is_retry,
             is_computing=is_advancing and not is_blocked,
             utilization=None if is_limited_by_store else self._utilization.measure_recent(),
+            is_partitioned=self._supervisor.is_partitioned(),
         )
         await claim_manager.write_heartbeats(heartbeat)

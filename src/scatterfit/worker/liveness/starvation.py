@@ -1,12 +1,13 @@
-"""Replaces an invocation that gets almost no CPU time, also if no other worker could evict it."""
+"""Replaces an invocation that lacks CPU time or a bucket, if no other worker could evict it."""
 
 import asyncio
 from typing import NoReturn
 
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
-from scatterfit.storage.client import StoreClient
+from scatterfit.storage.client import MAX_BACKOFF_SECONDS, StoreClient
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Progress
 
@@ -42,3 +43,18 @@ async def hand_over_when_starved(
             starved_seconds += TICK_SECONDS
     await claim_manager.replace_starved_invocation()
     raise WorkerExit("starved of CPU time")
+
+
+async def hand_over_when_partitioned(
+    supervisor: Supervisor, claim_manager: ClaimManager
+) -> NoReturn:
+    """Start a successor and exit if the only worker reaches only a part of the store."""
+    while True:
+        await asyncio.sleep(TICK_SECONDS)
+        is_only_worker = len(claim_manager.held) == supervisor.control.launched_count
+        if is_only_worker and supervisor.is_partitioned():
+            await supervisor.refresh()  # This lasts as long as an outage of the whole store.
+            await asyncio.sleep(2 * MAX_BACKOFF_SECONDS)
+            if supervisor.is_partitioned():
+                await claim_manager.replace_starved_invocation()
+                raise WorkerExit("cannot reach a part of the store")

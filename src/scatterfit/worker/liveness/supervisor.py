@@ -21,6 +21,8 @@ CORE_WORKER_COUNT = 8
 """These workers wait for the whole stall timeout. They restart the others if the run recovers."""
 MIN_EARLY_EXIT_SECONDS = 40.0
 MIN_BUSY_TIMEOUT_SECONDS = 60.0
+MAX_PARTITION_SECONDS = 35.0
+"""A bucket that is slow for all workers, for up to 30 s, must not end any of them."""
 MIN_PROGRESS_BYTES = 100_000
 MAX_REPLAY_ATTEMPT_COUNT = 10
 TICK_SECONDS = 0.5
@@ -90,6 +92,13 @@ class Supervisor:
         while True:
             await wait_for_stall(self._run, lambda: self.control, margin_seconds)
             await self.stall_run(describe_timeout(self.control))
+
+    def is_partitioned(self) -> bool:
+        """Return whether a request has blocked a task for so long that another host should try."""
+        timeout_seconds = min(self.control.limits.stall_timeout_seconds / 3, MAX_PARTITION_SECONDS)
+        progress = self._progress
+        is_idle = progress.busy_count > 0 and progress.idle_seconds > timeout_seconds
+        return is_idle and self._run.client.get_retried_error() is not None
 
     def find_own_failure(self) -> Failure | None:
         """Return what keeps this worker from advancing, unless it only waits for others."""

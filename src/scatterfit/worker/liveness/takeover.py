@@ -59,7 +59,8 @@ class Holder(NamedTuple):
     heartbeat_time: float = -math.inf
     heartbeat_interval_seconds: float = 0.0
     utilization: Utilization | None = None
-    """From a current heartbeat of the holder itself."""
+    """From a current heartbeat of the holder itself, as is `is_partitioned`."""
+    is_partitioned: bool = False
 
 
 def get_heartbeat_timeout(interval_seconds: float) -> float:
@@ -71,7 +72,10 @@ def is_holder_slow(task: MissingTask, observer: Observer, holder: Holder) -> boo
 
     A larger task, or one that first skips a part of a file, takes longer at a normal utilization.
     Only the first attempt of a round is evicted: if the next is slow too, the task is the cause.
+    A holder that cannot reach the store for its task gets no bandwidth at all.
     """
+    if holder.is_partitioned:
+        return True
     if not task.reads_rows or holder.attempt_count > 1 or holder.utilization is None:
         return False
     return is_slow(holder.utilization, observer.utilization)

@@ -190,6 +190,7 @@ class TakeoverMonitor:
         return claim, holder._replace(
             heartbeat_time=heartbeat_time,
             utilization=heartbeat.utilization if is_current and is_from_holder else None,
+            is_partitioned=heartbeat.is_partitioned and is_current and is_from_holder,
             heartbeat_interval_seconds=heartbeat.interval_seconds,
         )
 

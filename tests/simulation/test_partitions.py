@@ -1,0 +1,44 @@
+"""A worker that cannot reach a bucket loses its index, and a slow bucket ends no worker."""
+
+from dataclasses import replace
+from itertools import product
+
+import pytest
+
+from scatterfit.config.job import LimitsConfig
+from simulation.faults import Fault
+from simulation.scenario import HeldBucket, Scenario, Workload
+from tests.simulation.test_scripted_faults import simulate_and_check
+from tests.simulation.test_slow_workers import count_evictions
+
+SCENARIO = Scenario(
+    model="sum", workload=Workload(train_seconds=3), round_count=8, max_resume_count=0
+)
+
+
+@pytest.mark.parametrize("stall_timeout_seconds", [40, 120])
+@pytest.mark.parametrize("shard_count", [1, 2, 5])
+@pytest.mark.parametrize("bucket", ["logs-0", "bucket-1"])
+def test_a_run_outlasts_a_worker_that_cannot_reach_a_bucket(
+    bucket, shard_count, stall_timeout_seconds
+):
+    limits = LimitsConfig(stall_timeout_seconds=stall_timeout_seconds)
+    for seed in range(8):
+        fault = Fault("partition", bucket=bucket, at_seconds=5 + seed / 2)
+        world = simulate_and_check(
+            SCENARIO, fault, seed=seed, shard_count=shard_count, limits=limits
+        )
+        assert world.history.final_state == "succeeded"
+
+
+@pytest.mark.parametrize(
+    ("bucket", "shard_count"), [("logs-0", 1), *product(["bucket-0", "bucket-1"], [1, 12])]
+)
+def test_a_bucket_that_is_held_for_30_seconds_ends_no_worker(bucket, shard_count):
+    for start_seconds in (1, 4, 5, 6):
+        held_bucket = HeldBucket(bucket, start_seconds, start_seconds + 30)
+        scenario = replace(SCENARIO, shard_count=shard_count, held_bucket=held_bucket)
+        world = simulate_and_check(scenario)
+        launched = [r for r in world.functions.started if r.invocation][:shard_count]
+        assert {worker.report.exit_reason for worker in launched} == {"the run is complete"}
+        assert count_evictions(world) == 0
