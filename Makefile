@@ -16,7 +16,7 @@ demo: $(STAMP)
 # Compiling the Numba kernels first keeps each pytest process from compiling them again.
 define run_tests
 	$(1)/python -m scatterfit.warmup
-	$(1)/pytest --numprocesses=$(CORE_COUNT) --maxprocesses=16 $(PYTEST_ARGS)
+	$(1)/pytest --numprocesses=$(CORE_COUNT) --maxprocesses=16 --dist=worksteal $(PYTEST_ARGS)
 endef
 
 test: $(STAMP)-test
