@@ -1,8 +1,15 @@
+import os
+import signal
+import subprocess
+import sys
+
 import numpy as np
+import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
 from scatterfit.models import export
+from tests.jobs import COMMAND
 
 ROWS = {"ad": ["a", "b"], "price": [1, 9]}
 
@@ -36,3 +43,36 @@ def test_load_returns_one_model_if_an_export_replaces_the_file(tmp_path, monkeyp
         export, "check_expressions", lambda _: digests.append(write_export(tmp_path, seed=1))
     )
     assert scatterfit.load_model(tmp_path).description.model_digest == digests[0] != digests[1]
+
+
+def test_signal_during_an_export_is_delivered_after_both_files(tmp_path, monkeypatch):
+    write_export(tmp_path)
+    replace_file = export._replace_file
+    monkeypatch.setattr(
+        export,
+        "_replace_file",
+        lambda *arguments: (replace_file(*arguments), signal.raise_signal(signal.SIGTERM)),
+    )
+    handler = signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    try:
+        with pytest.raises(SystemExit):
+            write_export(tmp_path, seed=1)
+    finally:
+        signal.signal(signal.SIGTERM, handler)
+    digest = scatterfit.load_model(tmp_path).description.model_digest
+    assert digest in (tmp_path / "model.json").read_text()
+
+
+def test_unbuffered_predict_reports_a_partial_write(tmp_path):
+    write_export(tmp_path)
+    (tmp_path / "rows.csv").write_text("ad,price\n" + "a,1\n" * 2000)
+    scatterfit.load_model(tmp_path).predict(tmp_path / "rows.csv")  # Fills the kernel cache.
+    with (tmp_path / "output").open("wb") as output:
+        process = subprocess.run(
+            ["sh", "-c", 'ulimit -f 8 && exec "$@"', "sh", *COMMAND, "predict", ".", "rows.csv"],
+            cwd=tmp_path,
+            env=os.environ | {"PYTHONUNBUFFERED": "1", "PYTHONDONTWRITEBYTECODE": "1"},
+            stdout=output,
+            stderr=subprocess.PIPE,
+        )
+    assert process.returncode and b"File too large" in process.stderr

@@ -2,6 +2,7 @@
 
 import atexit
 import gc
+import io
 import logging
 import os
 import sys
@@ -16,6 +17,12 @@ START_TIME = time.monotonic()
 
 
 def main() -> None:
+    if isinstance(file := getattr(sys.stdout, "buffer", None), io.FileIO):
+        # With PYTHONUNBUFFERED, the stream would drop the rest of a partial write(2).
+        buffer = os.fdopen(file.fileno(), "wb", closefd=False)
+        sys.stdout = io.TextIOWrapper(
+            buffer, sys.stdout.encoding, sys.stdout.errors, line_buffering=True
+        )
     sys.stdout = escape_stream(sys.stdout)
     sys.stderr = escape_stream(sys.stderr)
     assert logging.lastResort  # It prints the notes, since the command configures no handler.

@@ -5,7 +5,7 @@ has every operation that must handle all columns.
 """
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 import msgspec
 
@@ -111,6 +111,8 @@ class ValueSample(NamedTuple):
     records: "NDArray[np.uint64]"
     """For each value: its flags (see `data/features/notations.py`), the hash of its canonical
     text, and that of its spelling."""
+    storage: Literal["delimited", "string", "typed"] = "delimited"
+    """Whether the values are CSV or TSV text, strings of another format, or of another type."""
 
     @property
     def flags(self) -> "NDArray[np.int64]":

@@ -5,8 +5,11 @@ itself, so replacing it is atomic. `model.json` is a readable copy of the descri
 """
 
 import os
+import signal
+import threading
 import uuid
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -150,8 +153,9 @@ def export_model(
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     try:
         Path(directory).mkdir(parents=True, exist_ok=True)
-        _replace_file(Path(directory, TENSOR_FILE_NAME), content)
-        _replace_file(Path(directory, DESCRIPTION_FILE_NAME), text)
+        with _defer_termination():
+            _replace_file(Path(directory, TENSOR_FILE_NAME), content)
+            _replace_file(Path(directory, DESCRIPTION_FILE_NAME), text)
     except OSError as error:
         raise InvalidJobError(f"cannot export to {directory}: {error}") from error
 
@@ -224,6 +228,25 @@ def _check_parameters(description: ModelDescription, tensors: Tensors) -> None:
     if compute_tensor_digest({name: tensors[name] for name in names}) != description.model_digest:
         raise ValueError("the parameters do not match model_digest")
     load_family(description.model).check_tensors(description.model, tensors)
+
+
+@contextmanager
+def _defer_termination() -> Iterator[None]:
+    """Deliver terminating signals after the block. Only the main thread can do that."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    received: list[int] = []
+    handlers = {
+        number: signal.signal(number, lambda number, _: received.append(number))
+        for number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
+        if is_main_thread and signal.getsignal(number) is not None
+    }
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+        for received_number in received:
+            signal.raise_signal(received_number)
 
 
 def _replace_file(path: Path, content: bytes) -> None:

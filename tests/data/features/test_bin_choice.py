@@ -15,6 +15,7 @@ from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection import files
+from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.helpers import MemoryStorage, create_reader, read_intervals
 
 CONFIG = DataConfig(train=(), numeric=("value",))
@@ -77,13 +78,30 @@ def test_values_beyond_the_sample_join_the_outermost_bins():
 def test_chain_keeps_bins_unless_they_never_distinguished_values():
     ratings = NARROW_SAMPLES["rating"]
     latitudes = NARROW_SAMPLES["latitude"]
-    for base in (choose_features(latitudes), choose_features(np.floor(1 / FRACTIONS**2))):
-        assert choose_features(ratings, base).fields == base.fields
+    for values, later in ((latitudes, latitudes + 2), (np.floor(1 / FRACTIONS**2), ratings)):
+        base = choose_features(values)
+        assert choose_features(later, base).fields == base.fields
     expected = choose_features(ratings).fields
     assert choose_features(ratings, choose_features([np.nan])).fields == expected
     released = get_features(CONFIG)
     assert choose_features(ratings, released).fields == released.fields
     assert choose_features(latitudes, released).fields == choose_features(latitudes).fields
+
+
+def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp_path):
+    nights = [start + 10 * FRACTIONS for start in (100, 120, 80, 60)]
+    features = None
+    expected = []
+    for values in nights:
+        features = choose_features(values, features)
+        assert len(set(hash_values(features, values))) >= 32
+        expected += hash_values(features, values)
+    values = np.append(nights, np.nan)
+    expected += hash_values(choose_features(nights[0]), [np.nan])
+    assert hash_values(features, values) == expected
+    (tmp_path / "rows.csv").write_text("\n".join(["value", *map(str, values)]))
+    batches = iterate_input_batches(tmp_path / "rows.csv", replace(CONFIG, features=features))
+    assert [value for batch in batches for value in batch.hashes[:, 0].tolist()] == expected
 
 
 def encode_rows(values, write_table):

@@ -15,6 +15,7 @@ HEADERS = {
     "byte order mark and CRLF": BYTE_ORDER_MARK + b"clicked,ad_id,site\r\n",
     "quotes": BYTE_ORDER_MARK + b'"clicked","ad_id","site"\r\n',
     "spaces": b"clicked, ad_id, site\n",
+    "another letter case": b"CLICKED,AD_ID,Site\n",
     "another order": b"site,clicked,ad_id\n",
 }
 

@@ -17,7 +17,7 @@ class Module(nn.Module):
         if kind == "tied":
             self.sites.weight = self.ads.weight
         self.head = nn.Linear(9, output_count)
-        self.head_view = self.head.weight.detach()
+        self.head_view = next(self.head.parameters()).detach()
         self.register_buffer("cache", None, persistent=False)
         self.register_buffer("scale", torch.ones(1), persistent=False)
         if kind == "plain_attribute":

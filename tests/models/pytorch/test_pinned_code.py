@@ -159,9 +159,11 @@ def test_gate_does_not_score_the_incumbent_with_edited_code(tmp_path):
     job["training"]["dense_learning_rate"] = 0.01
     first = scatterfit.train(job | {"date": "2026-01-01"})
     assert first.promotion.is_promoted, first.promotion
-    edit_module(tmp_path, "nn.Linear(9, output_count)", "nn.Sequential(nn.Linear(9, 1, False))")
+    edit_module(
+        tmp_path, "nn.Linear(9, output_count)", "nn.Sequential(nn.Linear(9, 4), nn.Linear(4, 1))"
+    )
     promotion = scatterfit.train(job | {"date": "2026-01-02"}).promotion
-    assert not promotion.is_promoted
+    assert promotion.is_final and not promotion.is_promoted
     assert "other code in module click_model" in promotion.comparison_error
 
 
@@ -207,3 +209,11 @@ def test_concurrent_imports_get_the_module_of_their_own_directory(tmp_path):
     with ThreadPoolExecutor(4) as executor:
         values = executor.map(lambda path: import_builder("racing:value", str(path)), directories)
         assert list(values) == [0, 1, 2, 3]
+
+
+def test_caller_keeps_its_threads_and_nondeterministic_algorithms(tmp_path, request):
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    torch.set_num_threads(2)
+    scatterfit.train_reference(create_job(tmp_path, "dcn"), tmp_path)
+    predict_holdout(tmp_path)
+    assert (torch.get_num_threads(), torch.get_deterministic_debug_mode()) == (2, 0)

@@ -49,4 +49,10 @@ def sample_values(
             config.table_schemas and find_partition_values(context.file_name, [name])
         )
         file_name = "" if is_partition else context.file_name
-        yield ValueSample(name, is_numeric, file_name, records)
+        sample = ValueSample(name, is_numeric, file_name, records)
+        if values.type not in STRING_TYPES:
+            yield sample._replace(storage="typed")
+        elif file_format in ("jsonl", "parquet"):
+            yield sample._replace(storage="string")
+        else:
+            yield sample

@@ -17,6 +17,8 @@ MAX_EXACT_VALUE_COUNT = 64
 TAIL_FRACTIONS = (1 / 64, 1 / 128)
 MIN_TAIL_ROW_COUNT = 200
 """An outermost bin also gets all values beyond the sample, so its weight must not be noisy."""
+MAX_BOUNDARY_COUNT = 512
+"""Limits the bins of a field that leaves its range every night, such as a counter."""
 MIN_LOGARITHMIC_BIN_COUNT = 16
 MAX_MERGED_FRACTION_PER_BIN = 0.125
 NEGLIGIBLE_MERGED_FRACTION = 0.01
@@ -35,14 +37,37 @@ def choose_bins(
     fields = list(features.fields)
     sample = numeric_values[:: 1 + len(numeric_values) // MAX_SAMPLE_ROW_COUNT]
     for index, column in enumerate(sample.T):
-        fields[index] = _choose_field_bins(fields[index], column, part_count)
+        field = fields[index]
+        if not field.boundaries:
+            fields[index] = _choose_field_bins(field, column, part_count)
+        elif not features.get_value_rules(field.name).time_unit:  # Instants never recur.
+            fields[index] = _extend_bins(field, column)
     return replace(features, fields=tuple(fields))
 
 
-def _choose_field_bins(field: Field, column: NDArray[np.float32], part_count: int) -> Field:
-    """Keep inherited bins, unless they are logarithmic and make the field a constant."""
+def _extend_bins(field: Field, column: NDArray[np.float32]) -> Field:
+    """Divide an outermost inherited bin that has most of the sample. All bins keep their hashes."""
     distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
-    if field.boundaries or len(distinct) < 2:
+    values = distinct.astype(np.float64)
+    weights = np.minimum(counts, np.sort(counts)[:-1].max(initial=0))  # Without a default like 0.
+
+    def divide_bin(is_inside: NDArray[np.bool_]) -> tuple[float, ...]:
+        merged_count = weights[is_inside].sum() - weights[is_inside].max(initial=0)
+        if merged_count < max(MIN_TAIL_ROW_COUNT, weights.sum() / 2):
+            return ()
+        return _compute_boundaries(values[is_inside], counts[is_inside], QUANTILE_COUNT)
+
+    lower = divide_bin(values < field.boundaries[0])
+    boundaries = (*lower, *field.boundaries, *divide_bin(values >= field.boundaries[-1]))
+    if len(boundaries) > MAX_BOUNDARY_COUNT:
+        return field
+    return replace(field, boundaries=boundaries, first_bin_index=field.first_bin_index - len(lower))
+
+
+def _choose_field_bins(field: Field, column: NDArray[np.float32], part_count: int) -> Field:
+    """Keep inherited logarithmic bins, unless they make the field a constant."""
+    distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
+    if len(distinct) < 2:
         return field
     values = distinct.astype(np.float64)
     hashes = hash_numeric_field(field, values)

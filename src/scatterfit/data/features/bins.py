@@ -13,7 +13,8 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     """Return the hash of the bin of each value. NaN is missing."""
     hashes = np.empty(len(values), np.uint32)
     if field.boundaries:
-        column_kernels.hash_bins(field.hash_key, _round_up(field.boundaries), values, hashes)
+        boundaries = _round_up(field.boundaries)
+        column_kernels.hash_bins(field.hash_key, boundaries, field.first_bin_index, values, hashes)
     else:
         column_kernels.hash_numbers(field.hash_key, values, hashes)
     return hashes

@@ -15,7 +15,7 @@ from scatterfit.data.features.canonical_kernels import (
     parse_value,
     write_canonical_text,
 )
-from scatterfit.data.features.notations import CLASS_MASK
+from scatterfit.data.features.notations import CLASS_MASK, FRACTION, HEXADECIMAL, ONE_DECIMAL
 from scatterfit.data.features.value_kernels import (
     convert_label,
     has_time_unit,
@@ -26,12 +26,13 @@ from scatterfit.data.features.value_kernels import (
     truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_word
+from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_byte, load_word
 
-_MINUS, _ZERO = b"-0"
+_MINUS, _POINT, _ZERO = b"-.0"
 _MAX_INTEGER_SIZE = 20
 _BLOCK_ROW_COUNT = 1024
 _LETTER_BITS = uint64(0x4040404040404040)
+_HEXADECIMAL_PREFIX = uint64(int.from_bytes(b"0X", "little"))
 _CACHE_SIZE = 1024
 MAX_CLASSIFIED_COUNT = 64
 """Of a column in which no value can have two spellings."""
@@ -41,6 +42,7 @@ MAX_CLASSIFIED_COUNT = 64
 def hash_bins(
     hash_key: int,
     boundaries: NDArray[np.float32],
+    first_index: int,
     values: NDArray[np.float64],
     hashes: NDArray[np.uint32],
 ) -> None:
@@ -54,7 +56,8 @@ def hash_bins(
         output = hashes[start : start + _BLOCK_ROW_COUNT]
         for row in range(len(block)):
             size = 4 if block[row] == block[row] else 0
-            output[row] = hash_first_word(hash_key, size, uint64(indices[row])) >> uint64(32)
+            token = truncate_word(uint64(first_index + indices[row]), size)
+            output[row] = hash_first_word(hash_key, size, token) >> uint64(32)
 
 
 @kernel
@@ -89,10 +92,14 @@ def hash_strings(
 def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
     """The hashes have 64 bits, because 32 would collide among the values of a sample."""
     word = truncate_word(load_word(start), end - start)
+    if word & uint64(0xDFFF) == _HEXADECIMAL_PREFIX:
+        return HEXADECIMAL, uint64(0), uint64(0)
     if word & _LETTER_BITS and hash_short_value(0, word, end - start)[1]:
         return 0, uint64(0), uint64(0)  # A word that has no other spelling.
     start, end = trim_spaces(start, end)
     first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), CLASS_MASK)
+    if flags & FRACTION and load_byte(end - 2) == _POINT:
+        flags |= ONE_DECIMAL
     canonical = hash_token(0, first, last) << uint64(32) | hash_token(1, first, last)
     return flags, canonical, hash_token(0, start, end) << uint64(32) | hash_token(1, start, end)
 

@@ -32,6 +32,9 @@ NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
     ESCAPED_HIVE_NULL, HIVE_NULL, *_,
 ) = NOTATIONS.values()  # fmt: skip
 
+HEXADECIMAL = 1 << 60
+ONE_DECIMAL = 1 << 61
+"""Only samples have these two flags: of a value such as `0x1a`, and of one such as `2.9`."""
 VERSION_1 = 1 << 62
 """In a mask, selects the rules of feature version 1, which have no canonical text."""
 VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N",)}

@@ -14,6 +14,11 @@ from scatterfit.data.features.column_kernels import check_time_units
 from scatterfit.data.features.value_kernels import MAX_RECENT_SECONDS, MIN_RECENT_SECONDS
 from scatterfit.errors import InvalidInputError
 
+_LOST_FLAGS = {
+    "boolean": notations.BOOLEAN_WORD,
+    "null": sum(notations.NOTATIONS[marker.decode()] for marker in notations.NULL_MARKERS),
+    "number": notations.PADDED_INTEGER | notations.HEXADECIMAL,
+}
 _TIME_UNITS = (1, 10**3, 10**6, 10**9)
 
 
@@ -52,7 +57,13 @@ def choose_value_rules(
             _check_not_serialized(writers)
         kind = _choose_kind(writers, flags, inherited)
         kept_notations, rewritten[name] = _choose_notations(writers, inherited, rewritten.get(name))
-        rules[name] = replace(column_rules, kind=kind, kept_notations=kept_notations)
+        lossy_types = {*column_rules.lossy_types, *_list_lossy_types(writers, kept_notations)}
+        rules[name] = replace(
+            column_rules,
+            kind=kind,
+            kept_notations=kept_notations,
+            lossy_types=tuple(sorted(lossy_types)),
+        )
         is_affected |= kept_notations != column_rules.kept_notations or kind == "zoned_instant"
         is_affected |= bool(flags & notations.REFUSED_CLASSES[kind])
     value_rules = {name: rules[name] for name in sorted(rules) if rules[name] != ValueRules()}
@@ -67,7 +78,9 @@ def _choose_notations(
 
     A notation that the base has rewritten is never kept: its values would lose their weights.
     """
-    merged = _name_notations(map(_find_merged_notations, writers))
+    merged = _name_notations(
+        [*map(_find_merged_notations, writers), _find_merged_versions(writers)]
+    )
     sampled = _name_notations(
         _combine_flags(writer.flags[writer.records[:, 1] != writer.records[:, 2]])
         for writer in writers
@@ -124,6 +137,33 @@ def _find_merged_notations(sample: ValueSample) -> int:
         markers &= markers - 1  # Without empty values, the first marker is the writer's null.
     markers &= ~(notations.HIVE_NULL | notations.ESCAPED_HIVE_NULL)
     return _combine_flags(sample.flags[merged]) | markers
+
+
+def _find_merged_versions(writers: Sequence[ValueSample]) -> int:
+    """Return `FRACTION` if values such as `2.1` and `2.10` of different files are distinct.
+
+    A writer of numbers pads all of them or none, so a file with `2.9` and `2.10` has no numbers.
+    """
+    fractions = {
+        index: records
+        for index, writer in enumerate(writers)
+        if len(records := writer.records[writer.flags & notations.FRACTION != 0])
+    }
+    has_versions = any(
+        (records[:, 0] & notations.ONE_DECIMAL).any() and (records[:, 1] != records[:, 2]).any()
+        for records in fractions.values()
+    )
+    if not has_versions or any(writers[index].storage == "typed" for index in fractions):
+        return 0
+    pooled = writers[0]._replace(records=np.concatenate(list(fractions.values())))
+    return _find_merged_notations(pooled) & notations.FRACTION
+
+
+def _list_lossy_types(writers: Sequence[ValueSample], kept_notations: Sequence[str]) -> list[str]:
+    """Return the `ValueRules.lossy_types` that the sample shows."""
+    mask = sum(map(notations.NOTATIONS.__getitem__, kept_notations)) | notations.HEXADECIMAL
+    flags = [_combine_flags(writer.flags) for writer in writers if writer.storage == "delimited"]
+    return [name for name, lost in _LOST_FLAGS.items() if any(f & mask & lost for f in flags)]
 
 
 def _check_not_serialized(writers: Sequence[ValueSample]) -> None:

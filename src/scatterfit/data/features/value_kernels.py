@@ -192,13 +192,17 @@ def hash_number(field_index: int, value: float) -> uint64:
 
 
 @inline_kernel_without_refcounts
-def hash_bin(hash_key: int, boundaries: NDArray[np.float64], value: float) -> uint64:
+def hash_bin(
+    hash_key: int, boundaries: NDArray[np.float64], first_index: int, value: float
+) -> uint64:
     """Return the hash of a numeric field that has `boundaries`."""
     rounded = np.float64(np.float32(value))
     index = uint64(0)
     for boundary_index in range(len(boundaries)):  # Vectorized, unlike a binary search.
         index += uint64(boundaries[boundary_index] <= rounded)
-    return hash_first_word(hash_key, 4 if value == value else 0, index) >> uint64(32)
+    size = 4 if value == value else 0
+    token = truncate_word(index + uint64(first_index), size)
+    return hash_first_word(hash_key, size, token) >> uint64(32)
 
 
 @inline_kernel

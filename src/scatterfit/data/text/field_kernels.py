@@ -19,9 +19,10 @@ from scatterfit.data.features.value_kernels import (
     convert_label,
     has_time_unit,
     hash_bin,
-    hash_category,
+    hash_first_word,
     hash_number,
     hash_short_number,
+    trim_spaces,
 )
 from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.data.text.text_kernels import (
@@ -34,7 +35,7 @@ from scatterfit.data.text.text_kernels import (
     get_address,
     split_row,
 )
-from scatterfit.kernels.decorators import inline_kernel_without_refcounts
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.intrinsics import (
     count_trailing_zeros,
     load_byte,
@@ -43,6 +44,7 @@ from scatterfit.kernels.intrinsics import (
 )
 
 _ZERO = ord("0")
+_UPPERCASE_A, _UPPERCASE_Z = b"AZ"
 
 
 class Workspace(NamedTuple):
@@ -68,6 +70,7 @@ class Workspace(NamedTuple):
     """The bin boundaries of all fields, one field after the other."""
     boundary_offsets: NDArray[np.int64]
     """Where each field starts in `boundaries`, and where the last one ends."""
+    first_bin_indices: NDArray[np.int64]
     row_offsets: NDArray[np.int64]
     """The start and the end of each row of a block, and of the row that ended the block."""
     words: NDArray[uint64]
@@ -75,7 +78,7 @@ class Workspace(NamedTuple):
     unquoted: NDArray[np.uint8]
     """Space for two rows of the maximum size, and padding."""
     header_hash_sum: int
-    """Identifies a row that has the column names as its values, in any order. -1 for no row."""
+    """Identifies a row that consists of the column names, in any order and letter case, or -1."""
     is_header_initial: NDArray[np.bool_]
     """For each byte, whether a token of a repeated header can start with it."""
 
@@ -135,6 +138,24 @@ def split_block(
 
 
 @inline_kernel_without_refcounts
+def _hash_column_name(start: int, end: int) -> int:
+    start, end = trim_spaces(start, end)
+    state = uint64(0)
+    for address in range(start, end):
+        byte = load_byte(address)
+        is_uppercase = _UPPERCASE_A <= byte <= _UPPERCASE_Z
+        state = hash_first_word(0, 1, state ^ uint64(byte | 0x20 * is_uppercase))
+    return int(np.int64(state >> uint64(32)))
+
+
+@kernel
+def hash_column_name(name: NDArray[np.uint8]) -> int:
+    """Return the term of `Workspace.header_hash_sum`, which ignores the case of ASCII letters."""
+    start = int(np.int64(name.ctypes.data))
+    return _hash_column_name(start, start + len(name))
+
+
+@inline_kernel_without_refcounts
 def find_repeated_header(workspace: Workspace, column_count: int, row_count: int) -> int:
     """Return the first row of a block that repeats the header, or `row_count`."""
     separators = workspace.separators
@@ -148,7 +169,7 @@ def find_repeated_header(workspace: Workspace, column_count: int, row_count: int
             hash_sum = 0
             for token_index in range(first, first + column_count):
                 start, end = get_token(separators, token_index, row)
-                hash_sum += int(np.int64(hash_category(0, start, end)))
+                hash_sum += _hash_column_name(start, end)
             if hash_sum == workspace.header_hash_sum:
                 return row
     return row_count
@@ -227,7 +248,8 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
             if not (is_valid and has_time_unit(value, rules)):
                 return row
             if len(boundaries):
-                words[row] = hash_bin(hash_key, boundaries, value)
+                first_index = workspace.first_bin_indices[field_index]
+                words[row] = hash_bin(hash_key, boundaries, first_index, value)
             else:
                 words[row] = hash_number(hash_key, value)
         else:

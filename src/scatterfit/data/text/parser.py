@@ -16,8 +16,7 @@ from scatterfit.core.rows import Columns, RowBatch, ValueSample
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
-from scatterfit.data.features.notations import PADDED_INTEGER, VERSION_1, get_value_mask
-from scatterfit.data.features.profiles import hash_text
+from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.malformed_rows import (
     InvalidValueError,
     MalformedRowError,
@@ -26,7 +25,7 @@ from scatterfit.data.malformed_rows import (
 )
 from scatterfit.data.schema import MAX_ROW_SIZE, Schema, Source
 from scatterfit.data.text import text_kernels
-from scatterfit.data.text.field_kernels import Workspace
+from scatterfit.data.text.field_kernels import Workspace, hash_column_name
 from scatterfit.data.text.row_kernels import TAIL_SIZE, Output, join_blocks, parse_rows
 from scatterfit.data.text.text_kernels import (
     BLOCK_ROW_COUNT,
@@ -145,6 +144,7 @@ class TextParser(Parser):
             value_rules=np.array(value_rules, np.int64),
             boundaries=np.array([value for field in fields for value in field.boundaries]),
             boundary_offsets=np.cumsum([0, *(len(field.boundaries) for field in fields)]),
+            first_bin_indices=np.array([field.first_bin_index for field in fields], np.int64),
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
@@ -265,8 +265,9 @@ def _compute_header_signature(schema: Schema) -> tuple[int, NDArray[np.bool_]]:
     is_initial = np.zeros(256, np.bool_)
     if all(token.isdigit() for token in tokens if token):
         return -1, is_initial
-    is_initial[[ord(" "), *(token[0] for token in tokens if token)]] = True
-    return sum(hash_text(0, token, VERSION_1 | PADDED_INTEGER) for token in tokens), is_initial
+    initials = b"".join(token[:1] for token in tokens)
+    is_initial[list(b" " + initials + initials.swapcase())] = True
+    return sum(hash_column_name(view_bytes(token)) for token in tokens), is_initial
 
 
 def estimate_row_count(text: NDArray[np.uint8], column_count: int) -> int:

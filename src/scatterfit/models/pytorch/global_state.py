@@ -27,12 +27,14 @@ DEFAULT_BACKEND_SETTINGS = {
 FUNCTION_SETTINGS: dict[str, tuple[Any, Any, Any]] = {
     "dtype": (torch.get_default_dtype, torch.set_default_dtype, torch.float32),
     "matmul": (torch.get_float32_matmul_precision, torch.set_float32_matmul_precision, "highest"),
+    "deterministic": (torch.get_deterministic_debug_mode, torch.set_deterministic_debug_mode, 2),
     "anomaly": (torch.is_anomaly_enabled, torch.set_anomaly_enabled, False),
     "mha": (torch.backends.mha.get_fastpath_enabled, torch.backends.mha.set_fastpath_enabled, True),
     "flash": (torch.backends.cuda.flash_sdp_enabled, torch.backends.cuda.enable_flash_sdp, True),
     "math": (torch.backends.cuda.math_sdp_enabled, torch.backends.cuda.enable_math_sdp, True),
 }
-"""The getter, the setter and the default. The attention switches of `cuda` apply to CPUs too."""
+"""The getter, the setter and the default. The deterministic mode 2 is "error". The attention
+switches of `cuda` apply to CPUs too."""
 
 _random_state_lock = threading.RLock()
 
@@ -104,7 +106,8 @@ def apply_settings(settings: Settings, is_exclusive: bool = False) -> Iterator[N
     flushes_denormals = sys.float_info.min / 2 == 0  # This flag of the thread affects kernels too.
     _settings_lock.acquire(settings, is_exclusive)
     try:
-        yield
+        with use_one_thread():
+            yield
     finally:
         _settings_lock.release()
         torch.set_flush_denormal(flushes_denormals)
@@ -130,7 +133,14 @@ def seed_random_state(*entropy: int) -> Iterator[None]:
             random.setstate(python_state)
 
 
-def configure_torch() -> None:
-    """Select one thread and deterministic algorithms. Every computing thread calls this."""
+@contextmanager
+def use_one_thread() -> Iterator[None]:
+    """Keep PyTorch's computations on the calling thread, so that sums have a fixed order."""
+    if (thread_count := torch.get_num_threads()) == 1:
+        yield
+        return
     torch.set_num_threads(1)
-    torch.set_deterministic_debug_mode("error")
+    try:
+        yield
+    finally:
+        torch.set_num_threads(thread_count)

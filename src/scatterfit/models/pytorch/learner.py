@@ -23,8 +23,8 @@ from scatterfit.models.pytorch.custom_loss import compare_losses
 from scatterfit.models.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.pytorch.global_state import (
     apply_settings,
-    configure_torch,
     seed_random_state,
+    use_one_thread,
 )
 from scatterfit.models.pytorch.network import Network
 from scatterfit.models.pytorch.optimizers import DenseOptimizer
@@ -75,7 +75,7 @@ class TorchLearner:
         self._has_trained = True
         self._load_version()
         optimizer = DenseOptimizer(self._copy.parameters, self._vectors[0])
-        with self._seed_task(len(history) + 1, shard_index), torch.enable_grad():
+        with self._seed_task(len(history) + 1, shard_index), torch.enable_grad(), use_one_thread():
             statistics = self._train_rows(batches, optimizer, len(history))
         sections = [
             exchange.encode_changes(table, *trained.read_touched_rows(), shard_index)
@@ -96,7 +96,7 @@ class TorchLearner:
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
         network = self.load_served_network()
-        with self._seed_task(0, 0):
+        with self._seed_task(0, 0), use_one_thread():
             outputs = self._iterate_checked_outputs(network, batches)
             return TASKS[network.config.task].evaluate_outputs(outputs)
 
@@ -142,7 +142,6 @@ class TorchLearner:
         return seed_random_state(self._spec.training.seed, 1 + round_index, shard_index)
 
     def _load_version(self) -> None:
-        configure_torch()
         self._copy.load_version(self._tables, self._vectors[1:])
 
     def _train_rows(

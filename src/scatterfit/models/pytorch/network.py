@@ -20,7 +20,6 @@ from scatterfit.models.pytorch.global_state import (
     DEFAULT_SETTINGS,
     Settings,
     apply_settings,
-    configure_torch,
     read_settings,
     seed_random_state,
 )
@@ -114,7 +113,6 @@ class Network:
         self, batches: Iterable[RowBatch], batch_size: int = INFERENCE_BATCH_SIZE
     ) -> Iterator[tuple[Floats, RowBatch]]:
         """Yield finite outputs in evaluation mode with their rows, in input order."""
-        configure_torch()
         for batch in iterate_minibatches(batches, batch_size):
             with (
                 apply_settings(self.settings),
@@ -171,9 +169,9 @@ def create_network_factory(
     source: ModuleSource, config: ModelConfig, summary: InputSummary, seed: int
 ) -> Callable[[], Network]:
     """Return a function that builds version 0."""
+    fixed_settings = {"deterministic": DEFAULT_SETTINGS["deterministic"]}
 
     def build_network() -> Network:
-        configure_torch()
         with (
             seed_random_state(seed),
             apply_settings(source.import_settings or DEFAULT_SETTINGS, source.is_user_code),
@@ -183,7 +181,7 @@ def create_network_factory(
                 case (nn.Module() as module, loss) if callable(loss):
                     if summary.list_count:
                         _check_accepts_lists(module)
-                    return Network(module, loss, config, read_settings())
+                    return Network(module, loss, config, read_settings() | fixed_settings)
         raise ModelError(f"model.builder {config.builder!r} must return (nn.Module, loss function)")
 
     return build_network
