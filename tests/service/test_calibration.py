@@ -91,6 +91,15 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
     assert digests[0] == digests[1]
 
 
+@pytest.mark.xfail(strict=True, reason="the fit knows only the training order")
+def test_shuffled_fit_sees_late_labels():
+    rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
+    rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
+    job = create_job(rows, [], tune=False)
+    job["data"]["shuffle"] = True
+    assert scatterfit.train_reference(job).intercept.basis == "mature rows"
+
+
 def generate_visits(row_count, seed):
     random = np.random.default_rng(seed)
     users = random.integers(0, 4000, row_count)
@@ -185,6 +194,12 @@ def test_first_model_passes_a_weekend_holdout_but_not_lost_clicks(train_night):
     saturday = train_night(12, 7)
     assert saturday.metrics.calibration < 1 / 1.25
     assert saturday.promotion.is_promoted
+
+
+@pytest.mark.xfail(strict=True, reason="a lasting rise on Saturday gives the same logs")
+def test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday(train_night):
+    *_, monday = (train_night(day_index, 1) for day_index in (12, 13, 14))
+    assert monday.metrics.calibration == pytest.approx(1, abs=0.3)
 
 
 def test_warm_chain_passes_a_weekend_but_not_lost_clicks(train_night):
