@@ -29,6 +29,8 @@ class ValueRules(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A categorical value that cannot have this kind is refused. Text can be anything."""
     time_unit: int = 0
     """For a numeric column of instants, the units per second. Other units are refused."""
+    lossy_types: tuple[str, ...] = ()
+    """Which of `boolean`, `null` and `number` a CSV reader would turn a hashed spelling into."""
 
 
 _DEFAULT_RULES = ValueRules()
@@ -61,6 +63,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether a row has any number of values instead of one. A cross with a list is a list."""
     boundaries: tuple[float, ...] = ()
     """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
+    first_bin_index: int = 0
+    """Negative if a warm start has added lower `boundaries`, so that old bins keep their index."""
     has_provisional_bins: bool = False
     """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()

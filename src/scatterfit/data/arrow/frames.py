@@ -278,4 +278,6 @@ def _format_value(value: Any) -> str | bytes | None:
         return str(value.total_seconds())
     if type(value) is int or isinstance(value, date | time | UUID):
         return str(value)
+    if isinstance(value, np.timedelta64):
+        return str(value / np.timedelta64(1, "s"))
     return str(pa.scalar(value).cast(pa.string()))

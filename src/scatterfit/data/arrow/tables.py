@@ -1,6 +1,6 @@
 """Converts Arrow tables and data frames to rows. Only imported for such input."""
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -18,6 +18,7 @@ from scatterfit.data.arrow.frames import (
     read_frame,
     translate_conversion_errors,
 )
+from scatterfit.data.arrow.lossy_types import check_lossy_types
 from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
@@ -163,4 +164,8 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
     with translate_conversion_errors(TABLE_NAME):
         batches = read_frame(table, TABLE_NAME, config, has_label=False)
         converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
+        if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
+            batches = check_lossy_types(
+                batches, config, type(table).__module__.startswith("pandas")
+            )
         yield from converter.convert_batches(batches, 0, 0)
