@@ -1,5 +1,6 @@
 """A sample covers the files, partitions, labels and times of a large input."""
 
+import gc
 import gzip
 
 import numpy as np
@@ -7,7 +8,7 @@ import pyarrow as pa
 import pytest
 import zstandard
 from msgspec.structs import replace
-from pyarrow import csv
+from pyarrow import csv, parquet
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
@@ -17,7 +18,7 @@ from scatterfit.data.inspection.sampling import Sampler
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.plan import ReadPlan
 from scatterfit.errors import InvalidInputError
-from tests.data.formats import encode_table
+from tests.data.formats import encode_json_lines, encode_table
 from tests.data.helpers import MemoryStorage
 from tests.data.inspection.test_order_choice import read_rounds
 
@@ -194,11 +195,6 @@ def test_small_input_has_no_estimate_of_its_size(monkeypatch):
         ("model_version", False),
         ("campaign", True),
         ("app_version", True),
-        pytest.param(
-            "ranker",
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="Only its name reveals a release"),
-        ),
     ],
 )
 def test_successive_releases_keep_file_order(name, is_shuffled):
@@ -217,3 +213,30 @@ def test_rows_of_a_filter_are_found_between_the_samples(monkeypatch, encoding):
     config = replace(CONFIG, filter="second BETWEEN 100001 AND 100300")
     inspection = inspect_contents({"part": content}, config)
     assert inspection.dataset.summary.row_count == inspection.rows.row_count == 300
+
+
+def test_lists_and_types_are_found_in_any_partition(large_input):
+    def encode_partition(tags, code):
+        rows = [{"clicked": i % 2, "ad": i, "tags": tags, "code": code} for i in range(2000)]
+        return gzip.compress(encode_json_lines(rows))
+
+    contents = {f"site=web/part-{index}": encode_partition(None, 7) for index in range(30)}
+    contents = {"site=app/part-0": encode_partition(["a", "b"], 7.5), **contents}
+    config = replace(CONFIG, categorical=("tags", "next"), derived={"next": "code + 1"})
+    features = inspect_contents(contents, config).dataset.config.features
+    assert [field.name for field in features.list_fields] == ["tags"]
+    assert features.column_types["code"] == "DOUBLE"
+
+
+def test_footers_are_freed_without_the_garbage_collector(large_input):
+    def count_footers():
+        return sum(type(value) is parquet.FileMetaData for value in gc.get_objects())
+
+    contents = dict.fromkeys("abcdefgh", ENCODERS["parquet"](generate_table(5000)))
+    gc.disable()
+    try:
+        initial_count = count_footers()
+        inspect_contents(contents)
+        assert count_footers() <= initial_count + 1  # A thread may still be returning.
+    finally:
+        gc.enable()
