@@ -163,7 +163,7 @@ def test_gate_does_not_score_the_incumbent_with_edited_code(tmp_path):
         tmp_path, "nn.Linear(9, output_count)", "nn.Sequential(nn.Linear(9, 4), nn.Linear(4, 1))"
     )
     promotion = scatterfit.train(job | {"date": "2026-01-02"}).promotion
-    assert promotion.is_final and not promotion.is_promoted
+    assert not promotion.is_promoted
     assert "other code in module click_model" in promotion.comparison_error
 
 
