@@ -202,3 +202,27 @@ def split_strings(values: Bytes, max_count: int) -> tuple[NDArray[np.int64], Byt
         offset += size
         offsets[index] = offset
     return offsets, data
+
+
+@kernel
+def measure_snappy_elements(data: Bytes, min_size: int) -> tuple[int, int]:
+    """Return the stored and the uncompressed size of whole elements, until that is `min_size`."""
+    start = address = int(np.int64(data.ctypes.data))
+    end = start + len(data)
+    size = 0
+    while address < end and size < min_size:
+        length, kind = divmod(load_byte(address), 4)
+        if kind:  # A copy, whose offset has 1, 2 or 4 bytes.
+            stored_size = 1 + (1 << kind - 1)
+            length = 3 + (length & 7) if kind == 1 else length
+        else:
+            length_size = max(0, length - 59)
+            if length_size:
+                word = int(np.int64(_load_bounded_word(address + 1, end)))
+                length = word & (1 << 8 * length_size) - 1
+            stored_size = 2 + length_size + length
+        if stored_size > end - address:
+            break
+        address += stored_size
+        size += 1 + length
+    return address - start, size

@@ -5,12 +5,11 @@ entry is decoded and hashed once. Null is entry 0.
 """
 
 from collections import deque
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, NamedTuple
 
-import cramjam
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -18,9 +17,18 @@ from isal.isal_zlib import crc32
 from numpy.typing import NDArray
 
 from scatterfit.config.features import Field
+from scatterfit.core.buffers import Buffer
 from scatterfit.data.arrow import columns, parquet_kernels
 from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
 from scatterfit.data.arrow.parquet_kernels import ABSENT, FIELD_COUNT
+from scatterfit.data.arrow.parquet_large_pages import Entries, Page, PageSplitter
+from scatterfit.data.arrow.parquet_streams import (
+    ByteStream,
+    decompress_blocks,
+    decompress_page,
+    download_blocks,
+    view_page_bytes,
+)
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.column_kernels import hash_strings
@@ -31,6 +39,8 @@ from scatterfit.kernels.arrays import Bytes, Indices
 MAX_QUEUED_SIZE = 2 << 20
 """A batch ends when the uncompressed pages of one of its columns reach this size."""
 MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
+MAX_UNSPLIT_PAGE_SIZE = 2 << 20
+"""A larger data page is downloaded, decompressed and decoded in parts."""
 
 _MAX_HEADER_SIZE = 16 << 20
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
@@ -78,24 +88,17 @@ class InvalidEntryError(Exception):
     """Only `TableConverter` knows whether a row that the filter keeps has the entry."""
 
 
-@dataclass(slots=True)
-class _Entries:
-    """Up to `count` plain values: a dictionary, or those of one data page."""
+class _Details(NamedTuple):
+    """How the body of a page is stored."""
 
-    values: Bytes
-    count: int
-    converted: Any = None
-
-
-@dataclass(slots=True)
-class _Page:
-    """The rows of a data page that have not been decoded."""
-
-    row_count: int
-    levels: Bytes
-    values: Bytes
-    entries: _Entries
-    state: NDArray[np.int64]
+    value_count: int
+    encoding: int
+    codec: str
+    level_start: int
+    level_end: int
+    """The end of the uncompressed definition levels with which a page of version 2 starts."""
+    has_level_prefix: bool
+    """Whether the decompressed bytes start with the size of the levels, and the levels."""
 
 
 class PageDecoder:
@@ -125,8 +128,10 @@ class PageDecoder:
         """The first bytes of `_unread`."""
         self._unread_row_count = chunk.num_values
         self._max_page_size = max(chunk.total_uncompressed_size, MAX_UNCHECKED_CHUNK_SIZE)
-        self._pages: deque[_Page] = deque()
-        self._dictionary = _Entries(self._buffer, 0)
+        self._pages: deque[Page] = deque()
+        self._parts: Iterator[Page] = iter(())
+        """The rest of a large page."""
+        self._dictionary = Entries(self._buffer, 0)
         self._check(self._unread.start >= 0, "a negative offset")
 
     def skip_rows(self, row_count: int) -> None:
@@ -194,7 +199,7 @@ class PageDecoder:
             self._pages.popleft()
         return len(output)
 
-    def _hash_entries(self, entries: _Entries, plain_field: PlainField) -> Indices:
+    def _hash_entries(self, entries: Entries, plain_field: PlainField) -> Indices:
         _, field, version, mask = plain_field
         if field.kind == "categorical" and not mask & VERSION_1 and not self._value_size:
             strings = parquet_kernels.split_strings(entries.values, entries.count)
@@ -214,7 +219,7 @@ class PageDecoder:
                 return hashes
         raise InvalidEntryError
 
-    def _decode_entries(self, entries: _Entries) -> pa.Array:
+    def _decode_entries(self, entries: Entries) -> pa.Array:
         if size := self._value_size:
             numbers = np.zeros(1 + entries.count, f"<u{self._type.byte_width}")
             numbers[1:] = entries.values[: entries.count * size].view(f"<u{size}")
@@ -228,6 +233,9 @@ class PageDecoder:
 
     def _read_page(self, max_skipped_count: int) -> int:
         """Load the next page, or skip and count its rows if it has at most `max_skipped_count`."""
+        if part := next(self._parts, None):
+            self._pages.append(part)
+            return 0
         fields = np.empty((2, FIELD_COUNT), np.int64)
         for size in (1, min(self._buffer_size, _MAX_HEADER_SIZE), _MAX_HEADER_SIZE):
             if (header_size := parquet_kernels.parse_header(self._fill_buffer(size), fields)) > 0:
@@ -242,61 +250,78 @@ class PageDecoder:
         self._check(0 <= row_count <= self._unread_row_count, "more values than the footer says")
         self._unread_row_count -= row_count
         if page_type == _DICTIONARY_PAGE or row_count > max_skipped_count:
-            body = self._fill_buffer(end)[header_size:end]
-            is_valid = checksum == ABSENT or crc32(body.data) == checksum & 0xFFFFFFFF
-            self._check(is_valid, "a page with a wrong CRC checksum")
-            self._load_page(page_type, details, body, size)
+            if page_type != _DICTIONARY_PAGE and size > MAX_UNSPLIT_PAGE_SIZE:
+                body_range = self._unread[header_size:end]
+                self._verify_checksum(download_blocks(self._reader, body_range), checksum)
+                self._split_page(page_type, details, body_range, size)
+            else:
+                body = self._fill_buffer(end)[header_size:end]
+                self._verify_checksum([body.data], checksum)
+                self._load_page(page_type, details, body, size)
             row_count = 0
         self._buffer = self._buffer[end:]
         self._unread = self._unread[end:]
         return int(row_count)
 
-    def _load_page(self, page_type: int, details: list[int], body: Bytes, size: int) -> None:
+    def _verify_checksum(self, blocks: Iterable[Buffer], expected: int) -> None:
+        if expected != ABSENT:
+            checksum = 0
+            for block in blocks:
+                checksum = crc32(block, checksum)
+            self._check(checksum == expected & 0xFFFFFFFF, "a page with a wrong CRC checksum")
+
+    def _parse_details(self, page_type: int, details: list[int], max_level_end: int) -> _Details:
         """`details` has the fields of the header's child struct, by their ids in parquet.thrift."""
         count, encoding, level_encoding = details[1:4]
+        level_size = level_start = 0
+        is_compressed = 1
         if page_type == _DATA_PAGE_V2:
             encoding, level_size, level_start, is_compressed = details[4:8]
-            level_end = level_start + level_size
-            self._check(0 <= level_start <= level_end <= min(len(body), size), "invalid levels")
-            levels = body[level_start:level_end]
-            values = body[level_end:]
-            values = self._decompress(values, size - level_end) if is_compressed else values
-        else:
-            levels = values = self._decompress(body, size)
-        if page_type == _DATA_PAGE and self._is_optional:
+        level_end = level_start + level_size
+        has_level_prefix = page_type == _DATA_PAGE and self._is_optional
+        is_valid = level_encoding == _RLE or not has_level_prefix
+        self._check(is_valid and 0 <= level_start <= level_end <= max_level_end, "invalid levels")
+        is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
+        self._check(is_valid, "a page whose encoding the footer does not list")
+        codec = self._codec if is_compressed else "UNCOMPRESSED"
+        return _Details(count, encoding, codec, level_start, level_end, has_level_prefix)
+
+    def _load_page(self, page_type: int, fields: list[int], body: Bytes, size: int) -> None:
+        details = self._parse_details(page_type, fields, min(len(body), size))
+        count, encoding, codec, level_start, level_end, has_level_prefix = details
+        levels = body[level_start:level_end]
+        values = view_page_bytes(decompress_page(body[level_end:].data, codec, size - level_end))
+        if has_level_prefix:
             level_end = 4 + int.from_bytes(values[:4].data, "little")
-            self._check(level_encoding == _RLE and level_end <= len(values), "invalid levels")
+            self._check(level_end <= len(values), "invalid levels")
             levels = values[4:level_end]
             values = values[level_end:]
-        entries = _Entries(values, min(count, len(values) // (self._value_size or 4)))
+        entries = Entries(values, min(count, len(values) // (self._value_size or 4)))
         if page_type == _DICTIONARY_PAGE:
-            is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY) and entries.count == count >= 0
+            is_valid = encoding != _RLE_DICTIONARY and entries.count == count >= 0
             self._check(is_valid and not self._dictionary.count, "an invalid dictionary page")
             self._dictionary.values, self._dictionary.count = values, count
             self._dictionary.converted = None
             return
-        is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
-        self._check(is_valid, "a page whose encoding the footer does not list")
         levels = levels if self._is_optional else _ALL_PRESENT
         entries = entries if encoding == _PLAIN else self._dictionary
-        self._pages.append(_Page(count, levels, values, entries, np.zeros(4, np.int64)))
+        self._pages.append(Page(count, levels, values, entries, np.zeros(4, np.int64)))
 
-    def _decompress(self, body: Bytes, size: int) -> Bytes:
-        """`pa.decompress` does not report a shorter result, except for zstd."""
-        if self._codec == "UNCOMPRESSED" or not size:
-            return body if size else body[:0]
-        if self._codec == "SNAPPY":  # pyarrow takes twice as long.
-            data: Any = np.empty(size, np.uint8)
-            try:
-                data = data[: cramjam.snappy.decompress_raw_into(body.data, data.data)]
-            except cramjam.DecompressionError as error:
-                self._check(False, f"a corrupt page ({error})")
-        elif self._codec == "ZSTD":
-            data = pa.decompress(body, size, self._codec, asbytes=True)
+    def _split_page(self, page_type: int, fields: list[int], body: range, size: int) -> None:
+        details = self._parse_details(page_type, fields, min(len(body), size))
+        count, encoding, codec, level_start, level_end, has_level_prefix = details
+        blocks = decompress_blocks(self._reader, body[level_end:], codec, size - level_end)
+        stream = ByteStream(chain(download_blocks(self._reader, body[:level_end]), blocks))
+        if has_level_prefix:
+            level_end = int.from_bytes(stream.read(4), "little")
+            self._check(level_end < size, "invalid levels")
+        levels = view_page_bytes(bytes(stream.read(level_end)[level_start:]))
+        levels = levels if self._is_optional else _ALL_PRESENT
+        splitter = PageSplitter(self._chunk.path_in_schema, stream, size, levels, count)
+        if encoding == _PLAIN:
+            self._parts = splitter.split_plain_values(self._value_size)
         else:
-            data = pa.CompressedInputStream(pa.py_buffer(body), self._codec).read(size + 1)
-        self._check(len(data) == size, "a page whose size differs from its header")
-        return np.frombuffer(memoryview(data).toreadonly(), np.uint8)
+            self._parts = splitter.split_indices(self._dictionary)
 
     def _fill_buffer(self, size: int) -> Bytes:
         """Return at least `size` of the unread bytes, or all."""
