@@ -22,7 +22,7 @@ LAYOUT_VERSION = 1
 or the hashes of features have another meaning. That breaks every warm-start chain."""
 LOSS_SCALE = 2**24
 MAX_RELATIVE_WEIGHT = 2**16
-"""Keeps the sums of `Statistics` within 64 bits."""
+"""Keeps the `Statistics` of one batch within 64 bits."""
 
 
 class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -78,7 +78,21 @@ class Payloads:
         self.digest = xxhash.xxh3_128_hexdigest(b"".join(self.checksums))
 
 
-_HEADER_DECODER = msgspec.msgpack.Decoder(Header)
+def _encode_header(header: Header) -> bytes:
+    """Statistics that exceed the 64 bits of a MessagePack integer become a JSON array."""
+    try:
+        return msgspec.msgpack.encode(header)
+    except OverflowError:
+        identity, coverage, *rest = msgspec.to_builtins(header, builtin_types=[bytes])
+        totals = msgspec.json.encode(msgspec.structs.astuple(header.coverage.statistics))
+        return msgspec.msgpack.encode([identity, [*coverage[:-1], totals], *rest])
+
+
+def _parse_header(encoded: Buffer) -> Header:
+    identity, coverage, *rest = msgspec.msgpack.decode(encoded)
+    if isinstance(coverage[-1], bytes):
+        coverage[-1] = Statistics(*msgspec.json.decode(coverage[-1]))
+    return msgspec.convert([identity, coverage, *rest], Header)
 
 
 def get_slot_range(slot_sizes: Sequence[int], section_index: int) -> range:
@@ -101,7 +115,7 @@ def encode_object(
     for index, (view, slot_size) in enumerate(zip(payloads.views, slot_sizes, strict=True)):
         checksum = payloads.checksums[index]
         position = (index, len(view), checksum, overflow_offset)
-        header = msgspec.msgpack.encode(
+        header = _encode_header(
             Header(identity, coverage, payload_sizes, payloads.digest, *position)
         )
         prefix = PREFIX.pack(MAGIC, FORMAT_VERSION, len(header), xxhash.xxh3_64_intdigest(header))
@@ -123,7 +137,7 @@ def decode_header(slot: Buffer, expected_identity: Identity, section_index: int)
     expected_prefix = (MAGIC, FORMAT_VERSION, xxhash.xxh3_64_intdigest(encoded))
     if (magic, format_version, checksum) != expected_prefix:
         raise CorruptObjectError(f"the header of {task} does not match its checksum")
-    header = _HEADER_DECODER.decode(encoded)
+    header = _parse_header(encoded)
     check_identity(header, expected_identity, section_index)
     return header
 
