@@ -110,13 +110,20 @@ class ThreadBridge:
             if (futures := self._futures) is None:
                 coroutine.close()
                 raise concurrent.futures.CancelledError
-            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+            future = asyncio.run_coroutine_threadsafe(self._run_if_open(coroutine), self._loop)
             futures.add(future)
         try:
             return future.result()
         finally:
             with self._lock:
                 futures.discard(future)
+
+    async def _run_if_open(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        """asyncio runs the first step of a submitted coroutine even if its future is cancelled."""
+        if self._futures is None:
+            coroutine.close()
+            raise asyncio.CancelledError
+        return await coroutine
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
