@@ -7,6 +7,7 @@ needs no index, and only a payload that outgrows its slot costs a second request
 
 import struct
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -79,13 +80,14 @@ class Payloads:
 
 
 def _encode_header(header: Header) -> bytes:
-    """Statistics that exceed the 64 bits of a MessagePack integer become a JSON array."""
-    try:
-        return msgspec.msgpack.encode(header)
-    except OverflowError:
-        identity, coverage, *rest = msgspec.to_builtins(header, builtin_types=[bytes])
-        totals = msgspec.json.encode(msgspec.structs.astuple(header.coverage.statistics))
-        return msgspec.msgpack.encode([identity, [*coverage[:-1], totals], *rest])
+    """Statistics become a JSON array if they exceed 64 bits, or if their names do not fit."""
+    with suppress(OverflowError):
+        encoded = msgspec.msgpack.encode(header)
+        if PREFIX.size + len(encoded) <= HEADER_SIZE:
+            return encoded
+    identity, coverage, *rest = msgspec.to_builtins(header, builtin_types=[bytes])
+    totals = msgspec.json.encode(msgspec.structs.astuple(header.coverage.statistics))
+    return msgspec.msgpack.encode([identity, [*coverage[:-1], totals], *rest])
 
 
 def _parse_header(encoded: Buffer) -> Header:

@@ -1,0 +1,21 @@
+"""Sums of heavily weighted rows, which exceed 64 bits."""
+
+import msgspec
+import pytest
+
+from scatterfit.core.model import Statistics
+from scatterfit.protocol.coverage import create_coverage
+from scatterfit.protocol.sections import Payloads, PayloadSizes, decode_object, encode_object
+from tests.protocol.test_formats import IDENTITY
+
+
+@pytest.mark.parametrize("total", [2**64 - 1, 2**64, 2**86 + 1, -(2**63) - 1])
+def test_statistics_of_any_size_are_stored_exactly(total):
+    count = 2**40
+    statistics = Statistics(count, count, total, count, total, 0, total, total, count, 1e30 / 3)
+    payloads = Payloads([b"abc"])
+    coverage = create_coverage(4095, payloads.digest, statistics)
+    parts = encode_object(IDENTITY, coverage, PayloadSizes(*[2**33] * 3), payloads, [2])
+    (section,) = decode_object(b"".join(parts), IDENTITY, [2])
+    assert (section.header.coverage, section.payload) == (coverage, b"abc")
+    assert msgspec.json.decode(msgspec.json.encode(statistics), type=Statistics) == statistics
