@@ -1,14 +1,19 @@
 """Nested columns under a table's current schema."""
 
 import json
+import uuid
 
 import pyarrow as pa
 import pytest
+from pyiceberg import types
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.transforms import IdentityTransform
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.arrow.parquet_projection import FIELD_ID_KEY, create_projection
 from scatterfit.data.files.snapshots import ICEBERG_KEY
+from scatterfit.data.schema import format_partition_value
 from scatterfit.errors import InvalidInputError
 
 
@@ -56,3 +61,20 @@ def test_partition_value_has_the_type_of_its_column():
 def test_file_without_field_ids_needs_a_name_mapping():
     with pytest.raises(InvalidInputError, match="no field ids"):
         project_batch(pa.record_batch({"a": [1]}), pa.schema([create_field("a", pa.int64(), 1)]))
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (types.BinaryType(), b"ab\xff"),
+        (types.FixedType(3), b"ab\xff"),
+        (types.UUIDType(), uuid.UUID(int=2**100)),
+        (types.UUIDType(), uuid.UUID(int=2**100).bytes),
+    ],
+)
+def test_binary_partition_value_has_its_bytes(kind, value):
+    text = format_partition_value(IdentityTransform().to_human_string(kind, value))
+    batch = pa.record_batch([[1]], pa.schema([create_field("a", pa.int64(), 1)]))
+    field = create_field("key", schema_to_pyarrow(kind), 2)
+    projected = project_batch(batch, pa.schema([field]), f"file.parquet#/key={text}/")
+    assert projected["key"] == pa.array([getattr(value, "bytes", value)], field.type)

@@ -1,8 +1,10 @@
 """Presents a data file of a Delta Lake or Iceberg table with the table's current schema."""
 
 import json
+from base64 import b64decode
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
+from uuid import UUID
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -10,7 +12,7 @@ import pyarrow.compute as pc
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.arrow.column_selection import FieldPath
-from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
 from scatterfit.data.files.snapshots import ICEBERG_KEY
 from scatterfit.data.schema import ColumnFinder, fold_name, parse_partitions
 from scatterfit.errors import InvalidInputError
@@ -147,8 +149,15 @@ class _TableProjection(Projection):
         if stored := self._columns.get(field.name):
             return self._project_array(batch.column(stored.name), field.type, stored.type)
         if text := self._partition.get(field.name):
-            return pa.repeat(pa.scalar(text).cast(field.type), len(batch))
+            return pa.repeat(self._parse_partition_value(text, field.type), len(batch))
         return pa.nulls(len(batch), field.type)
+
+    def _parse_partition_value(self, text: str, kind: pa.DataType) -> pa.Scalar:
+        """Iceberg formats bytes as Base64, and a UUID in either that or its usual notation."""
+        is_binary = kind in (*BINARY_TYPES, pa.uuid()) or pa.types.is_fixed_size_binary(kind)
+        if self._iceberg and is_binary:
+            return pa.scalar(UUID(text).bytes if "-" in text else b64decode(text), kind)
+        return pa.scalar(text).cast(kind)
 
     def _project_array(self, array: pa.Array, kind: pa.DataType, stored: pa.DataType) -> pa.Array:
         """`array` has the type `stored`, except for dictionaries and fields that were not read."""
