@@ -87,7 +87,8 @@ class RangeReader:
         for parts in sequences:
             whole = parts[0]._replace(end=parts[-1].end)
             cached = cursors.pop(whole[:2], None)
-            openings.add_call(whole.size, partial(self._prepare_cursor, whole, cached))
+            size = whole.size + self._layout.decoded_size
+            openings.add_call(size, partial(self._prepare_cursor, whole, cached))
         return self._read_sequences(deque(sequences), len(ranges), openings, cursors)
 
     def _read_sequences(
@@ -141,6 +142,7 @@ class RowReader:
         self._cursors: dict[int, Cursors] = {}
         layout = dataset.layout
         cursor_size = min(layout.unit_size * layout.read_fraction, MAX_CURSOR_SIZE)
+        cursor_size += layout.decoded_size
         self._max_cursor_count = CURSOR_CACHE_SIZE / cursor_size if cursor_size else 0
 
     def read_round(

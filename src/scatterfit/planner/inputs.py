@@ -62,6 +62,8 @@ class DatasetProfile:
     """The units that a shard reads side by side."""
     download_size: float = 0.0
     """The bytes that a stream downloads and releases together."""
+    decoded_size: int = 0
+    """See `Layout.decoded_size`."""
     uses_arrow: bool = False
     has_expressions: bool = False
     is_resident: bool = False
@@ -127,6 +129,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         entry_get_count=1 + layout.range_count,
         stream_count=stream_count,
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
+        decoded_size=layout.decoded_size,
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

@@ -89,6 +89,14 @@ def estimate_payloads(
     )
 
 
+def _estimate_cursor_bytes(train: DatasetProfile, shard_count: int) -> float:
+    """Return the decoded footers and large pages of a worker that serves `shard_count` shards."""
+    task_bytes = train.stream_count * train.decoded_size
+    cached_bytes = min((shard_count - 1) * task_bytes, CURSOR_CACHE_SIZE + task_bytes)
+    # Each stream also has the cursor of its next range, and decoding a footer takes as much again.
+    return 2 * task_bytes + train.decoded_size + (not train.is_resident) * cached_bytes
+
+
 def estimate_peak_bytes(
     model: ModelProfile,
     train: DatasetProfile,
@@ -112,6 +120,7 @@ def estimate_peak_bytes(
         if train.unit_fraction:
             row_bytes += min((count - 1) * stream_bytes, CURSOR_CACHE_SIZE, train.read_bytes)
         row_bytes += (train.stream_count > 1) * 3 * WINDOW_SIZE
+    row_bytes += _estimate_cursor_bytes(train, count)
     replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
     # A merge overwrites its slice. It copies one that also has dense parameters.
     copy_count = min(count, budget.cached_count + concurrent_count)

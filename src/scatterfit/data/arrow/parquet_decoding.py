@@ -20,6 +20,7 @@ from scatterfit.data.arrow.parquet_footer import (
     get_stored_schema,
     open_reader,
 )
+from scatterfit.data.arrow.parquet_page_sizes import check_page_sizes, measure_whole_pages
 from scatterfit.data.arrow.parquet_pages import (
     MAX_UNCHECKED_CHUNK_SIZE,
     InvalidEntryError,
@@ -27,7 +28,7 @@ from scatterfit.data.arrow.parquet_pages import (
     PlainField,
     get_entry_type,
 )
-from scatterfit.data.files.reading import FileReader
+from scatterfit.data.files.reading import FileReader, map_ahead
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
 from scatterfit.kernels.arrays import Indices
@@ -44,6 +45,8 @@ MAX_DICTIONARY_SIZE_PER_VALUE = 4
 MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
 
+_MIN_LARGE_PAGE_SIZE = 8 << 20
+_MEASURED_SIZE = 64 << 10
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
 _PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
@@ -108,15 +111,17 @@ class SpanDecoder:
             chunks = [group.column(leaf.leaf_index) for group in groups]
             _check_value_size(span.reader.file.name, leaf, chunks, row_counts)
             column = schema.column(leaf.leaf_index)
-            # For other annotations, such as JSON, pyarrow has an extension type that `kind` lacks.
-            is_plain = is_paged and column.logical_type.type in _PLAIN_TYPES
-            is_flat = is_plain and not leaf.is_nested and chunks[0].num_values == self._row_count
-            if is_flat and (entry_type := get_entry_type(leaf.kind, chunks[0])) is not None:
+            entry_type = _choose_entry_type(leaf, column, chunks[0], self._row_count)
+            entry_type = entry_type if is_paged else None
+            for chunk in chunks:
+                check_page_sizes(span.reader, chunk, splits_data_pages=entry_type is not None)
+            if entry_type is not None:
                 arguments = (entry_type, column.max_definition_level > 0, span.buffer_size)
                 opener = partial(PageDecoder, span.reader, chunks[0], *arguments)
                 self._openers[leaf.column_name] = opener
                 continue
             other_chunks[leaf] = chunks
+            is_plain = is_paged and column.logical_type.type in _PLAIN_TYPES
             if is_plain and _has_few_strings(leaf, chunks[0]):
                 few_valued.append(leaf)
         self._batches = _read_batches(
@@ -165,6 +170,32 @@ class SpanDecoder:
         hashes = np.empty((row_count, self._field_count), np.uint32)
         transpose_matrix(columns.view(np.float32), hashes.view(np.float32))
         return hashes
+
+
+def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) -> int:
+    """Return `Layout.page_size`, from the start of each leaf in the first row group."""
+    if not footer.metadata.num_row_groups:
+        return 0
+    group = footer.metadata.row_group(0)
+    schema = get_stored_schema(footer.metadata)
+    calls = []
+    for leaf in leaves:
+        chunk = group.column(leaf.leaf_index)
+        if chunk.total_uncompressed_size >= _MIN_LARGE_PAGE_SIZE:
+            kind = _choose_entry_type(leaf, schema.column(leaf.leaf_index), chunk, group.num_rows)
+            calls.append(partial(measure_whole_pages, reader, chunk, kind is not None))
+    sizes = map_ahead(lambda measure_pages: measure_pages(_MEASURED_SIZE), calls)
+    return sum(size for size in sizes if size >= _MIN_LARGE_PAGE_SIZE)
+
+
+def _choose_entry_type(
+    leaf: Leaf, column: pq.ColumnSchema, chunk: pq.ColumnChunkMetaData, row_count: int
+) -> pa.DataType | None:
+    """Return the type of the entries of a `PageDecoder`, or None if that cannot decode `leaf`."""
+    # For other annotations, such as JSON, pyarrow has an extension type that `kind` lacks.
+    is_flat = not leaf.is_nested and chunk.num_values == row_count
+    is_supported = is_flat and column.logical_type.type in _PLAIN_TYPES
+    return get_entry_type(leaf.kind, chunk) if is_supported else None
 
 
 def _read_batches(
@@ -224,7 +255,7 @@ def _is_tiny(chunks: Chunks) -> bool:
 
 
 def _check_value_size(file_name: str, leaf: Leaf, chunks: Chunks, row_counts: list[int]) -> None:
-    """A page is decompressed as a whole, and writers put 1,024 rows of any size into one."""
+    """pyarrow decompresses a page as a whole, and writers put 1,024 rows of any size into one."""
     for chunk, row_count in zip(chunks, row_counts, strict=True):
         size = chunk.total_uncompressed_size
         value_count = chunk.num_values

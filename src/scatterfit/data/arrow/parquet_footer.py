@@ -32,6 +32,14 @@ class Footer(NamedTuple):
     schema: pa.Schema
     is_signed: bool
     """A signature follows the plaintext footer of a file with encrypted columns."""
+    has_unsupported_type: bool
+    """Whether the Arrow schema that the writer embedded is ignored, because pyarrow refuses it."""
+
+    @property
+    def is_empty(self) -> bool:
+        """Some writers leave the total at 0, so the row groups must confirm it."""
+        groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
+        return not self.metadata.num_rows and not any(group.num_rows for group in groups)
 
 
 class Leaf(NamedTuple):
@@ -73,7 +81,7 @@ def get_stored_schema(metadata: pq.FileMetaData) -> pq.ParquetSchema:
 def locate_leaves(reader: FileReader, footer: Footer, paths: ColumnPaths) -> list[Leaf]:
     """Return the leaves under `paths`, in the order of the file.
 
-    Raises `InvalidInputError` if one of them is encrypted.
+    Raises `InvalidInputError` if one of them is encrypted or has an unsupported type.
     """
     columns: list[list[Leaf]] = []
     indices = count()
@@ -91,6 +99,9 @@ def locate_leaves(reader: FileReader, footer: Footer, paths: ColumnPaths) -> lis
     if footer.is_signed:
         for leaf in leaves:
             _check_not_encrypted(reader, footer, leaf)
+    if footer.has_unsupported_type:
+        _check_no_wide_integer(reader.file, leaves)
+    _check_chunk_metadata(reader, footer, sorted(selected))
     return leaves
 
 
@@ -136,12 +147,14 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
         yield
     except pa.ArrowMemoryError:
         raise
+    except pa.ArrowCapacityError as error:
+        raise InvalidInputError(f"{name}: {error}") from error
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"{name}: corrupt or truncated Parquet data: {error}") from error
 
 
 def open_reader(
-    source: "RandomAccessFile",
+    source: "RandomAccessFile | pa.BufferReader",
     metadata: pq.FileMetaData | None = None,
     buffer_size: int = 0,
     dictionary_indices: Sequence[int] = (),
@@ -176,11 +189,38 @@ def _decode_footer(reader: FileReader) -> Footer:
             f"{file.name}: the Parquet footer has {size} bytes, more than the limit of "
             f"{MAX_FOOTER_SIZE}; write larger row groups, fewer columns or smaller files"
         )
-    with RandomAccessFile(tail_reader) as source:
-        metadata = open_reader(source).metadata
-    return Footer(
-        metadata, get_stored_schema(metadata).to_arrow_schema(), metadata.serialized_size < size
-    )
+    has_unsupported_type = False
+    try:
+        with RandomAccessFile(tail_reader) as source:
+            metadata = open_reader(source).metadata
+    except pa.ArrowNotImplementedError:  # Such as Polars' Int128. No option ignores that schema.
+        stored = bytes(tail_reader.read_range(file.size - 8 - size, file.size))
+        renamed = stored.replace(b"ARROW:schema", b"ARROW:unused")
+        metadata = open_reader(pa.BufferReader(renamed)).metadata
+        has_unsupported_type = True
+    schema = get_stored_schema(metadata).to_arrow_schema()
+    return Footer(metadata, schema, metadata.serialized_size < size, has_unsupported_type)
+
+
+def _check_no_wide_integer(file: InputFile, leaves: Sequence[Leaf]) -> None:
+    """Its bytes would not have the hash that the number has in other formats."""
+    for leaf in leaves:
+        if leaf.kind == pa.binary(16):
+            raise InvalidInputError(
+                f"{file.name}: column {leaf.name!r} has 128-bit integers, which are not supported; "
+                "leave it out of the job's columns, or write it as strings"
+            )
+
+
+def _check_chunk_metadata(reader: FileReader, footer: Footer, leaf_indices: list[int]) -> None:
+    """`RowGroupMetaData.column` aborts the process for corrupt metadata, where a reader raises.
+
+    A batch of 0 rows opens the column chunks of a row group without reading them.
+    """
+    with RandomAccessFile(reader) as source:
+        file = open_reader(source, footer.metadata, buffer_size=1)
+        for index in range(footer.metadata.num_row_groups if leaf_indices else 0):
+            next(file.iter_batches(0, [index], leaf_indices, use_threads=False), None)
 
 
 def _check_not_encrypted(reader: FileReader, footer: Footer, leaf: Leaf) -> None:

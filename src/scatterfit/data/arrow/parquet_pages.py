@@ -43,8 +43,8 @@ MAX_UNSPLIT_PAGE_SIZE = 2 << 20
 """A larger data page is downloaded, decompressed and decoded in parts."""
 
 _MAX_HEADER_SIZE = 16 << 20
-_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
-_CHILD_IDS = {_DATA_PAGE: 5, _DICTIONARY_PAGE: 7, _DATA_PAGE_V2: 8}
+_DATA_PAGE, DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
+_CHILD_IDS = {_DATA_PAGE: 5, DICTIONARY_PAGE: 7, _DATA_PAGE_V2: 8}
 _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
 _ENCODINGS = {"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE"}
 _VALUE_SIZES = {"INT32": 4, "INT64": 8, "FLOAT": 4, "DOUBLE": 8}
@@ -72,6 +72,8 @@ def get_entry_type(kind: pa.DataType, chunk: pq.ColumnChunkMetaData) -> pa.DataT
 def get_byte_range(chunk: pq.ColumnChunkMetaData) -> range:
     """Return the offsets of the chunk's pages in the file."""
     start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
+    if start < 0:
+        raise pa.ArrowInvalid(f"column {chunk.path_in_schema!r} has a negative offset")
     return range(start, start + chunk.total_compressed_size)
 
 
@@ -132,7 +134,6 @@ class PageDecoder:
         self._parts: Iterator[Page] = iter(())
         """The rest of a large page."""
         self._dictionary = Entries(self._buffer, 0)
-        self._check(self._unread.start >= 0, "a negative offset")
 
     def skip_rows(self, row_count: int) -> None:
         """Of the pages that are skipped as a whole, only the headers are decoded."""
@@ -249,8 +250,8 @@ class PageDecoder:
         row_count = details[1] if page_type in (_DATA_PAGE, _DATA_PAGE_V2) else 0
         self._check(0 <= row_count <= self._unread_row_count, "more values than the footer says")
         self._unread_row_count -= row_count
-        if page_type == _DICTIONARY_PAGE or row_count > max_skipped_count:
-            if page_type != _DICTIONARY_PAGE and size > MAX_UNSPLIT_PAGE_SIZE:
+        if page_type == DICTIONARY_PAGE or row_count > max_skipped_count:
+            if page_type != DICTIONARY_PAGE and size > MAX_UNSPLIT_PAGE_SIZE:
                 body_range = self._unread[header_size:end]
                 self._verify_checksum(download_blocks(self._reader, body_range), checksum)
                 self._split_page(page_type, details, body_range, size)
@@ -297,7 +298,7 @@ class PageDecoder:
             levels = values[4:level_end]
             values = values[level_end:]
         entries = Entries(values, min(count, len(values) // (self._value_size or 4)))
-        if page_type == _DICTIONARY_PAGE:
+        if page_type == DICTIONARY_PAGE:
             is_valid = encoding != _RLE_DICTIONARY and entries.count == count >= 0
             self._check(is_valid and not self._dictionary.count, "an invalid dictionary page")
             self._dictionary.values, self._dictionary.count = values, count

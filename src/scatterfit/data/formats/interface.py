@@ -46,6 +46,13 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The bounds of the row groups of one file, from 0 to its size."""
     footer_size: int = 0
     """The stored bytes of the metadata that each cursor decodes."""
+    page_size: int = 0
+    """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
+
+    @property
+    def decoded_size(self) -> int:
+        """The memory of a cursor besides its downloads: the footer and the large pages."""
+        return 10 * self.footer_size + 2 * self.page_size
 
     def limit_concurrency(self, max_count: int) -> int:
         """Return how many cursors may be open at a time."""

@@ -12,8 +12,15 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.parquet_decoding import DecodedRows, Span, SpanDecoder, split_span
+from scatterfit.data.arrow.parquet_decoding import (
+    DecodedRows,
+    Span,
+    SpanDecoder,
+    split_span,
+    sum_large_pages,
+)
 from scatterfit.data.arrow.parquet_footer import (
+    Footer,
     count_row_group_rows,
     locate_leaves,
     read_footer,
@@ -32,7 +39,7 @@ from scatterfit.data.files.content import (
     SequentialContent,
 )
 from scatterfit.data.files.reading import FileReader, ReadAhead
-from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.errors import InvalidInputError
 
@@ -45,24 +52,54 @@ MAX_IN_MEMORY_SIZE = 512 << 20
 _MIN_BUFFER_SIZE = 64 << 10
 
 
+def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
+    """See `formats.interface.open_cursor`."""
+    name = content.name
+    config = request.config
+    if config.format not in (None, "parquet") and not request.is_prediction:
+        raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
+    reader = content.reader if isinstance(content, PlainContent) else _load_into_memory(content)
+    with translate_parquet_errors(name):
+        footer = read_footer(reader)
+    if footer.is_empty:
+        return _EmptyCursor()
+    return ParquetCursor(content, reader, footer, request, range(start, end))
+
+
+class _EmptyCursor:
+    """The `Cursor` of a file without rows, which need not have the job's columns."""
+
+    def prefetch_until(self, end: int) -> None:
+        pass
+
+    def read_rows(self, start: int, end: int) -> Iterator[RowBatch]:
+        return iter(())
+
+    def describe_layout(self) -> Layout:
+        return Layout(format="parquet")
+
+
 class ParquetCursor:
     """A `Cursor` whose positions are row indices."""
 
-    def __init__(self, content: Content, request: RowRequest, start: int, end: int) -> None:
+    def __init__(
+        self,
+        content: Content,
+        reader: FileReader,
+        footer: Footer,
+        request: RowRequest,
+        offsets: range,
+    ) -> None:
         config = request.config
         name = content.name
-        if config.format not in (None, "parquet") and not request.is_prediction:
-            raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
+        start = offsets.start
+        end = offsets.stop
         self._name = name
+        self._reader = reader
+        self._footer = footer
         self._is_in_memory = not isinstance(content, PlainContent)
-        if isinstance(content, PlainContent):
-            self._reader = content.reader
-            self._size = content.reader.file.size
-        else:
-            self._reader = _load_into_memory(content)
-            self._size = content.file.size
+        self._size = (reader if isinstance(content, PlainContent) else content).file.size
         with translate_parquet_errors(name):
-            self._footer = read_footer(self._reader)
             self._projection = create_projection(self._footer.schema, self._reader.file, config)
             schema = self._projection.schema
             names = schema.names
@@ -147,6 +184,7 @@ class ParquetCursor:
             unit_size=self._size // (1 if self._is_in_memory else max(1, group_count)),
             read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
             range_count=len(ranges),
+            page_size=sum_large_pages(self._reader, self._footer, self._leaves),
             footer_size=self._footer.metadata.serialized_size,
             unit_offsets=() if self._is_in_memory else (0, *sorted(ends - {0})),
         )
@@ -170,7 +208,9 @@ class ParquetCursor:
 
     def _list_byte_ranges(self, group_indices: Sequence[int]) -> list[range]:
         groups = map(self._footer.metadata.row_group, group_indices)
-        return [get_byte_range(g.column(leaf.leaf_index)) for g in groups for leaf in self._leaves]
+        chunks = (group.column(leaf.leaf_index) for group in groups for leaf in self._leaves)
+        with translate_parquet_errors(self._name):
+            return list(map(get_byte_range, chunks))
 
     def _download_span(self, group_indices: list[int], size: int) -> Span:
         if self._reads_heads and size > READ_SIZE * len(group_indices):
@@ -180,9 +220,6 @@ class ParquetCursor:
             return Span(group_indices, self._reader, buffer_size)
         ranges = _coalesce_ranges(self._list_byte_ranges(group_indices))
         return Span(group_indices, self._reader.prefetch_ranges(ranges), 0)
-
-
-open_cursor = ParquetCursor
 
 
 def _find_plain_fields(

@@ -1,0 +1,46 @@
+"""Finds the pages that are decompressed as a whole, whose size the footer does not tell."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from scatterfit.data.arrow.parquet_kernels import FIELD_COUNT, parse_header
+from scatterfit.data.arrow.parquet_pages import DICTIONARY_PAGE, get_byte_range
+from scatterfit.data.arrow.parquet_streams import view_page_bytes
+from scatterfit.data.files.reading import FileReader
+
+MAX_WHOLE_PAGE_SIZE = 512 << 20
+CHECKED_SIZE = 16 << 20
+"""The stored bytes of a chunk whose page headers are checked before it is decoded."""
+
+
+def measure_whole_pages(
+    reader: FileReader, chunk: pq.ColumnChunkMetaData, splits_data_pages: bool, read_size: int
+) -> int:
+    """Return the uncompressed size of the largest one whose header is in `read_size` bytes."""
+    byte_range = get_byte_range(chunk)[:read_size]
+    if splits_data_pages and "DICTIONARY" not in "".join(chunk.encodings):
+        return 0
+    data = view_page_bytes(reader.read_range(byte_range.start, byte_range.stop))
+    fields = np.empty((2, FIELD_COUNT), np.int64)
+    max_size = 0
+    while (header_size := parse_header(data, fields)) > 0:
+        page_type, size, stored_size = fields[0, 1:4].tolist()
+        if page_type == DICTIONARY_PAGE or not splits_data_pages:
+            max_size = max(max_size, min(size, chunk.total_uncompressed_size))
+        data = data[header_size + max(0, stored_size) :]
+    return max_size
+
+
+def check_page_sizes(
+    reader: FileReader, chunk: pq.ColumnChunkMetaData, splits_data_pages: bool
+) -> None:
+    """Raise `pa.ArrowCapacityError` for a whole page above `MAX_WHOLE_PAGE_SIZE`."""
+    if chunk.total_uncompressed_size <= MAX_WHOLE_PAGE_SIZE:
+        return
+    size = measure_whole_pages(reader, chunk, splits_data_pages, CHECKED_SIZE)
+    if size > MAX_WHOLE_PAGE_SIZE:
+        raise pa.ArrowCapacityError(
+            f"column {chunk.path_in_schema!r} has a page of {size} bytes, more than the limit of "
+            f"{MAX_WHOLE_PAGE_SIZE}; write shorter values or smaller row groups"
+        )
