@@ -3,7 +3,27 @@ from dataclasses import replace
 import pytest
 
 from simulation.checker import check_history
+from simulation.loop import Process
 from simulation.world import simulate
+
+
+@pytest.fixture(autouse=True)
+def unwind_simulated_tasks(monkeypatch):
+    """End the tasks that a test leaves, which garbage collection would close without a loop."""
+    processes = []
+    initialize = Process.__init__
+
+    def record_process(process, *arguments):
+        initialize(process, *arguments)
+        processes.append(process)
+
+    monkeypatch.setattr(Process, "__init__", record_process)
+    yield
+    while running := [process for process in processes if process.is_alive]:
+        for process in running:
+            process.kill()
+        for loop in dict.fromkeys(process.loop for process in running):
+            loop.run_until(lambda: not any(p.tasks for p in processes), loop.now + 10)
 
 
 @pytest.fixture

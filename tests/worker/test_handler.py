@@ -50,7 +50,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     monkeypatch.setattr(handler.LambdaRuntime, "start_imports", Mock())
     monkeypatch.setattr(handler.LambdaRuntime, "_decode_inputs", MagicMock())
     monkeypatch.setattr(warm_start, "open_model", AsyncMock(return_value=run))
-    monkeypatch.setattr(warm_start, "read_model", lambda model, read: read(model))
+    monkeypatch.setattr(warm_start, "read_model", lambda model, read, _: read(model))
     monkeypatch.setattr(warm_start, "open_version", AsyncMock(return_value=version))
     uvloop.run(handler.serve_event(Mock(), context=None))
     threads[0].join(timeout=30)
