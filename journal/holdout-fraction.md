@@ -43,6 +43,8 @@ toward keeping the incumbent.
 Wrong guesses:
 
 - The cache was direct-mapped. Two of 50 periodic values evicted each other, and neither was ever held out.
+- Once a small input was one sequence, the third ordered copy of a file counted as frequent values, and the AUC
+  was 0.794 for 0.763. An occurrence that follows the same 64 rows and labels as a distant one now does not count.
 - Any input whose rows mostly occurred more than 8 times counted as having few values, for the sake of labels
   that are a function of the features. Twenty shuffled copies then gave 1.000. That rule now also requires at
   most 2,000 distinct rows.

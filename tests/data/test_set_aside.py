@@ -104,6 +104,15 @@ def test_each_frequent_value_is_on_both_sides(value_count, has_noise, order):
     assert np.bincount(held_values) == pytest.approx(10_000 / value_count, rel=0.35)
 
 
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_repeated_sequence_of_users_keeps_its_sides_only_if_the_labels_repeat_too(is_copy):
+    random = np.random.default_rng(0)
+    labels = np.tile(random.random(5000) < 0.3, 6) if is_copy else None
+    batch = create_batch(np.tile(random.integers(0, 1000, 5000), 6), labels)
+    counts = np.bincount(np.int64(split_rows(batch, 0.2)[1].holdout.weights) % 5000)
+    assert 6 * np.sum(counts == 6) / counts.sum() == pytest.approx(float(is_copy), abs=0.03)
+
+
 def test_one_frequent_value_among_unique_rows_is_on_both_sides():
     values = np.arange(50_000) * (np.arange(50_000) % 30 > 0)
     assert not choose_holdout_key(get_features(DATA), [create_batch(values)], None).has_context

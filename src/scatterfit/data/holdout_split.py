@@ -15,12 +15,15 @@ from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
 from scatterfit.kernels.arithmetic import mix_bits
-from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.decorators import inline_kernel, kernel
 
 CONTEXT_ROW_COUNT = 4
 MAX_ROW_COPY_COUNT = 32
 MAX_CONTEXT_COPY_COUNT = 2
 """Further occurrences in a sequence are a frequent value and not copies: each gets its own hash."""
+MIN_COPY_DISTANCE = 256
+"""An occurrence does not count if the last one is this far back, and followed the same 64 rows and
+labels: it is then part of a copied file."""
 CACHE_SET_COUNT = 2**14
 MAX_INDEPENDENT_REPEAT_SHARE = 0.05
 MIN_SAMPLED_PAIR_COUNT = 8
@@ -82,8 +85,8 @@ class SplitHasher:
         assert features.holdout_key is not None
         self._features = features
         self._key = features.holdout_key
-        self._state = np.zeros(2, np.uint64)
-        self._counters = np.zeros((CACHE_SET_COUNT, 4), np.uint64)
+        self._state = np.zeros(4, np.uint64)
+        self._counters = np.zeros((CACHE_SET_COUNT, 2, 4), np.uint64)
 
     def reset_state(self) -> None:
         """Begin another sequence."""
@@ -93,7 +96,7 @@ class SplitHasher:
     def add_hashes(self, batch: RowBatch) -> RowBatch:
         """Return `batch` with `split_hashes`, which do not depend on the division into batches."""
         hashes = compute_fingerprints(batch, self._features, set(self._key.hash_keys))
-        _add_context(hashes, self._key.has_context, self._state, self._counters)
+        _add_context(hashes, batch.labels > 0, self._key.has_context, self._state, self._counters)
         return replace(batch, split_hashes=hashes)
 
 
@@ -116,13 +119,17 @@ def _get_split_hashes(batch: RowBatch) -> Fingerprints:
 
 @kernel
 def _add_context(
-    hashes: Fingerprints, has_context: bool, state: NDArray[np.uint64], counters: NDArray[np.uint64]
+    hashes: Fingerprints,
+    is_positive: NDArray[np.bool_],
+    has_context: bool,
+    state: NDArray[np.uint64],
+    counters: NDArray[np.uint64],
 ) -> None:
-    """`state` is a hash of the last rows and one of all rows. `counters` is a two-way LRU cache:
-    each set has two pairs of a hash and its number of occurrences. The lowest bit of a result,
-    which `select_lowest` ignores, is set for a frequent row."""
+    """The lowest bit of a result, which `select_lowest` ignores, is set for a frequent row."""
     context_hash = state[0]
     running_hash = state[1]
+    history_hash = state[2]
+    position = state[3]
     max_count = np.uint64(MAX_CONTEXT_COPY_COUNT if has_context else MAX_ROW_COPY_COUNT)
     for row in range(len(hashes)):
         value = hashes[row]
@@ -130,17 +137,39 @@ def _add_context(
         if has_context:
             context_hash = (context_hash << np.uint64(64 // CONTEXT_ROW_COUNT)) + value
             value = mix_bits(context_hash)
-        index = value % np.uint64(CACHE_SET_COUNT)
-        count = counters[index, 1]
-        if counters[index, 0] != value:
-            count = counters[index, 3] if counters[index, 2] == value else np.uint64(0)
-            counters[index, 2] = counters[index, 0]
-            counters[index, 3] = counters[index, 1]
-        counters[index, 0] = value
-        counters[index, 1] = count + np.uint64(1)
-        if count < max_count:
+        count = _count_occurrence(counters, value, history_hash, position)
+        history_hash = (history_hash << np.uint64(1)) + hashes[row] + np.uint64(is_positive[row])
+        position += np.uint64(1)
+        if count <= max_count:
             hashes[row] = value & ~np.uint64(1)
         else:
             hashes[row] = mix_bits(running_hash) | np.uint64(1)
     state[0] = context_hash
     state[1] = running_hash
+    state[2] = history_hash
+    state[3] = position
+
+
+@inline_kernel
+def _count_occurrence(
+    counters: NDArray[np.uint64], value: np.uint64, history_hash: np.uint64, position: np.uint64
+) -> np.uint64:
+    """Return the occurrences of `value` so far. `counters` is a two-way LRU cache.
+
+    An entry has a value, its count, and the `history_hash` and `position` of its last occurrence.
+    """
+    index = value % np.uint64(CACHE_SET_COUNT)
+    if counters[index, 0, 0] != value:
+        for column in range(4):
+            older = counters[index, 1, column]
+            counters[index, 1, column] = counters[index, 0, column]
+            counters[index, 0, column] = older
+    is_near = position - counters[index, 0, 3] < np.uint64(MIN_COPY_DISTANCE)
+    if counters[index, 0, 0] != value:
+        counters[index, 0, 0] = value
+        counters[index, 0, 1] = 1
+    elif is_near or counters[index, 0, 2] != history_hash:
+        counters[index, 0, 1] += np.uint64(1)
+    counters[index, 0, 2] = history_hash
+    counters[index, 0, 3] = position
+    return np.uint64(counters[index, 0, 1])
