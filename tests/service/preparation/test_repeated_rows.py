@@ -43,3 +43,10 @@ def test_range_that_earlier_nights_have_trained_on_starts_from_scratch(train_nig
     first, second = (train_night(day, train="{date}.csv") for day in (3, 4))
     assert second.warm_start_run == first.run_id and second.promotion.is_promoted
     assert train_night(5, train="{date-4..date}.csv").warm_start_run is None
+
+
+@pytest.mark.xfail(strict=True, reason="only the filter of the last run that has a file counts")
+def test_window_filter_after_a_chain_of_days_starts_from_scratch(train_night):
+    for day in (3, 4):
+        train_night(day, filter="day = '{date}'")
+    assert train_night(5, filter="day >= '{date-4}'").warm_start_run is None
