@@ -2,6 +2,7 @@
 
 import gc
 import gzip
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -240,3 +241,37 @@ def test_footers_are_freed_without_the_garbage_collector(large_input):
         assert count_footers() <= initial_count + 1  # A thread may still be returning.
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_any_mixture_of_files_is_estimated_without_repeating_a_row(large_input, monkeypatch, seed):
+    generator = np.random.default_rng(seed)
+    monkeypatch.setattr(f"{SAMPLING}.MIN_DRAW_COUNT", generator.choice([32, 128]))
+    encoders = [*ENCODERS.values(), lambda table: encode_table(table, row_group_size=1700)]
+    row_counts = [20_000, *generator.choice([0, 1, 3, 200, 5000], generator.choice([0, 3, 25]))]
+    contents = {"empty": b""}
+    for index, (start, end) in enumerate(pairwise([0, *generator.permutation(row_counts).cumsum()])):
+        table = generate_table(end - start, seed=index, row=np.arange(start, end))
+        contents[f"part-{index}"] = encoders[generator.integers(len(encoders))](table)
+    inspection = inspect_contents(contents, replace(CONFIG, categorical=("row", "ad")))
+    assert inspection.dataset.summary.row_count == pytest.approx(sum(row_counts), rel=0.15)
+    assert not inspection.dataset.order.is_mixed
+    request = inspection.dataset.request
+    for samples in (inspection.samples, inspection.sampler.read_longer_samples(request, 9000, False)):
+        hashes = np.concatenate([sample.rows.hashes for sample in samples])
+        assert len(np.unique(hashes, axis=0)) == len(hashes) > 4000
+
+
+@pytest.mark.xfail(strict=True, reason="No sample falls into the part, and the rows are not counted")
+def test_clicks_in_the_middle_of_a_very_large_file_are_found(large_input):
+    parts = [generate_table(400_000, 0.005), generate_table(260, 1), generate_table(9000, 0.005)]
+    assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="No sample has a kept row")
+def test_rows_of_a_filter_are_found_in_a_very_large_input(large_input, monkeypatch):
+    monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
+    monkeypatch.setattr(f"{SAMPLING}.MAX_DEEP_SIZE", 0)
+    tables = {"part": generate_table(200_000, second=np.arange(200_000))}
+    config = replace(CONFIG, filter="second BETWEEN 100001 AND 100300")
+    assert inspect_tables(tables, "csv", config).rows.row_count == 300
