@@ -100,7 +100,9 @@ def run_reference(
     )
     check_trained_labels(model, training, result.history)
     if base is None:  # A warm start keeps the rate of its base.
-        check_assumed_rate(model, training, result.history, summary.positive_rate)
+        check_assumed_rate(
+            model, training, result.history, summary.positive_rate, summary.class_weight_ratio
+        )
     return result
 
 

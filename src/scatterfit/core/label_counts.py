@@ -45,19 +45,25 @@ def check_label_counts(
 
 
 def check_assumed_rate(
-    model: ModelConfig, training: ResolvedTraining, history: Sequence[Statistics], rate: float
+    model: ModelConfig,
+    training: ResolvedTraining,
+    history: Sequence[Statistics],
+    rate: float,
+    class_weight_ratio: float,
 ) -> None:
     """Raise `InvalidInputError` if the first epoch contradicts the positive `rate` of the sample.
 
-    The bias and the step limits follow from that rate, so the model would be worse.
+    The bias and the step limits follow from that rate, so the model would be worse. A few heavy
+    rows can decide a weighted rate by chance, so the unweighted counts must contradict it too.
     """
     totals = sum_first_epoch(history, training)
     if model.task != "binary" or len(history) < count_rounds(training, 1) or not totals.weight_sum:
         return
     exact_rate = totals.positive_weight_sum / totals.weight_sum
-    low, high = sorted((rate, exact_rate))
-    low = max(low, MIN_COMPARED_RATE, MIN_COMPARED_COUNT / totals.row_count)
-    if high > MAX_RATE_ERROR_FACTOR * low:
+    unweighted_rate = rate / (rate + (1 - rate) * class_weight_ratio)
+    pairs = [(rate, exact_rate), (unweighted_rate, totals.positive_count / totals.row_count)]
+    min_rate = max(MIN_COMPARED_RATE, MIN_COMPARED_COUNT / totals.row_count)
+    if all(max(pair) > MAX_RATE_ERROR_FACTOR * max(min(pair), min_rate) for pair in pairs):
         raise InvalidInputError(
             f"{exact_rate:.3%} of the training rows are positive, but training was set up for the "
             f"{rate:.3%} of the sample, so a small part of data.train has most rows of one label; "

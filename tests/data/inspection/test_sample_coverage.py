@@ -250,19 +250,26 @@ def test_any_mixture_of_files_is_estimated_without_repeating_a_row(large_input, 
     encoders = [*ENCODERS.values(), lambda table: encode_table(table, row_group_size=1700)]
     row_counts = [20_000, *generator.choice([0, 1, 3, 200, 5000], generator.choice([0, 3, 25]))]
     contents = {"empty": b""}
-    for index, (start, end) in enumerate(pairwise([0, *generator.permutation(row_counts).cumsum()])):
+    for index, (start, end) in enumerate(
+        pairwise([0, *generator.permutation(row_counts).cumsum()])
+    ):
         table = generate_table(end - start, seed=index, row=np.arange(start, end))
         contents[f"part-{index}"] = encoders[generator.integers(len(encoders))](table)
     inspection = inspect_contents(contents, replace(CONFIG, categorical=("row", "ad")))
     assert inspection.dataset.summary.row_count == pytest.approx(sum(row_counts), rel=0.15)
     assert not inspection.dataset.order.is_mixed
     request = inspection.dataset.request
-    for samples in (inspection.samples, inspection.sampler.read_longer_samples(request, 9000, False)):
+    for samples in (
+        inspection.samples,
+        inspection.sampler.read_longer_samples(request, 9000, False),
+    ):
         hashes = np.concatenate([sample.rows.hashes for sample in samples])
         assert len(np.unique(hashes, axis=0)) == len(hashes) > 4000
 
 
-@pytest.mark.xfail(strict=True, reason="No sample falls into the part, and the rows are not counted")
+@pytest.mark.xfail(
+    strict=True, reason="No sample falls into the part, and the rows are not counted"
+)
 def test_clicks_in_the_middle_of_a_very_large_file_are_found(large_input):
     parts = [generate_table(400_000, 0.005), generate_table(260, 1), generate_table(9000, 0.005)]
     assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed

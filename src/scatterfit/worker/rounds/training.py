@@ -170,9 +170,10 @@ class TrainingRound(Round):
             coverage = check_complete(get_common_coverage(headers), spec.shard_count)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
-        rate = spec.set_aside.positive_rate if spec.set_aside else None
-        if rate is not None and not spec.job.warm_start_run:  # That keeps the rate of its base.
-            check_assumed_rate(spec.job.model, spec.job.training, history, rate)
+        plan = None if spec.job.warm_start_run else spec.set_aside  # That keeps its base's rate.
+        if plan and plan.positive_rate is not None:
+            assumption = (plan.positive_rate, plan.class_weight_ratio)
+            check_assumed_rate(spec.job.model, spec.job.training, history, *assumption)
         assert self._parent is not None
         sizes = get_max_payload_sizes(headers)
         return self._operations.create_manifest(
