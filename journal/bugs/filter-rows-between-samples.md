@@ -13,3 +13,5 @@ Above that, a filter that keeps no sampled row is still refused.
 
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
 `tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`.
+
+**Status:** Open above 8 GiB. `test_rows_of_a_filter_are_found_in_a_very_large_input` is expected to fail.

@@ -11,3 +11,6 @@ the smallest and the last ones. Concentrated rows with under 1% of the rarer lab
 input, so that one burst does not cause a refusal.
 
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_late_clicks_are_spread_over_the_rounds`.
+
+**Status:** Open above 1 GiB for clicks in the middle of a file, where only reading all rows would find them.
+`test_clicks_in_the_middle_of_a_very_large_file_are_found` is expected to fail.

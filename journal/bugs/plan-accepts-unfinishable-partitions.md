@@ -11,3 +11,6 @@ every stream.
 refused, with the advice to split them.
 
 **Test:** `tests/planner/test_limits.py::test_partitions_whose_files_no_lifetime_can_decode_together_are_refused`.
+
+The input that first showed this had 16 copies of one file. Without the stall, its run fails with "training diverged",
+as `reference` did before, because every window has each row 16 times. With distinct rows, the run succeeds.
