@@ -12,5 +12,8 @@ had ended. But the watchdog leaves a new launch alone for 15 s.
 none is, or after four failed checks in a row. Each check costs one more listing, and a few reads
 for each active run.
 
+A damaged run in the same store makes every check fail, so the failures must also last 30 s. A test
+with a virtual clock shows the need for that. One real run with a damaged spec succeeded without it.
+
 **Test:**
 `tests/emulator/functions/test_scheduler.py::test_detached_run_survives_a_kill_just_after_its_resume`.

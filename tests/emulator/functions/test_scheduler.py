@@ -4,14 +4,17 @@ import asyncio
 import os
 import signal
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 
 import scatterfit
 from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.emulator.client import get_run_usage
+from scatterfit.emulator.functions.environment import Result
 from scatterfit.emulator.functions.scheduler import Scheduler, WatchdogEvent
 from scatterfit.emulator.launcher import open_running_emulator
+from scatterfit.fleet.watchdog import QUEUE_GRACE_SECONDS
 from tests.emulator.process_helpers import is_process_alive, wait_until
 from tests.jobs import write_job
 
@@ -33,6 +36,27 @@ def test_watchdog_checks_each_store_that_a_request_has_named():
         return collected
 
     assert asyncio.run(collect_payloads()) == payloads * 2
+
+
+def test_failing_watchdog_is_probed_for_longer_than_it_ignores_a_new_launch(monkeypatch):
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    monkeypatch.setattr("scatterfit.emulator.functions.scheduler.time", clock)
+    probe_times = []
+
+    def fail_invocation(invocation):
+        probe_times.append(clock.now)
+        invocation.result.set_result(Result("error", b"{}"))
+        return True
+
+    async def probe_until_idle():
+        scheduler = Scheduler(fail_invocation, clock.monotonic)
+        scheduler.add_store(WatchdogEvent(StoreConfig(buckets=("main",)), FunctionConfig()))
+        scheduler.observe_request(b"{}")
+        while not scheduler.probe_idle_seconds() and clock.now < 100:
+            clock.now += 1
+
+    asyncio.run(probe_until_idle())
+    assert QUEUE_GRACE_SECONDS < probe_times[-1] < 60
 
 
 def test_detached_run_survives_a_kill_just_after_its_resume(tmp_path):

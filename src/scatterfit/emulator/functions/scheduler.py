@@ -22,6 +22,8 @@ WATCHDOG_LIFETIME_SECONDS = 300
 PROBE_DELAY_SECONDS = 1.0
 MAX_FAILED_PROBE_COUNT = 4
 """The watchdog fails while the store is down, which must not keep the emulator alive forever."""
+MIN_FAILURE_SECONDS = 30.0
+"""One damaged run makes it fail too. It still restarts the others, but no launch of under 15 s."""
 
 
 class WatchdogEvent(msgspec.Struct, frozen=True):
@@ -72,10 +74,11 @@ class Scheduler:
         idle_seconds = self._get_pool_idle_seconds()
         if self._activity_time is None:
             return idle_seconds
+        quiet_seconds = min(idle_seconds, time.monotonic() - self._activity_time)
         if self._probes:
             if all(probe.result.done() for probe in self._probes):
-                self._evaluate_probes()
-        elif min(idle_seconds, time.monotonic() - self._activity_time) > PROBE_DELAY_SECONDS:
+                self._evaluate_probes(quiet_seconds)
+        elif quiet_seconds > PROBE_DELAY_SECONDS:
             self._probes = list(map(self._invoke_watchdog, self._events.values()))
         return 0.0
 
@@ -84,7 +87,7 @@ class Scheduler:
         self._probes = []
         self._failed_probe_count = 0
 
-    def _evaluate_probes(self) -> None:
+    def _evaluate_probes(self, quiet_seconds: float) -> None:
         futures = [probe.result for probe in self._probes]
         self._probes = []
         unfinished = msgspec.json.encode(UNFINISHED_RUNS_RESPONSE)
@@ -94,7 +97,10 @@ class Scheduler:
             self._activity_time = None
         else:
             self._failed_probe_count += 1
-            if self._failed_probe_count >= MAX_FAILED_PROBE_COUNT:
+            if (
+                self._failed_probe_count >= MAX_FAILED_PROBE_COUNT
+                and quiet_seconds > MIN_FAILURE_SECONDS
+            ):
                 self._activity_time = None
 
     def _invoke_watchdog(self, event: WatchdogEvent) -> Invocation:
