@@ -85,6 +85,8 @@ Files of 7,000 rows take about 1 µs per row to decode. The kernels are 0.3 of t
 the footer, 40 columns and 80 pages. One kernel for a whole row group could halve it, but needs that Snappy decoder. It
 is not built: 5 ms cost a third of the file's GET (at list prices).
 
+Pages above 2 MiB are [decoded in parts](bugs/single-page-parquet-exhausts-worker-memory.md).
+
 ## What failed
 
 - Dropping Arrow's output from the page decoder would have saved 50 lines. But inspection, filters and crosses would

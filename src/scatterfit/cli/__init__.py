@@ -9,6 +9,7 @@ import sys
 import time
 
 from scatterfit.cli.escaping import EscapingFormatter, escape_stream, print_error
+from scatterfit.cli.standard_error import ignore_standard_error_failures
 from scatterfit.errors import INTERRUPTED_EXIT_STATUS, ScatterfitError
 
 GC_THRESHOLD = 200_000
@@ -23,6 +24,7 @@ def main() -> None:
         sys.stdout = io.TextIOWrapper(
             buffer, sys.stdout.encoding, sys.stdout.errors, line_buffering=True
         )
+    ignore_standard_error_failures()
     sys.stdout = escape_stream(sys.stdout)
     sys.stderr = escape_stream(sys.stderr)
     assert logging.lastResort  # It prints the notes, since the command configures no handler.

@@ -134,7 +134,8 @@ class _Sampler:
     def read_files(self) -> list[_FileSample]:
         if any(self._hashers):
             return list(map(self._read_file, self._files))
-        return list(map_ahead(self._read_file, self._files, READER_COUNT))
+        concurrency = self._dataset.layout.limit_concurrency(READER_COUNT)
+        return list(map_ahead(self._read_file, self._files, concurrency))
 
     def _read_file(self, ranges: list[FileRange]) -> _FileSample:
         file_index = ranges[0].file_index
