@@ -53,6 +53,7 @@ def compile_other_kernels() -> None:
     indices = np.zeros(0, np.uint32)
     parquet_kernels.look_up_rows(page, page, True, indices, np.zeros(4, np.int64), indices)
     parquet_kernels.split_strings(page, 0)
+    parquet_kernels.measure_snappy_elements(page, 0)
     transpose_matrix(*np.zeros((2, 1, 1), np.float32))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
