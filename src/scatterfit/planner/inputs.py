@@ -100,7 +100,10 @@ def profile_inputs(
     train = inputs.train
     holdout = create_profile(inputs.holdout) if inputs.holdout else DatasetProfile()
     skew = train.skew or assume_skew(train.summary)
-    return InputProfile(train.summary, skew, create_profile(train), holdout, train.order)
+    profile = create_profile(train)
+    # The memory is planned from the training rounds, and must also suffice to open the holdout.
+    profile = replace(profile, decoded_size=max(profile.decoded_size, holdout.decoded_size))
+    return InputProfile(train.summary, skew, profile, holdout, train.order)
 
 
 def profile_dataset(dataset: Dataset) -> DatasetProfile:

@@ -19,6 +19,8 @@ from scatterfit.data.arrow import parquet_page_sizes
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.split_cursor import open_split_cursor
 from scatterfit.errors import InvalidInputError
+from scatterfit.planner.inputs import profile_inputs
+from scatterfit.protocol.inputs import Inputs
 from tests.data.formats import encode_table
 from tests.data.helpers import (
     MemoryStorage,
@@ -116,3 +118,19 @@ def test_page_that_cannot_be_split_is_measured_and_limited(options, monkeypatch)
     monkeypatch.setattr(parquet_page_sizes, "MAX_WHOLE_PAGE_SIZE", 8 << 20)
     with pytest.raises(InvalidInputError, match="day_0: column 'site' has a page of"):
         read_file_range(storage, CONFIG)
+
+
+def test_planned_memory_includes_the_footers_of_the_holdout():
+    logs = describe_parquet(10**8, 10**5)
+    holdout = replace(logs, layout=replace(logs.layout, footer_size=30 << 20))
+    assert profile_inputs(Inputs(logs, holdout)).train.decoded_size == 300 << 20
+
+
+@pytest.mark.xfail(strict=True, reason="only the page headers at the start of a chunk are checked")
+def test_late_page_that_cannot_be_split_is_limited(monkeypatch):
+    monkeypatch.setattr(parquet_page_sizes, "MAX_WHOLE_PAGE_SIZE", 100_000)
+    monkeypatch.setattr(parquet_page_sizes, "CHECKED_SIZE", 1000)
+    table = pa.table({"label": [0, 1] * 1500, "site": [*map(str, range(2999)), "x" * 200_000]})
+    content = encode_table(table, compression="lz4", use_dictionary=False, data_page_size=1000)
+    with pytest.raises(InvalidInputError, match="has a page of"):
+        read_file_range(MemoryStorage(content), CONFIG)
