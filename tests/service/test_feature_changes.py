@@ -93,7 +93,7 @@ def test_workers_formats_and_export_use_the_inherited_keys_and_bins(directory, c
     columns = {"categorical": ["device", "site", "ad"], "crosses": [["site", "device"]]}
     result = continue_fm("second.parquet", scatterfit.train, **columns)
     description = json.loads((directory / "model" / "model.json").read_text())
-    assert description["scatterfit_format_version"] == 3
+    assert description["scatterfit_format_version"] == 4
     keys = [field["hash_key"] for field in description["data"]["features"]["fields"]]
     assert keys == [0, 3, 2, 1, 4]
     holdout = create_rows(2, 10_000)

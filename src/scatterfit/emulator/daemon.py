@@ -85,7 +85,7 @@ async def _serve_until_stopped(
             with contextlib.suppress(OSError) if request.is_automatic else contextlib.nullcontext():
                 write_platform_file(platform_path, state.get_platform())
             stack.callback(platform_path.unlink, missing_ok=True)
-        on_ready(platform_path)
+        on_ready(platform_path.absolute())
         scheduler = await stack.enter_async_context(function_server.serve_requests(listener))
         if watched_store := store or request.external_store:
             scheduler.add_store(WatchdogEvent(watched_store, state.function))
