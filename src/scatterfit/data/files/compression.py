@@ -1,7 +1,9 @@
 """Streaming decompression of gzip and zstd files, which are recognized by their first bytes."""
 
 import re
+import zlib
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
 from typing import Any, NamedTuple
 
@@ -87,20 +89,39 @@ def _split_evenly(blocks: Iterable[Buffer], size: int) -> Iterator[Buffer]:
 def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -> Iterator[Piece]:
     create_decompressor, error_type = _load_codec(compression)
     decompressor = create_decompressor()
-    for data, end in _pass_blocks(_split_evenly(blocks, _INPUT_SIZES[compression])):
+    header = b""
+    for chunk, end in _pass_blocks(_split_evenly(blocks, _INPUT_SIZES[compression])):
+        data = header + chunk if header else chunk
+        header = b""
         while data:
             if decompressor.eof:
-                if not (data := bytes(data).lstrip(_PADDING)):
+                data = bytes(data).lstrip(_PADDING)
+                if not data or (compression == "gzip" and _may_end_in_header(data)):
+                    header = data
                     break
                 decompressor = create_decompressor()
             try:
                 content = decompressor.decompress(data)
             except error_type as error:
-                raise InvalidInputError(f"{name}: corrupt {compression} data: {error}") from error
+                raise InvalidInputError(f"{name}: {_describe_error(error, compression)}") from error
             data = decompressor.unused_data
             yield Piece(content, end - len(data))
-    if not decompressor.eof:
+    if header or not decompressor.eof:
         raise InvalidInputError(f"{name}: truncated {compression} data: the file ends too early")
+
+
+def _may_end_in_header(data: bytes) -> bool:
+    """ISA-L fails on a gzip header with several optional fields, unless one call has all of it."""
+    probe = zlib.decompressobj(16 + zlib.MAX_WBITS)
+    with suppress(zlib.error):
+        return len(data) < _INPUT_SIZES["gzip"] and not (probe.decompress(data, 1) or probe.eof)
+    return False
+
+
+def _describe_error(error: Exception, compression: str) -> str:
+    if "requires too much memory" in str(error):
+        return "the zstd window exceeds the limit of 128 MiB; compress with at most --long=27"
+    return f"corrupt {compression} data: {error}"
 
 
 def _load_codec(compression: str) -> tuple[Callable[[], Any], Any]:

@@ -22,7 +22,11 @@ from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.text.detection import read_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
+from scatterfit.errors import InvalidInputError
 
+_ZEROED_BLOCK = bytes(4096)
+"""The smallest block of the usual file systems."""
+_ZEROED_END = bytes(16)
 _LINE_FEED = re.compile(b"\n")
 _ROW_END = re.compile(rb"[\r\n}](?:(?<!\})[\r\n]*|\s*(?=\{))")  # A leading set scans faster.
 
@@ -103,7 +107,10 @@ class TextCursor:
                 from scatterfit.data.text.boundaries import locate_quoted_row
 
                 block_end = min(end, start + READ_SIZE)
-                self._offset, text = locate_quoted_row(reader, self._schema, start, block_end)
+                limit = self._request.config.max_skipped_row_count
+                self._offset, text = locate_quoted_row(
+                    reader, self._schema, start, block_end, limit
+                )
                 blocks.append(Block(self._offset, text))
         self._stored = stored or StoredBlocks(reader, block_end)
         self._blocks = chain(blocks, self._stored.iterate_blocks())
@@ -145,8 +152,15 @@ class TextCursor:
     def _append_block(self) -> None:
         block = next(self._blocks, None)
         self._is_final = block is None or block.is_final
-        if block is None:
-            return
+        if block is not None:
+            self._join_block(block)
+        if _has_zero_fill(self._text, self._is_final):
+            raise InvalidInputError(
+                f"{self._content.name}: a part of the text is filled with NUL bytes, as after an "
+                "interrupted write, so an unknown number of rows is lost; restore the file"
+            )
+
+    def _join_block(self, block: Block) -> None:
         data = block.data
         if self._schema.has_cr_line_ends:  # As Excel for Mac saves it. This keeps all offsets.
             data = bytes(data).replace(b"\r", b"\n")
@@ -167,6 +181,13 @@ class TextCursor:
         if self._line_number is None:
             return f"row at byte offset {self._offset + offset}"
         return f"line {self._line_number + count_line_feeds(self._text[:offset])}"
+
+
+def _has_zero_fill(text: memoryview, is_final: bool) -> bool:
+    """Return whether `text` has a zeroed block or end, which could pass for a part of one value."""
+    if is_final and text[-len(_ZEROED_END) :] == _ZEROED_END:
+        return True
+    return 0 in bytes(text[:: len(_ZEROED_BLOCK)]) and _ZEROED_BLOCK in bytes(text)
 
 
 open_cursor = TextCursor

@@ -2,7 +2,8 @@
 
 A row has at most `MAX_ROW_SIZE` bytes, so one of the lines in any span of that size starts a row.
 Parsing forward from every one of them gives a set of possible row starts that contains the true
-one. If the set has one element, that is where a sequential parser would be.
+one. If the set has one element, that is where a sequential parser would be. A parse with more
+malformed rows than the job may skip does not count: if it is the true one, the job fails anyway.
 """
 
 import numpy as np
@@ -18,6 +19,7 @@ from scatterfit.data.text.text_kernels import (
     PADDING_SIZE,
     ROW_TOO_LONG,
     STOPPED,
+    VALID,
     Dialect,
     get_address,
     split_row,
@@ -31,10 +33,12 @@ MAX_LOOKBEHIND_SIZE = 128 << 20
 
 _ROW_OVERLAP_SIZE = MAX_ROW_SIZE + PADDING_SIZE + 1
 _LINE_FEED = ord("\n")
+_RING_SIZE = 2 * MAX_ROW_SIZE
+_UNREACHED = 2**31 - 1
 
 
 def locate_quoted_row(
-    reader: FileReader, schema: Schema, start: int, end: int
+    reader: FileReader, schema: Schema, start: int, end: int, max_skipped_count: int
 ) -> tuple[int, Buffer]:
     """Return the offset of the first row at or after `start`, and the text from there past `end`.
 
@@ -49,7 +53,9 @@ def locate_quoted_row(
         offset = start - read_start
         window = view_bytes(b"".join((text[: offset + _ROW_OVERLAP_SIZE], TERMINATOR)))
         is_row_start = read_start == schema.header_size
-        first = find_row_start(window, offset, is_row_start, tokenizer.dialect, tokenizer.workspace)
+        first = find_row_start(
+            window, offset, is_row_start, max_skipped_count, tokenizer.dialect, tokenizer.workspace
+        )
         if first != AMBIGUOUS:
             return read_start + first, text[first:]
         lookbehind_size *= 8
@@ -61,7 +67,12 @@ def locate_quoted_row(
 
 @kernel
 def find_row_start(
-    text: NDArray[np.uint8], offset: int, is_row_start: bool, dialect: Dialect, workspace: Workspace
+    text: NDArray[np.uint8],
+    offset: int,
+    is_row_start: bool,
+    max_skipped_count: int,
+    dialect: Dialect,
+    workspace: Workspace,
 ) -> int:
     """Return the start of the first row at or after `offset`, or `AMBIGUOUS`.
 
@@ -73,16 +84,24 @@ def find_row_start(
     limit = base + len(text) - PADDING_SIZE
     separators = get_separators(workspace, 0)
     unquoted = get_address(workspace.unquoted)
-    is_possible = np.zeros(len(text), np.bool_)
-    is_possible[0] = is_row_start
-    if not is_row_start:
-        for start in range(1, MAX_ROW_SIZE + 2):
-            is_possible[start] = text[start - 1] == _LINE_FEED
+    # For each possible row start, the fewest malformed rows before it. A row has a bounded size,
+    # so the index wraps around.
+    error_counts = np.full(_RING_SIZE, _UNREACHED, np.int64)
+    if is_row_start:
+        error_counts[0] = 0
+    else:
+        error_counts[1 + np.flatnonzero(text[: MAX_ROW_SIZE + 1] == _LINE_FEED)] = 0
     for start in range(offset):
-        if is_possible[start]:
-            status, end, _ = split_row(base + start, limit, True, dialect, separators, unquoted)
+        error_count = error_counts[start % _RING_SIZE]
+        if error_count != _UNREACHED:
+            error_counts[start % _RING_SIZE] = _UNREACHED
+            status, end, count = split_row(base + start, limit, True, dialect, separators, unquoted)
             if status in (ROW_TOO_LONG, STOPPED):
                 return offset
-            is_possible[end - base] = True
-    starts = np.flatnonzero(is_possible[offset:])
-    return AMBIGUOUS if len(starts) > 1 else offset + int(starts.sum())
+            error_count += status != VALID or (count != 0 and count != dialect.column_count)
+            index = (end - base) % _RING_SIZE
+            error_counts[index] = min(error_counts[index], error_count)
+    if np.count_nonzero(error_counts <= min(max_skipped_count, _UNREACHED - 1)) > 1:
+        return AMBIGUOUS
+    index = int(error_counts.argmin())
+    return offset + (index - offset) % _RING_SIZE * int(error_counts[index] != _UNREACHED)

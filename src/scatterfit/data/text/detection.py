@@ -29,6 +29,8 @@ from scatterfit.data.text.other_formats import check_format
 from scatterfit.errors import InvalidInputError
 
 _JSON_OBJECT = re.compile(rb'[\s\x1e]*\{\s*["}]')
+_QUOTED_VALUE = re.compile(rb'(?<![\w\x80-\xff])"[^"]*+(?:""[^"]*+)*+"?')
+"""A quote after a letter or digit, as in `55"`, opens no value."""
 _NUMBER = re.compile(r"-?[0-9.]+")
 _BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?(?:[,;|\t\r\n]*[\r\n](?=[^\r\n])|[\r\n]*)")
 """Includes the rows of only delimiters that precede another row."""
@@ -160,9 +162,10 @@ def _is_json(text: bytes, config: DataConfig) -> bool:
 
 def _has_cr_line_ends(text: bytes) -> bool:
     """Quoted values may contain line feeds, and a file with line feeds may contain a stray CR."""
-    if b"\r" not in text.partition(b"\n")[0].rstrip(b"\r"):
+    first_line = text.partition(b"\n")[0].rstrip(b"\r")
+    if b"\r" not in first_line and first_line.count(b'"') % 2 == 0:
         return False
-    unquoted = b"".join(text.split(b'"')[::2]).rstrip(b"\r\n")
+    unquoted = _QUOTED_VALUE.sub(b"", text).rstrip(b"\r\n")
     return b"\r" in unquoted and b"\n" not in unquoted
 
 

@@ -39,7 +39,8 @@ Integers = NDArray[np.int64]
 PADDING = b"\n" + bytes(15)
 """What follows every `text`."""
 
-_LINE_FEED, _N, _U = b"\nnu"
+_LINE_FEED, _SPACE, _N, _U = b"\n nu"
+_VALUE_PREFIXES = tuple(b":[,")
 _SEPARATORS = tuple(b" \t\r\n,\x1e")
 _ESCAPED_BYTES = np.frombuffer(bytes.maketrans(b"bfnrt", b"\b\f\n\r\t"), np.uint8)
 _MULTIPLIER = uint64(0x9E3779B97F4A7C15)
@@ -180,6 +181,34 @@ def _skip_malformed_record(address: int) -> int:
 
 
 @kernel
+def _find_joined_record(
+    start: int, stop: int, limit: int, table: Integers, spans: Integers, scratch: int
+) -> int:
+    """Return the address of a record that follows the truncated one at `start`, or else `stop`.
+
+    Where a nested object could stand, a record needs half of the keys of `table`. The result is
+    `limit` if it depends on text from there. Overwrites `spans[:, 0]`.
+    """
+    previous = load_byte(start)
+    for address in range(start + 1, stop):
+        if load_byte(address) == OPEN_BRACE:
+            end = _scan_object(start, address, table, spans, 0, scratch)
+            following = _skip_separators(end) if end > 0 else -end
+            if following + _MAX_TOKEN_SIZE >= limit:
+                return limit
+            key_count = np.count_nonzero(spans[:, 0]) if end > 0 else 0
+            is_last = (
+                load_byte(following) == OPEN_BRACE or load_byte(skip_spaces(abs(end))) == _LINE_FEED
+            )
+            may_be_nested = previous in _VALUE_PREFIXES and 2 * key_count < len(spans)
+            if key_count and is_last and not may_be_nested:
+                return address
+        if load_byte(address) > _SPACE:
+            previous = load_byte(address)
+    return stop
+
+
+@kernel
 def scan_records(
     text: Bytes,
     stop: int,
@@ -196,6 +225,7 @@ def scan_records(
     base = get_address(text)
     limit = base + len(text) - len(PADDING)
     scratch = np.empty(len(text), np.uint8)
+    probe = np.empty((len(spans), 1), np.int64)
     row = skipped_count = 0
     address = _skip_separators(base)
     while address < min(base + stop, limit) and row < len(row_offsets):
@@ -206,6 +236,8 @@ def scan_records(
         else:
             error = -end
             end = _skip_malformed_record(address)
+            known_end = base + 2 * len(text) if is_final else limit
+            end = _find_joined_record(address, end, known_end, table, probe, get_address(scratch))
             if not is_final and max(end, error + _MAX_TOKEN_SIZE) >= limit:
                 break
             if skipped_count >= max_skipped_count:

@@ -63,8 +63,13 @@ class JsonDecoder:
         hashed_keys: Sequence[str] = (),
         parser: TextParser | None = None,
         watched_names: Collection[str] = (),
+        number_names: Collection[str] = (),
     ) -> None:
-        """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`."""
+        """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
+
+        In `number_names`, an object or an array stays text, which makes only its row invalid.
+        """
+        self._number_names = number_names
         self._parser = parser
         self._file_name = file_name
         self._tree = _KeyTree({name: name for name in names}, hashed_keys)
@@ -168,6 +173,8 @@ class JsonDecoder:
 
     def _decode_values(self, text: Bytes, values: Integers, name: str) -> pa.Array:
         *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(text, values)
+        if name in self._number_names:
+            has_arrays = has_objects = False
         if has_objects and name not in self._input_names:
             raise InvalidInputError(
                 f"{self._file_name}: column {name!r} has a JSON object, expected a value or an "

@@ -121,6 +121,7 @@ def _create_stages(
             {key: 2 * index for index, key in enumerate(keys)},
         ),
         schema.usual_keys,
+        {config.label, config.weight or config.label, *config.numeric}.difference(config.derived),
     )
     return partial(_decode_json, decoder, converter, KeyGapDetector(name, config)), converter
 

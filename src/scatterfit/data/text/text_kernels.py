@@ -42,15 +42,17 @@ A vector has up to 64 delimiters, which are stored in whole groups.
     ROW_TOO_LONG,
     UNCLOSED_QUOTE,
     TEXT_AFTER_QUOTE,
+    QUOTED_ROWS,
     WRONG_COLUMN_COUNT,
     REPEATED_HEADER,
     INVALID_LABEL,
     INVALID_NUMBER,
     INVALID_UTF8,
-) = range(10)
+) = range(11)
 _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED, _LITERAL = range(7)
 
 _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
+_TAB = ord("\t")
 _PREFETCH_SIZE = 4096
 BYTE_ORDER_MARK = uint64(0xBFBBEF)
 
@@ -200,6 +202,27 @@ def _unquote_row(
     return UNCLOSED_QUOTE, last, column_count
 
 
+@kernel
+def _are_lines_rows(start: int, end: int, dialect: Dialect) -> bool:
+    """Return whether each line up to the line feed at `end` is blank or a whole row of TSV.
+
+    Many writers of TSV do not quote, and then two stray quotes enclose the rows between them.
+    """
+    if dialect.delimiter != _TAB or dialect.column_count == 1:
+        return False
+    column_count = 1
+    line_start = start
+    for address in range(start, end + 1):
+        column_count += int(load_byte(address) == _TAB)
+        if load_byte(address) == _LINE_FEED:
+            is_blank = load_byte(line_start) in (_LINE_FEED, _CARRIAGE_RETURN)
+            if column_count != dialect.column_count and not is_blank:
+                return False
+            column_count = 1
+            line_start = address + 1
+    return True
+
+
 @inline_kernel
 def split_row(
     start: int,
@@ -239,6 +262,8 @@ def split_row(
                 break
         if status == UNCLOSED_QUOTE and limit < last and not is_final:
             status = STOPPED
+        if status == VALID and end >= next_start and _are_lines_rows(start, end, dialect):
+            status = QUOTED_ROWS
         return status, (end + 1 if status == VALID else next_start), column_count
     while end > start and load_byte(end - 1) in (_CARRIAGE_RETURN, _SPACE):
         end -= 1

@@ -69,6 +69,8 @@ def resolve_hashed_defaults(
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
     pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
+    if (training.pilot_fraction or 1) * summary.row_count < 1:  # The pilot round would be empty.
+        training = replace(training, pilot_fraction=0.0)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
     large_row_count = max(LARGE_INPUT_ROW_COUNT, LARGE_SHARD_ROW_COUNT * shard_count)

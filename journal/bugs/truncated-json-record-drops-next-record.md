@@ -1,0 +1,12 @@
+# A truncated JSON record took the next one with it
+
+**Found by:** a model that reproduced the known limits independently.
+
+**Symptom:** Without separators, skipping 100 truncated records dropped 200.
+
+**Cause:** Skipping ended at a closing brace, and the first one belonged to the next record.
+
+**Fix:** The skipped text is searched for a valid object with a key of the job that a record or the line's end
+follows. Where a nested object could stand, it needs half of the job's keys.
+
+**Test:** `test_record_after_a_truncated_one_is_kept` in `tests/data/text/test_damaged_text.py`.
