@@ -102,8 +102,19 @@ def test_gzip_header_may_cross_a_chunk():
             list(compression.decompress_blocks([padded + member[:size]], ""))
 
 
-def test_zstd_window_above_the_limit_is_named():
-    frame = bytearray(zstandard.ZstdCompressor(write_content_size=False).compress(b"label,a,b\n"))
+def compress_with_long_window():
+    frame = bytearray(
+        zstandard.ZstdCompressor(write_content_size=False).compress(b"label,a,b\n1,2,3")
+    )
     frame[5] = (31 - 10) << 3  # The window descriptor.
+    return bytes(frame)
+
+
+@pytest.mark.xfail(strict=True, reason="the planner reserves no memory for such a window")
+def test_zstd_window_of_2_gib_is_read():
+    assert read_text(compress_with_long_window()) == read_text(b"label,a,b\n1,2,3")
+
+
+def test_zstd_window_above_the_limit_is_named():
     with pytest.raises(InvalidInputError, match="window exceeds the limit of 128 MiB"):
-        read_text(bytes(frame))
+        read_text(compress_with_long_window())

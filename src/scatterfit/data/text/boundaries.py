@@ -27,7 +27,6 @@ from scatterfit.data.text.text_kernels import (
 from scatterfit.errors import InvalidInputError
 from scatterfit.kernels.decorators import kernel
 
-AMBIGUOUS = -1
 LOOKBEHIND_SIZE = 2 * MAX_ROW_SIZE + 2
 MAX_LOOKBEHIND_SIZE = 128 << 20
 
@@ -53,10 +52,10 @@ def locate_quoted_row(
         offset = start - read_start
         window = view_bytes(b"".join((text[: offset + _ROW_OVERLAP_SIZE], TERMINATOR)))
         is_row_start = read_start == schema.header_size
-        first = find_row_start(
-            window, offset, is_row_start, max_skipped_count, tokenizer.dialect, tokenizer.workspace
+        first, other_error_count = find_row_start(
+            window, offset, is_row_start, tokenizer.dialect, tokenizer.workspace
         )
-        if first != AMBIGUOUS:
+        if other_error_count > max_skipped_count or other_error_count == _UNREACHED:
             return read_start + first, text[first:]
         lookbehind_size *= 8
     raise InvalidInputError(
@@ -67,14 +66,10 @@ def locate_quoted_row(
 
 @kernel
 def find_row_start(
-    text: NDArray[np.uint8],
-    offset: int,
-    is_row_start: bool,
-    max_skipped_count: int,
-    dialect: Dialect,
-    workspace: Workspace,
-) -> int:
-    """Return the start of the first row at or after `offset`, or `AMBIGUOUS`.
+    text: NDArray[np.uint8], offset: int, is_row_start: bool, dialect: Dialect, workspace: Workspace
+) -> tuple[int, int]:
+    """Return the first row start at or after `offset` of the parse with the fewest malformed rows,
+    and the malformed rows of the best parse with another result, or `_UNREACHED`.
 
     `is_row_start` tells whether `text` is known to begin with a row. `text` extends more than
     `MAX_ROW_SIZE` past `offset`, or to the end of the file, and is followed by a line feed and
@@ -97,11 +92,11 @@ def find_row_start(
             error_counts[start % _RING_SIZE] = _UNREACHED
             status, end, count = split_row(base + start, limit, True, dialect, separators, unquoted)
             if status in (ROW_TOO_LONG, STOPPED):
-                return offset
+                return offset, _UNREACHED
             error_count += status != VALID or (count != 0 and count != dialect.column_count)
             index = (end - base) % _RING_SIZE
             error_counts[index] = min(error_counts[index], error_count)
-    if np.count_nonzero(error_counts <= min(max_skipped_count, _UNREACHED - 1)) > 1:
-        return AMBIGUOUS
     index = int(error_counts.argmin())
-    return offset + (index - offset) % _RING_SIZE * int(error_counts[index] != _UNREACHED)
+    distance = (index - offset) % _RING_SIZE if error_counts[index] != _UNREACHED else 0
+    error_counts[index] = _UNREACHED
+    return offset + distance, int(error_counts.min())

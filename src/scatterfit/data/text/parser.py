@@ -234,6 +234,11 @@ class TextParser(Parser):
             )
         if status == text_kernels.TEXT_AFTER_QUOTE:
             return f"text follows the closing quote in column {detail + 1}; see data.quoting"
+        if status == text_kernels.QUOTED_ROWS:
+            return (
+                "a quoted value spans lines that each have all columns; if quotes are ordinary "
+                'characters, set data.quoting = "none"'
+            )
         if status == text_kernels.REPEATED_HEADER:
             return "repeated header; pass the parts of a concatenated file as separate files"
         if status == text_kernels.WRONG_COLUMN_COUNT:
