@@ -57,8 +57,11 @@ class DeathWatcher:
                 await self._replace_workers(run, [invocation for invocation, _ in deaths])
 
     async def _stall_launch(self, run: Run, reason: str) -> None:
+        """A worker that has started takes over the other indices, so its run continues."""
         control = await find_latest_control(run)
-        if control.state == "running" and not run.is_finished():
+        if await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
+            await write_failure(run.client, run.keys, Failure("invocation", reason))
+        elif control.state == "running" and not run.is_finished():
             now = self.get_wall_time()
             await append_control(
                 run, control, self.launcher_id, now, state="stalled", reason=reason

@@ -5,7 +5,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from importlib import import_module
 from random import SystemRandom
 from typing import Any, NamedTuple
@@ -53,6 +53,8 @@ class _Response(NamedTuple):
 
     is_rejected: bool
     failure: Failure | None = None
+    may_have_started: bool = False
+    """Whether the connection was lost after the request had been sent."""
 
 
 class LambdaLauncher:
@@ -95,7 +97,8 @@ class LambdaLauncher:
         threading.Thread(target=wait_for_response, daemon=True).start()
         response = await responses.get()
         if response.is_rejected and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
-            await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
+            with suppress(FunctionError) if response.may_have_started else nullcontext():
+                await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
         return response.failure
 
     def create_watching_client(self) -> None:
@@ -119,7 +122,7 @@ class LambdaLauncher:
         )
 
     def _send_request(self, invocation: Invocation) -> _Response:
-        from botocore.exceptions import BotoCoreError, ClientError
+        from botocore.exceptions import BotoCoreError, ClientError, HTTPClientError
 
         fleet = invocation.fleet
         try:
@@ -133,8 +136,8 @@ class LambdaLauncher:
         except ClientError as error:
             is_throttled = error.response["Error"]["Code"] == "TooManyRequestsException"
             return _Response(is_rejected=True, failure=QUOTA_FAILURE if is_throttled else None)
-        except BotoCoreError:
-            return _Response(is_rejected=True)
+        except BotoCoreError as error:
+            return _Response(is_rejected=True, may_have_started=isinstance(error, HTTPClientError))
         if "FunctionError" not in response:
             return _Response(is_rejected=False)
         failure = create_invocation_failure(payload, fleet.memory_mb)

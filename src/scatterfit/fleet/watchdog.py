@@ -18,7 +18,12 @@ from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
 from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
 from scatterfit.protocol.outcome import has_succeeded, record_success
-from scatterfit.protocol.progress import read_output_time, read_stall_time, read_store_time
+from scatterfit.protocol.progress import (
+    MAX_CLOCK_ERROR_SECONDS,
+    read_output_time,
+    read_stall_time,
+    read_store_time,
+)
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.storage.client import StoreClient
@@ -28,8 +33,6 @@ MAX_RESTART_COUNT = 3
 QUEUE_GRACE_SECONDS = 15.0
 MIN_OBSERVATION_SECONDS = 12.0
 """Workers that could not write during an outage show a sign of life within this time after it."""
-MAX_CLOCK_ERROR_SECONDS = 2.0
-"""`Last-Modified` has a resolution of one second, and the write takes time too."""
 
 
 class Activity(NamedTuple):

@@ -6,11 +6,12 @@ postpones a stall only while it advances. So does a computation that has nothing
 to `MAX_COMPUTATION_GRACE_SECONDS` after the timeout.
 """
 
+import asyncio
 import math
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import gather, map_concurrently
-from scatterfit.errors import CorruptObjectError
+from scatterfit.core.concurrency import gather, get_monotonic_time, map_concurrently
+from scatterfit.errors import CorruptObjectError, StoreError
 from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.keys import RecordCopies
@@ -23,6 +24,9 @@ RETRY_GRACE_SECONDS = 8.0
 """How long a stall is postponed by the first restart, or beyond a heartbeat's interval."""
 MAX_COMPUTATION_GRACE_SECONDS = 20.0
 """This leaves 10 s to record a stall within 30 s after the timeout."""
+MAX_CLOCK_ERROR_SECONDS = 2.0
+"""`Last-Modified` has a resolution of one second, and the write takes time too."""
+CLOCK_TIMEOUT_SECONDS = 3.0
 
 
 class _TimedHeartbeat(NamedTuple):
@@ -49,6 +53,22 @@ async def read_store_time(run: Run) -> float:
     await run.client.put(location, b"")
     info = await wait_until_visible(run.client, lambda: run.client.head(location), location.key)
     return info.modified_time
+
+
+async def read_clock_offset(run: Run, now: float) -> float:
+    """Return the seconds by which the store's clock is ahead of the wall time `now`.
+
+    This costs a write. The result is 0 if the clocks agree, or if the store accepts no write.
+    """
+    start_time = get_monotonic_time()
+    try:
+        async with asyncio.timeout(CLOCK_TIMEOUT_SECONDS):
+            store_time = await read_store_time(run)
+    except (TimeoutError, StoreError):
+        return 0.0
+    elapsed_seconds = get_monotonic_time() - start_time
+    offset = store_time - now - elapsed_seconds
+    return offset if abs(offset) > MAX_CLOCK_ERROR_SECONDS + elapsed_seconds else 0.0
 
 
 async def read_object_age(run: Run, location: Location) -> float:

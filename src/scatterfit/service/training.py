@@ -3,7 +3,8 @@
 import asyncio
 import os
 import time
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -42,7 +43,12 @@ from scatterfit.service.preparation.freezing import freeze_inputs
 from scatterfit.service.preparation.inputs import ClientStorage, has_store_input
 from scatterfit.service.preparation.submission import create_run_id, create_spec, start_run
 from scatterfit.service.preparation.uploads import restore_inputs, upload_inputs
-from scatterfit.service.runs.follow import ProgressCallback, follow_replay, follow_run
+from scatterfit.service.runs.follow import (
+    ProgressCallback,
+    describe_store_failure,
+    follow_replay,
+    follow_run,
+)
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
 from scatterfit.service.runs.repair import restore_registry_copies
@@ -146,10 +152,15 @@ def resume(
             launcher, run, changes, is_alive, invoke, partial(restore_inputs, connection)
         )
         if not detach or control.state != "running":
-            await follow_replay(launcher, run, control)
+            try:
+                await follow_replay(launcher, run, control)
+            except StoreError as error:
+                return describe_store_failure(run, control, launcher.get_wall_time(), error)
             await restore_registry_copies(run)
         if detach:
             return await read_billed_status(connection, run)
+        if control.state == "running":  # The meter counts the requests that follow the run.
+            run.client = connection.create_billed_client(run_id)
         result = await finish_run(connection, run, output_directory, on_progress, watcher)
         return add_total_seconds(result, start_time)
 
@@ -227,9 +238,11 @@ async def finish_run(
         exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
-            result = replace(result, promotion=await repair_and_promote(launcher, run))
+            with _add_run_note(run, "its gate"):
+                result = replace(result, promotion=await repair_and_promote(launcher, run))
         if result.state == "succeeded" and output_directory is not None:
-            await export_run(run, Path(output_directory), await preload)
+            with _add_run_note(run, "its export"):
+                await export_run(run, Path(output_directory), await preload)
         await exits
     with suppress(TimeoutError):
         async with asyncio.timeout(
@@ -237,6 +250,17 @@ async def finish_run(
         ):
             result = await add_available_bill(connection, run, result)
     return result
+
+
+@contextmanager
+def _add_run_note(run: Run, step: str) -> Iterator[None]:
+    """Name the run in an error that replaces its result."""
+    try:
+        yield
+    except Exception as error:
+        run_id = run.spec.run_id
+        error.add_note(f"run {run_id} has succeeded: resume it to repeat only {step}")
+        raise
 
 
 async def _compute_reference(

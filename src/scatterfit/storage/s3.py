@@ -1,10 +1,12 @@
 """The S3 client. Every worker imports this at cold start, so it must not import boto3."""
 
 import contextlib
+import os
 import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
+from functools import cache
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -98,6 +100,20 @@ def _translate_conflict() -> Iterator[None]:
         yield
     except errors.ObjectExistsError as error:
         raise errors.StoreUnavailableError(str(error)) from None
+
+
+@cache
+def _get_first_process_id() -> int:
+    return os.getpid()
+
+
+def _check_process() -> None:
+    """obstore starts its threads once, and a fork inherits that state without the threads."""
+    if _get_first_process_id() != os.getpid():
+        raise errors.ScatterfitError(
+            "cannot reach the store from a process that was forked after its parent had used the "
+            'store: start it with multiprocessing.get_context("spawn"), or use a thread'
+        )
 
 
 def _validate_key(key: str) -> str:
@@ -245,6 +261,7 @@ class S3Store:
             self._intact_buckets.discard(bucket)
 
     def _get_client(self, bucket: str) -> obstore.store.S3Store:
+        _check_process()
         if bucket not in self._clients:
             self._clients[bucket] = self._create_client(bucket)
         return self._clients[bucket]

@@ -20,7 +20,12 @@ from scatterfit.fleet.stalls import (
     wait_for_stall,
 )
 from scatterfit.fleet.watchdog import check_run
-from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.control import (
+    Control,
+    append_control,
+    create_first_control,
+    find_latest_control,
+)
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
@@ -52,7 +57,12 @@ async def follow_run(
     watcher: DeathWatcher | None = None,
 ) -> RunResult:
     """Return the final status. A store that stays unavailable for the stall timeout is a stall."""
-    control = await find_latest_control(run)
+    control = create_first_control(run, launcher.launcher_id, run.spec.submit_time)
+    run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
+    try:
+        control = await find_latest_control(run)
+    except StoreError as error:
+        return describe_store_failure(run, control, launcher.get_wall_time(), error)
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
     earlier_usd = compute_cost(run.client.usage).total  # That is in `control.spent_usd`.
 
@@ -91,10 +101,14 @@ async def follow_run(
                 await asyncio.wait_for(meter.write_final_entry(get_cost()), RECORD_TIMEOUT_SECONDS)
         return await correct_wall_seconds(run, describe_run(run, control, launcher.get_wall_time()))
     except StoreError as error:
-        is_outage = isinstance(error, StoreUnavailableError)
-        failure = "was unavailable" if is_outage else "refused a request"
-        cause = f"round {run.get_open_round_index()}: the store {failure}: {error}"
-    now = launcher.get_wall_time()
+        return describe_store_failure(run, control, launcher.get_wall_time(), error)
+
+
+def describe_store_failure(run: Run, control: Control, now: float, error: StoreError) -> RunResult:
+    """Return the status of a run that `error` keeps its client from following."""
+    is_outage = isinstance(error, StoreUnavailableError)
+    failure = "was unavailable" if is_outage else "refused a request"
+    cause = f"round {run.get_open_round_index()}: the store {failure}: {error}"
     result = describe_run(run, derive_stall(control, now, cause), now)
     if result.state == "succeeded":
         return result
@@ -109,7 +123,11 @@ async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) ->
     """Return when the replay of `control`, if any, has ended.
 
     Raises `RepairError` if it did not repair a run that has succeeded, whose status hides that.
+    Like the workers, this outlasts a store outage within the stall timeout.
     """
+    if control.replay is None:
+        return
+    run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
 
     async def poll_until_end() -> None:
         nonlocal control
@@ -117,11 +135,16 @@ async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) ->
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             control = await find_latest_control(run, control)
 
-    async with TaskScope() as scope:
-        scope.start(_act_as_watchdog(launcher, apply_replay(run, control.replay)))
-        await scope.wait_for(scope.start(poll_until_end()))
-    if control.follows_success and await is_replay_open(run, control.replay):
-        raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
+    try:
+        async with TaskScope() as scope:
+            scope.start(_act_as_watchdog(launcher, apply_replay(run, control.replay)))
+            await scope.wait_for(scope.start(poll_until_end()))
+        if control.follows_success and await is_replay_open(run, control.replay):
+            raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
+    except StoreError as error:
+        if not control.follows_success:
+            raise
+        raise RepairError(f"cannot follow the repair of run {run.spec.run_id}: {error}") from error
 
 
 async def _record_stalls(

@@ -22,7 +22,7 @@ from scatterfit.protocol.control import (
     find_latest_control,
 )
 from scatterfit.protocol.outcome import has_succeeded, record_success
-from scatterfit.protocol.progress import read_stall_time
+from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.repair import prepare_repair
@@ -152,6 +152,7 @@ async def _observe_fleet(launcher: WorkerLauncher, run: Run) -> bool:
     """Return whether any worker shows a sign of life, and `status` reports no stall."""
     activity = await read_activity(run)
     now = launcher.get_wall_time()
+    now += await read_clock_offset(run, now)
     if activity.is_abandoned(now):
         return False
     if await read_stall_time(run, activity.control, now, OBSERVER_MARGIN_SECONDS) <= now:

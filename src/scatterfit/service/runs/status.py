@@ -9,6 +9,7 @@ import msgspec
 from scatterfit.config.job import describe_settings
 from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
@@ -20,7 +21,7 @@ from scatterfit.fleet.watchdog import read_activity, read_write_time
 from scatterfit.nightly.promotion import Promotion, read_latest_verdict
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.outcome import has_succeeded
-from scatterfit.protocol.progress import read_stall_time
+from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
 
@@ -185,7 +186,9 @@ async def read_status(
 
     `is_fleet_dead` means that the platform reported no invocation just before this call. Such a
     run counts as running while the watchdog may still restart it within the stall timeout.
+    `now` and `platform_start_time` are on the caller's clock.
     """
+    start_time = get_monotonic_time()
     activity = await read_activity(run)
     control = activity.control
     if control.replay is not None:  # `activity` has the view of its workers.
@@ -197,18 +200,20 @@ async def read_status(
             # The replay has yet to recreate the newest manifest.
             result = describe_run(await read_replay_view(run, control.replay), control, now)
             return msgspec.structs.replace(result, is_version_lower_bound=True)
-    idle_seconds = now - activity.last_time
     if control.state == "running" and not has_succeeded(run, control):
+        offset = await read_clock_offset(run, now + get_monotonic_time() - start_time)
+        store_time = now + offset
+        idle_seconds = store_time - activity.last_time
         cause = None
-        if is_fleet_dead and activity.last_time < platform_start_time:
+        if is_fleet_dead and activity.last_time < platform_start_time + offset:
             cause = "no worker is alive, because the emulator was stopped"
         elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
             cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
-        elif await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now:
+        elif await read_stall_time(run, control, store_time, OBSERVER_MARGIN_SECONDS) <= store_time:
             cause = describe_timeout(control)
         if cause is not None:
             reason = await describe_stall(run, control, cause)
-            control = derive_stall(control, activity.last_time, reason)
+            control = derive_stall(control, activity.last_time - offset, reason)
     result = await correct_wall_seconds(run, describe_run(run, control, now))
     return msgspec.structs.replace(result, promotion=await read_latest_verdict(run))
 

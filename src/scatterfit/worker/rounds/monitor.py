@@ -7,6 +7,7 @@ from typing import Any
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time, map_concurrently
 from scatterfit.fleet.launch import has_descendants
+from scatterfit.fleet.watchdog import read_write_time
 from scatterfit.protocol.claims import Claim, Heartbeat
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.progress import read_object_age
@@ -200,8 +201,10 @@ class TakeoverMonitor:
         return self._first_seen_times[record]
 
     async def _read_write_time(self, location: Location, stated_time: float) -> float:
-        """Return the monotonic time of a write. The store dates one that states a future time."""
+        """Return the monotonic time of a write. The store dates it if a clock is wrong."""
+        run = self._worker.run
+        is_wrong = await read_write_time(run, location, stated_time) != stated_time
         age_seconds = self._worker.runtime.get_wall_time() - stated_time
-        if age_seconds < 0:
-            age_seconds = await read_object_age(self._worker.run, location)
+        if is_wrong or age_seconds < 0:
+            age_seconds = await read_object_age(run, location)
         return get_monotonic_time() - age_seconds
