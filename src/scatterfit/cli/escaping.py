@@ -50,6 +50,8 @@ def escape_message(message: object) -> str:
 
 def print_error(message: object) -> None:
     print(f"error: {escape_message(message)}", file=sys.stderr)
+    for note in getattr(message, "__notes__", ()):
+        print(escape_message(note), file=sys.stderr)
 
 
 class EscapingFormatter(logging.Formatter):

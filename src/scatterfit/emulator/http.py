@@ -42,13 +42,14 @@ class Request:
         self._transport = transport
         self._chunks: list[bytes] = []
         self._buffered_bytes = 0
+        self._max_buffered_bytes = MAX_BUFFERED_BODY_BYTES
         self._is_complete = False
         self._waiter: asyncio.Future[None] | None = None
 
     async def iterate_body(self) -> AsyncIterator[list[bytes]]:
         """Yield the unread body in batches of chunks, with backpressure on the socket."""
         while self._chunks or not self._is_complete:
-            if not self._is_complete and self._buffered_bytes < MAX_BUFFERED_BODY_BYTES:
+            if not self._is_complete and self._buffered_bytes < self._max_buffered_bytes:
                 self._waiter = asyncio.get_running_loop().create_future()
                 await self._waiter
             chunks = self._chunks
@@ -72,6 +73,12 @@ class Request:
         """Return when the whole body is in memory. It can still be read afterwards."""
         self._chunks = [chunk async for chunks in self.iterate_body() for chunk in chunks]
 
+    def limit_buffers(self, max_bytes: int) -> None:
+        """Make the client send the body at about the rate at which it is read."""
+        self._max_buffered_bytes = max_bytes
+        connection = self._transport.get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max_bytes)
+
     def send_continue(self) -> None:
         """Send an interim response, which restarts the client's read timeout."""
         if not self._transport.is_closing():
@@ -85,7 +92,7 @@ class Request:
     def _append_chunk(self, chunk: bytes) -> None:
         self._chunks.append(chunk)
         self._buffered_bytes += len(chunk)
-        if self._buffered_bytes >= MAX_BUFFERED_BODY_BYTES:
+        if self._buffered_bytes >= self._max_buffered_bytes:
             self._transport.pause_reading()
             self._wake_reader()
 

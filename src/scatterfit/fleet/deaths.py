@@ -1,6 +1,7 @@
-"""Lets an attached client replace the workers that it started as soon as they die."""
+"""Lets an attached client replace workers as soon as they die."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -18,6 +19,10 @@ from scatterfit.protocol.run import Run
 
 BATCH_SECONDS = 0.5
 """Deaths that are reported within this time count as simultaneous."""
+FLEET_POLL_SECONDS = 1.0
+
+FindDeadLaunch = Callable[[Run], Awaitable[int | None]]
+"""Returns the current `launch_epoch` if the platform reports that none of its workers is alive."""
 
 
 class DeathWatcher:
@@ -26,11 +31,14 @@ class DeathWatcher:
     This is only a shortcut: takeovers and the watchdog handle every death that it misses.
     """
 
-    def __init__(self, launcher: WorkerLauncher) -> None:
+    def __init__(
+        self, launcher: WorkerLauncher, find_dead_launch: FindDeadLaunch | None = None
+    ) -> None:
         self.launcher_id = launcher.launcher_id
         self.get_wall_time = launcher.get_wall_time
         self.invoke_and_watch = launcher.invoke_and_watch
         self._launcher = launcher
+        self._find_dead_launch = find_dead_launch
         self._watches: dict[asyncio.Task[Failure | None], Invocation] = {}
 
     async def invoke(self, invocation: Invocation) -> None:
@@ -38,6 +46,22 @@ class DeathWatcher:
         self._watches[asyncio.create_task(self.invoke_and_watch(invocation))] = invocation
 
     async def replace_dead_workers(self, run: Run) -> None:
+        """React to the deaths of watched invocations, and then poll for that of the whole fleet."""
+        await self._watch_invocations(run)
+        dead_round_index = None
+        while self._find_dead_launch is not None:
+            await asyncio.sleep(FLEET_POLL_SECONDS)
+            if run.get_open_round_index() == dead_round_index:
+                continue  # The watchdog handles further deaths in one round.
+            if (launch_epoch := await self._find_dead_launch(run)) is None:
+                continue
+            dead_round_index = run.get_open_round_index()
+            control = await _read_restartable_control(run)
+            if control is not None and control.launch_epoch == launch_epoch:
+                await restart_or_stall(self._launcher, run, control, self.invoke)
+                await self._watch_invocations(run)
+
+    async def _watch_invocations(self, run: Run) -> None:
         """React to each death until no watched invocation remains. Sends no request before one."""
         while self._watches:
             await asyncio.wait(self._watches, return_when=asyncio.FIRST_COMPLETED)
@@ -68,10 +92,7 @@ class DeathWatcher:
             )
 
     async def _replace_workers(self, run: Run, dead: list[Invocation]) -> None:
-        control = await find_latest_control(run)
-        await run.find_latest_commit()
-        is_first_failure = not control.get_restart_count(run.get_open_round_index())
-        if control.state != "running" or run.is_finished() or not is_first_failure:
+        if (control := await _read_restartable_control(run)) is None:
             return
         dead = [item for item in dead if item.launch_epoch == control.launch_epoch]
         if sum(1 + item.descendant_count for item in dead) >= control.launched_count:
@@ -95,3 +116,12 @@ class DeathWatcher:
         )
         with suppress(FunctionError):  # The other workers take over its index.
             await self._launcher.invoke(successor)
+
+
+async def _read_restartable_control(run: Run) -> Control | None:
+    """Return the last record, unless the run has ended or was restarted in its open round."""
+    control = await find_latest_control(run)
+    await run.find_latest_commit()
+    is_first_failure = not control.get_restart_count(run.get_open_round_index())
+    is_running = control.state == "running" and not run.is_finished()
+    return control if is_running and is_first_failure else None

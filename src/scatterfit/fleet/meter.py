@@ -6,18 +6,20 @@ of the budget. No decision depends on a wall clock.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT
+from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, Usage
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.protocol.claims import ClaimLog
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import UsageEntry, list_usage_entries
 from scatterfit.storage.client import StoreClient
@@ -47,8 +49,9 @@ MIN_TICK_SECONDS = 0.1
 MAX_USD_PER_SECOND = 0.005
 """More than one process can spend, even in a burst of requests."""
 OUTAGE_TICK_SECONDS = 0.25
-COLD_START_SECONDS = 0.5
-"""The billed time before the handler starts, which no worker can measure."""
+MIN_LIMIT_USD = 0.001
+MIN_LIMIT_SECONDS = 30.0
+"""Below this cost, or this time of one worker, a single restart exceeds a limit's tolerance."""
 
 
 class UsageMeter:
@@ -64,7 +67,9 @@ class UsageMeter:
         share_count: int,
         memory_mb: int = 0,
         lifetime_seconds: int = 0,
+        get_usage: Callable[[], Usage] | None = None,
     ) -> None:
+        self._get_usage = get_usage or (lambda: client.usage)
         self._usd_per_second = memory_mb / 1024 * USD_PER_GB_SECOND
         # What a worker has not recorded by the end of its lifetime is never counted.
         self._max_grace_usd = lifetime_seconds / 4 * self._usd_per_second
@@ -76,6 +81,7 @@ class UsageMeter:
         self._share_count = share_count
         self._max_allowance_usd = ALLOWANCE_FRACTION * budget_usd / share_count
         self._allowance_usd = self._max_allowance_usd
+        self._unrecorded_seconds = UNRECORDED_SECONDS
         self._grace_usd = self._compute_grace(budget_usd, scale=1.0)
         # The next write and the next listing are due when the metered cost reaches these values.
         self._write_due_usd = FIRST_ENTRY_FRACTION * budget_usd / share_count
@@ -144,7 +150,7 @@ class UsageMeter:
             self._write_due_usd = min(self._write_due_usd, self._early_write_due_usd)
         if cost_usd >= self._write_due_usd:
             # If this process is killed, it has on average spent half of its next allowance.
-            margin_usd = self._allowance_usd / 2 + UNRECORDED_SECONDS * self._usd_per_second
+            margin_usd = self._allowance_usd / 2 + self._unrecorded_seconds * self._usd_per_second
             await self._write_entry(cost_usd + margin_usd, is_final=False)
             self._write_due_usd = cost_usd + self._allowance_usd
             self._early_write_due_usd = cost_usd + self._allowance_usd / 4
@@ -155,14 +161,15 @@ class UsageMeter:
         others = [entry for entry in entries if entry.launcher_id != self._agent_id]
         cost_usd = self._get_cost_usd()
         remaining_usd = _compute_remaining_budget(self._budget_usd, others) - cost_usd
-        # A killed process's entry is wrong by up to half its allowance for good. Allowances that
+        # A killed process's entry is wrong by up to its margin for good. Margins that
         # shrink with the square of the open entries keep the sum of these errors bounded.
-        open_count = sum(not entry.is_final for entry in others)
+        open_count = 1 + sum(not entry.is_final for entry in others)
         scale = (self._share_count / max(self._share_count, open_count)) ** 2
         unread_usd = UNREAD_FRACTION * remaining_usd / self._share_count
         unread_usd = max(unread_usd, self._max_allowance_usd / 4, MIN_ALLOWANCE_USD)
         allowance_usd = min(scale * self._max_allowance_usd, unread_usd)
         self._allowance_usd = max(allowance_usd, MIN_ALLOWANCE_USD)
+        self._unrecorded_seconds = scale * UNRECORDED_SECONDS
         self._grace_usd = self._compute_grace(remaining_usd, scale)
         self._read_due_usd = cost_usd + unread_usd
         return remaining_usd <= 0
@@ -170,7 +177,7 @@ class UsageMeter:
     async def _write_entry(self, cost_usd: float, is_final: bool) -> None:
         entry = UsageEntry(self._agent_id, self._entry_count, cost_usd, is_final)
         self._entry_count += 1
-        await self._client.put(entry.get_location(self._keys), b"")
+        await self._client.put(entry.get_location(self._keys), encode_record(self._get_usage()))
         previous = self._stored_entry
         self._stored_entry = entry
         if previous is not None and not is_final:  # Deleting is free, and listing is not.
@@ -203,6 +210,18 @@ async def add_unrecorded_cost(run: Run, control: Control) -> Control:
     has_started = await map_concurrently(claims.has_started, range(control.launched_count))
     failed_usd = has_started.count(False) * control.fleet.estimate_failed_start_cost()
     return replace(control, spent_usd=control.spent_usd + failed_usd)
+
+
+def find_limit_refusal(max_cost_usd: float, memory_mb: int) -> str | None:
+    """Return why `max_cost_usd` is too small to be enforced, if it is."""
+    min_usd = max(MIN_LIMIT_USD, MIN_LIMIT_SECONDS * memory_mb / 1024 * USD_PER_GB_SECOND)
+    if max_cost_usd >= min_usd:
+        return None
+    return (
+        f"limits.max_cost_usd is {max_cost_usd:g}, which is too small to be enforced with "
+        f"workers.memory_mb = {memory_mb}: "
+        f"set limits.max_cost_usd = {math.ceil(min_usd * 10_000) / 10_000:g}"
+    )
 
 
 def describe_cost_limit(run: Run, control: Control) -> str:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ModelConfig
+from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.family import load_family
 from scatterfit.planner.choice import predict_memory_sizes
 from scatterfit.planner.environment import Environment
@@ -69,6 +70,8 @@ def list_limit_violations(
             f"limits.max_cost_usd is {job.limits.max_cost_usd:g}, but the run costs about "
             f"${cost.total:.3g}: set limits.max_cost_usd = {math.ceil(bound * 100) / 100:.2f}"
         )
+    elif refusal := find_limit_refusal(job.limits.max_cost_usd, workers.memory_mb):
+        messages.append(refusal)
     return messages
 
 

@@ -13,6 +13,7 @@ from scatterfit.planner.environment import Environment
 from scatterfit.protocol.failures import TimedFailure
 from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.usage import read_unreported_usage
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, Store
 from scatterfit.storage.multipart import IncompleteUpload, RangeReader
@@ -106,9 +107,11 @@ class Platform(ABC):
     async def read_usage(self, run: Run) -> Usage:
         """Return the usage so far.
 
-        The default sums the workers' reports, which lack running and killed invocations.
+        The default sums the workers' reports, and the usage entries of processes without one.
         """
-        return sum_usage([report.usage for report in await read_reports(run)])
+        reports = await read_reports(run)
+        unreported = await read_unreported_usage(run, reports)
+        return sum_usage([unreported, *(report.usage for report in reports)])
 
     async def list_all_buckets(self, client: StoreClient) -> tuple[str, ...]:
         """Return `buckets`, followed by those of this store that only earlier jobs have used."""

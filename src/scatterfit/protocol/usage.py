@@ -1,12 +1,19 @@
 """Usage entries: what each invocation and each attached client has spent on a run.
 
-An entry is an empty object with the amount in its key, so one listing gives the run's bill.
+An entry has the amount in its key, so one listing gives the run's bill. Its body is the `Usage`.
 """
 
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
+from scatterfit.core.billing import Usage, sum_usage
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.records import read_record
+from scatterfit.protocol.reports import InvocationReport
+from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -22,6 +29,8 @@ class UsageEntry(NamedTuple):
     cost_usd: float
     is_final: bool
     """If False, the process is running or was killed, and `cost_usd` is an estimate."""
+    has_body: bool = True
+    """Earlier releases stored empty entries."""
 
     def get_location(self, keys: KeyLayout) -> Location:
         nanodollars = round(self.cost_usd * NANODOLLARS_PER_USD)
@@ -36,5 +45,21 @@ async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[Usage
     for info in await client.list_objects(keys.usage_prefix):
         if match := _ENTRY_NAME.fullmatch(info.key.removeprefix(keys.usage_prefix.key)):
             cost_usd = int(match[3]) / NANODOLLARS_PER_USD
-            entries.append(UsageEntry(match[1], int(match[2]), cost_usd, match[4] == "final"))
+            is_final = match[4] == "final"
+            entries.append(UsageEntry(match[1], int(match[2]), cost_usd, is_final, info.size > 0))
     return list({entry.launcher_id: entry for entry in sorted(entries)}.values())
+
+
+async def read_unreported_usage(run: Run, reports: Iterable[InvocationReport]) -> Usage:
+    """Return what clients, and running or killed workers, had used at their latest entries."""
+
+    async def read_entry(entry: UsageEntry) -> Usage:
+        try:
+            return await read_record(run.client, entry.get_location(run.keys), Usage) or Usage()
+        except CorruptObjectError:
+            return Usage()
+
+    reported_ids = {report.invocation_id for report in reports}
+    entries = await list_usage_entries(run.client, run.keys)
+    unreported = (e for e in entries if e.has_body and e.launcher_id not in reported_ids)
+    return sum_usage(await map_concurrently(read_entry, unreported))

@@ -50,7 +50,11 @@ from scatterfit.service.runs.follow import (
     follow_run,
 )
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
-from scatterfit.service.runs.liveness import add_platform_failures, wait_for_workers
+from scatterfit.service.runs.liveness import (
+    add_platform_failures,
+    find_dead_launch,
+    wait_for_workers,
+)
 from scatterfit.service.runs.repair import restore_registry_copies
 from scatterfit.service.runs.status import (
     RunResult,
@@ -83,7 +87,7 @@ def train(
 
     async def submit_and_finish(connection: Connection) -> RunResult:
         launcher = connection.platform.create_launcher()
-        watcher = DeathWatcher(launcher)
+        watcher = DeathWatcher(launcher, partial(find_dead_launch, connection.platform))
         async with TaskScope() as scope:
             if isinstance(launcher, LambdaLauncher):
                 scope.start(asyncio.to_thread(launcher.create_watching_client))
@@ -146,7 +150,7 @@ def resume(
         is_alive = None
         if fleet is not None and fleet.is_conclusive(control.launch_epoch):
             is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time())
-        watcher = DeathWatcher(launcher)
+        watcher = DeathWatcher(launcher, partial(find_dead_launch, connection.platform))
         invoke = None if detach else watcher.invoke
         control = await resume_run(
             launcher, run, changes, is_alive, invoke, partial(restore_inputs, connection)

@@ -189,6 +189,11 @@ class StoreClient:
         """Return the error of the request that has been failing longest, for a second or more."""
         return next(iter(self._retried_errors.values()), None)
 
+    def has_transferred_since(self, start_time: float) -> bool:
+        """Return whether a long request has moved bytes since then, and no request is failing."""
+        progress_time = max(self._downloads.last_progress_time, self._uploads.last_progress_time)
+        return progress_time >= start_time and not self._retried_errors
+
     @contextmanager
     def _count_request(self, kind: Literal["get", "put"]) -> Iterator[None]:
         """Count a request, also one that is cancelled, but not a 5xx, which is free."""

@@ -14,6 +14,7 @@ Result = TypeVar("Result")
 
 ATTEMPT_TIMEOUT_SECONDS = 10.0
 """The time without progress after which a small request is abandoned."""
+MIN_SLOW_TRANSFER_SECONDS = 1.0
 MAX_HEDGE_FRACTION = 0.1
 MAX_HEDGE_BURST = 4.0
 ON_TRANSFER_PROGRESS: contextvars.ContextVar[Callable[[], None]] = contextvars.ContextVar(
@@ -27,6 +28,8 @@ class Hedger:
 
     def __init__(self, p95_latency_seconds: float, adaptation_rate: float) -> None:
         """Each slow request lengthens the delay by `adaptation_rate`. 19 fast ones undo that."""
+        self.last_progress_time = -math.inf
+        """When a request that has lasted `MIN_SLOW_TRANSFER_SECONDS` last transferred bytes."""
         self._growth = 1 + adaptation_rate
         self._p95_latency_seconds = p95_latency_seconds
         self._delay_factor = 1.0
@@ -35,11 +38,14 @@ class Hedger:
 
     async def send(self, request: Callable[[], Coroutine[Any, Any, Result]], size: int) -> Result:
         """Return the first outcome of the idempotent `request`, which transfers `size` bytes."""
+        start_time = get_monotonic_time()
         progress_time = -math.inf
 
         def record_progress() -> None:
             nonlocal progress_time
             progress_time = get_monotonic_time()
+            if progress_time > start_time + MIN_SLOW_TRANSFER_SECONDS:
+                self.last_progress_time = progress_time
 
         context = contextvars.copy_context()
         context.run(ON_TRANSFER_PROGRESS.set, record_progress)
@@ -60,7 +66,7 @@ class Hedger:
                 self._hedge_budget -= 1
                 attempts.append(asyncio.create_task(request(), context=context))
             timeout = ATTEMPT_TIMEOUT_SECONDS + 20 * transfer_seconds
-            record_progress()
+            progress_time = get_monotonic_time()
             while (seconds := progress_time + timeout - get_monotonic_time()) > 0.001:
                 await asyncio.wait(attempts, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in attempts:

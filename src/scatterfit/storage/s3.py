@@ -28,6 +28,7 @@ from scatterfit.storage.interface import (
     ObjectInfo,
     list_body_parts,
 )
+from scatterfit.storage.send_queues import report_upload_progress
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult, ObjectMeta
@@ -244,11 +245,12 @@ class S3Store:
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)
-        with _translate_errors(location):
+        size = sum(map(len, parts))
+        with _translate_errors(location), report_upload_progress(size):
             await obstore.put_async(
                 self._get_client(location.bucket),
                 _validate_key(location.key),
-                parts if sum(map(len, parts)) > MAX_JOINED_BYTES else b"".join(parts),
+                parts if size > MAX_JOINED_BYTES else b"".join(parts),
                 mode="create" if is_exclusive else "overwrite",
                 use_multipart=False,
             )

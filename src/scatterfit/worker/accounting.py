@@ -11,7 +11,7 @@ from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
-from scatterfit.fleet.meter import COLD_START_SECONDS, UsageMeter, estimate_exit_cost
+from scatterfit.fleet.meter import UsageMeter, estimate_exit_cost
 from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import encode_record
@@ -35,11 +35,13 @@ class InvocationAccount:
         client: StoreClient,
         timeline: Timeline,
         children: Children,
+        start_seconds: float,
     ) -> None:
         self._invocation = invocation
         self._client = client
         self._timeline = timeline
         self._children = children
+        self._start_seconds = start_seconds
         self._keys = KeyLayout(invocation.run_id, runtime.buckets)
         self.meter = UsageMeter(
             client,
@@ -50,10 +52,11 @@ class InvocationAccount:
             invocation.fleet.worker_count,
             invocation.fleet.memory_mb,
             invocation.fleet.lifetime_seconds,
+            self.get_usage,
         )
 
-    def get_usage(self, startup_seconds: float = 0.0) -> Usage:
-        seconds = startup_seconds + self._timeline.get_elapsed_seconds()
+    def get_usage(self) -> Usage:
+        seconds = self._start_seconds + self._timeline.get_elapsed_seconds()
         gb_seconds = seconds * self._invocation.fleet.memory_mb / 1024
         return replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds)
 
@@ -80,7 +83,7 @@ class InvocationAccount:
                 await gather(writes)
 
     def _get_cost(self) -> float:
-        return compute_cost(self.get_usage(COLD_START_SECONDS)).total
+        return compute_cost(self.get_usage()).total
 
     def _get_committed_cost(self) -> float:
         """Include the queued invocations, which start and are billed even if the run has ended."""

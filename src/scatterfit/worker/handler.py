@@ -43,13 +43,13 @@ MAX_READER_COUNT = 8
 _invocation_indices = itertools.count()
 
 
-def handle_event(payload: dict[str, Any], context: Any) -> WorkerResult:
+def handle_event(payload: dict[str, Any], context: Any, start_seconds: float = 0.0) -> WorkerResult:
     """Run a worker in this process. An error ends the process."""
     event = msgspec.convert(payload, Event)
     if next(_invocation_indices) > 0:
         release_previous_invocation()
     retain_freed_memory()
-    result = uvloop.run(serve_event(event, context))
+    result = uvloop.run(serve_event(event, context, start_seconds))
     if result.report.error:
         # A thread may be stuck or hold a replica, so the platform must not reuse this process.
         # `sys.exit` would join that thread, and Lambda would bill the wait until the timeout.
@@ -58,14 +58,14 @@ def handle_event(payload: dict[str, Any], context: Any) -> WorkerResult:
     return result
 
 
-async def serve_event(event: Event, context: Any) -> WorkerResult:
+async def serve_event(event: Event, context: Any, start_seconds: float = 0.0) -> WorkerResult:
     """Run a worker. Afterwards no thread waits for this event loop, so none keeps a replica."""
     assert event.invocation is not None
     with ThreadBridge() as bridge:
         runtime = LambdaRuntime(event, context, bridge)
         runtime.start_imports(has_descendants=bool(event.invocation.descendant_count))
         try:
-            return await run_worker(runtime, event.invocation)
+            return await run_worker(runtime, event.invocation, start_seconds)
         finally:
             runtime.stop_threads()
 

@@ -53,13 +53,18 @@ class WorkerResult(NamedTuple):
     """Whether the invocation ended with `RunComplete`."""
 
 
-async def run_worker(runtime: Runtime, invocation: Invocation) -> WorkerResult:
-    """Serve `invocation` until it has nothing left to do, and store its report."""
-    return await _Worker(runtime, invocation).run_and_report()
+async def run_worker(
+    runtime: Runtime, invocation: Invocation, start_seconds: float = 0.0
+) -> WorkerResult:
+    """Serve `invocation` until it has nothing left to do, and store its report.
+
+    `start_seconds` is the billed time before this call, that of a cold start.
+    """
+    return await _Worker(runtime, invocation, start_seconds).run_and_report()
 
 
 class _Worker:
-    def __init__(self, runtime: Runtime, invocation: Invocation) -> None:
+    def __init__(self, runtime: Runtime, invocation: Invocation, start_seconds: float) -> None:
         self._runtime = runtime
         self._invocation = invocation
         self._client = StoreClient(runtime.store, runtime.random)
@@ -68,7 +73,7 @@ class _Worker:
         self._scope = TaskScope()
         children = Children(runtime, self._scope)
         self._account = InvocationAccount(
-            runtime, invocation, self._client, self._timeline, children
+            runtime, invocation, self._client, self._timeline, children, start_seconds
         )
         self._startup = Startup(
             runtime, invocation, self._client, self._scope, self._timeline, self._progress, children

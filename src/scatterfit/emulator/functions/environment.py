@@ -78,12 +78,17 @@ class Environment:
         self._started_at = 0.0
         self._initial_cpu_seconds = 0.0
 
-    def attach_process(self, process: RuntimeProcess) -> None:
-        """Adopt the runtime `process`, at the end of the cold-start delay."""
+    def attach_process(self, process: RuntimeProcess, delay_seconds: float) -> None:
+        """Adopt the runtime `process`, and suspend it for the cold start's `delay_seconds`.
+
+        As on Lambda, the age of the process then tells it how long its billed start has taken.
+        """
         self._process = process
         self._loop.add_reader(process.exit_fd, self._reap_process, process)
         self._reset_accounting(process, 0.0)
-        self._set_timeout(INIT_TIMEOUT_SECONDS + self.function.lifetime_seconds)
+        self._set_timeout(delay_seconds + INIT_TIMEOUT_SECONDS + self.function.lifetime_seconds)
+        self.deliver_signal(Signal.PAUSE)
+        self._loop.call_later(delay_seconds, self.deliver_signal, Signal.RESUME)
 
     def start_invocation(self, invocation: Invocation) -> InvocationRecord:
         """Start to bill `invocation`, and resume the process if there is one."""

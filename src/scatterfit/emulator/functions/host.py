@@ -46,10 +46,7 @@ class FunctionHost:
         self._inherited_variables = _get_inherited_variables()
 
     async def host_environment(self, environment: Environment) -> None:
-        """Start the process after the cold-start delay, and serve it until it has been reaped."""
-        delay = draw_cold_start_seconds(self._config.cold_start_seconds, self._generator)
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(environment.released.wait(), delay)
+        """Start the process, and serve it until it has been reaped."""
         try:
             await self._serve_runtime(environment)
         except OSError as error:
@@ -57,6 +54,7 @@ class FunctionHost:
             environment.terminate(create_failure("crashed", "Sandbox.Failure", message))
 
     async def _serve_runtime(self, environment: Environment) -> None:
+        delay_seconds = draw_cold_start_seconds(self._config.cold_start_seconds, self._generator)
         listener = socket.create_server(("127.0.0.1", 0))
         variables = self._build_variables(environment, listener.getsockname()[1])
         handler = functools.partial(handle_runtime_request, environment)
@@ -70,7 +68,7 @@ class FunctionHost:
                         environment.log_path,
                         environment.clock_offset_seconds,
                     )
-                    environment.attach_process(process)
+                    environment.attach_process(process, delay_seconds)
             await environment.released.wait()
 
     def _build_variables(self, environment: Environment, runtime_port: int) -> dict[str, str]:

@@ -12,6 +12,9 @@ from scatterfit.emulator.link import Direction, LinkClient
 from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.history import Method, record_writes
 
+SLOW_LINK_BYTES_PER_SECOND = 10e6
+SLOW_LINK_CHUNK_BYTES = 128 * 1024
+
 
 async def sleep_until(deadline: float) -> None:
     """Return at the monotonic time `deadline`, without yielding if it has passed."""
@@ -46,6 +49,11 @@ class Call:
     """Reads do not see the object of such a key if it was written after the given time."""
     write_callbacks: list[Callable[[], None]] = field(default_factory=list)
     """Called when the object is published, also if the client has disconnected."""
+
+    @property
+    def has_slow_link(self) -> bool:
+        """Whether each chunk waits for the link, since one long wait would look like a hang."""
+        return self.links is not None and self.links.bytes_per_second < SLOW_LINK_BYTES_PER_SECOND
 
     def record_writes(
         self, method: Method, keys: list[str], read_body: Callable[[], bytes | None] = lambda: None

@@ -10,7 +10,7 @@ from wsgiref.handlers import format_date_time
 
 from scatterfit.emulator.http import Response
 from scatterfit.emulator.link import Direction
-from scatterfit.emulator.store.call import Call, sleep_until
+from scatterfit.emulator.store.call import SLOW_LINK_CHUNK_BYTES, Call, sleep_until
 from scatterfit.emulator.store.counters import Counter
 from scatterfit.emulator.store.disk import get_etag, has_etag, is_being_published, sync_directory
 from scatterfit.emulator.store.wire import S3Error
@@ -34,6 +34,9 @@ class _FileBody:
         return len(self.byte_range)
 
     async def send(self, socket_descriptor: int) -> None:
+        if self.call.has_slow_link:
+            await self._send_slowly(socket_descriptor)
+            return
         links = self.call.links
         start_time = time.monotonic()
         transfer = asyncio.create_task(self.call.wait_for_link(Direction.DOWNLOAD, len(self)))
@@ -47,6 +50,12 @@ class _FileBody:
             await self._send_range(socket_descriptor, self.byte_range[-1:])
         finally:
             transfer.cancel()
+
+    async def _send_slowly(self, socket_descriptor: int) -> None:
+        for offset in range(0, len(self), SLOW_LINK_CHUNK_BYTES):
+            part = self.byte_range[offset : offset + SLOW_LINK_CHUNK_BYTES]
+            await self.call.wait_for_link(Direction.DOWNLOAD, len(part))
+            await self._send_range(socket_descriptor, part)
 
     async def _send_range(self, socket_descriptor: int, part: range) -> None:
         while part:

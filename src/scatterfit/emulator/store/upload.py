@@ -9,7 +9,7 @@ from xml.etree.ElementTree import Element
 
 from scatterfit.emulator.http import Response
 from scatterfit.emulator.link import Direction
-from scatterfit.emulator.store.call import Call, sleep_until
+from scatterfit.emulator.store.call import SLOW_LINK_CHUNK_BYTES, Call, sleep_until
 from scatterfit.emulator.store.counters import Counter
 from scatterfit.emulator.store.disk import StagedFile, get_etag
 from scatterfit.emulator.store.history import Method
@@ -38,10 +38,14 @@ async def receive_body(call: Call, staged: StagedFile) -> os.stat_result:
     size = parse_integer("Content-Length", length, range(2**63))
     if size > MAX_UPLOAD_BYTES:
         raise S3Error(400, "EntityTooLarge", f"{size} bytes exceed {MAX_UPLOAD_BYTES}")
-    transfer = asyncio.create_task(_wait_for_upload(call, size))
+    if call.has_slow_link:
+        call.request.limit_buffers(SLOW_LINK_CHUNK_BYTES)
+    transfer = asyncio.create_task(_wait_for_upload(call, 0 if call.has_slow_link else size))
     try:
         payload = Payload(headers)
         async for chunks in call.request.iterate_body():
+            if call.has_slow_link:
+                await _wait_for_upload(call, sum(map(len, chunks)))
             if call.alter_upload is not None:
                 chunks = [call.alter_upload(b"".join(chunks))]
             await asyncio.to_thread(staged.append, payload.decode(chunks))

@@ -24,6 +24,7 @@ from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_inv
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.usage import read_unreported_usage
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -95,15 +96,19 @@ async def add_reported_usage(run: Run, records: list[InvocationRecord]) -> Usage
     """Return the usage of a run on an external store, given the `records` of one emulator.
 
     The workers' reports supply the requests, and the function time of other emulators' launches.
+    The usage entries supply the requests of the processes that have no report.
     """
+    reports = await read_reports(run)
+    unreported = await read_unreported_usage(run, reports)
     launch_epochs = {record.launch_epoch for record in records}
     reported = [
         replace(report.usage, gb_seconds=0.0, invocation_count=0)
         if report.launch_epoch in launch_epochs
         else report.usage
-        for report in await read_reports(run)
+        for report in reports
     ]
-    return sum_usage([compute_usage(records), *reported])
+    unreported = replace(unreported, gb_seconds=0.0, invocation_count=0)
+    return sum_usage([compute_usage(records), unreported, *reported])
 
 
 def describe_local_environment(config: EmulatorConfig) -> Environment:

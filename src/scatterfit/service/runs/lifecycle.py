@@ -11,7 +11,7 @@ from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.errors import FunctionError, InvalidJobError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import Invoke, relaunch_fleet
-from scatterfit.fleet.meter import describe_cost_limit, is_budget_spent
+from scatterfit.fleet.meter import describe_cost_limit, find_limit_refusal, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
 from scatterfit.protocol.control import (
@@ -186,6 +186,9 @@ async def _relaunch_run(
     requested = replace(control, limits=limits)
     if await is_budget_spent(run, requested):
         return await stall_run(requested, describe_cost_limit(run, requested))
+    refusal = find_limit_refusal(limits.max_cost_usd, fleet.memory_mb)
+    if refusal and (fleet, limits) != (control.fleet, control.limits):
+        raise InvalidJobError(refusal)
     # The marker comes first, so that the watchdog knows of every run whose record says running.
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
     try:

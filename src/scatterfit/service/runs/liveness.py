@@ -1,6 +1,7 @@
 """Uses what the platform knows about the workers of a run."""
 
 import asyncio
+import time
 
 from msgspec.structs import replace
 
@@ -33,6 +34,20 @@ async def is_known_dead(run: Run, fleet: FleetReport | None) -> bool:
     if fleet is None or fleet.invocation_count:
         return False
     return fleet.is_conclusive((await find_last_control_record(run)).launch_epoch)
+
+
+async def find_dead_launch(platform: Platform, run: Run) -> int | None:
+    """Return the run's `launch_epoch` if its workers are dead. A live fleet causes no request."""
+    fleet = await platform.fetch_fleet_report(run.spec.run_id)
+    if fleet is None or fleet.invocation_count:
+        return None
+    now = time.time()
+    control = await find_last_control_record(run)
+    is_alive = fleet.is_alive(control.launch_time, now)
+    is_conclusive = fleet.is_conclusive(control.launch_epoch)
+    # A platform that has restarted may not have learned of the surviving workers yet.
+    has_restarted = fleet.platform_start_time > control.launch_time
+    return None if is_alive or has_restarted or not is_conclusive else control.launch_epoch
 
 
 async def add_platform_failures(

@@ -14,6 +14,8 @@ from scatterfit.worker.timing import Progress
 MIN_CPU_FRACTION = 0.05
 """Of the function's CPU share. A machine needs over 20 busy workers per core to give less."""
 MAX_STARVED_SECONDS = 10.0
+IDLE_DECAY_FRACTION = 0.25
+"""The short waits of a starved worker undo little, and the long ones of a healthy worker all."""
 TICK_SECONDS = 0.5
 
 
@@ -34,11 +36,11 @@ async def hand_over_when_starved(
     while starved_seconds < MAX_STARVED_SECONDS or not claim_manager.has_joined:
         start_cpu_seconds = runtime.get_cpu_seconds()
         await asyncio.sleep(TICK_SECONDS)
-        if (
-            not progress.busy_count
-            or runtime.get_cpu_seconds() > start_cpu_seconds + min_cpu_seconds
-        ):
-            starved_seconds = 0.0
+        cpu_ratio = (runtime.get_cpu_seconds() - start_cpu_seconds) / min_cpu_seconds
+        if cpu_ratio > 1:
+            starved_seconds = max(0.0, starved_seconds - cpu_ratio * TICK_SECONDS)
+        elif not progress.busy_count:
+            starved_seconds = max(0.0, starved_seconds - IDLE_DECAY_FRACTION * TICK_SECONDS)
         elif not client.pending_request_count:
             starved_seconds += TICK_SECONDS
     await claim_manager.replace_starved_invocation()

@@ -128,10 +128,12 @@ class Supervisor:
                 cause if progress.idle_seconds else None
             )
             downloaded_bytes = usage.downloaded_bytes
+            tick_time = get_monotonic_time()
             await asyncio.sleep(TICK_SECONDS)
             progress.idle_seconds += TICK_SECONDS
             if progress.busy_count:
-                if usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES:
+                has_downloaded = usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES
+                if has_downloaded or self._run.client.has_transferred_since(tick_time):
                     progress.record_advance()
                 if progress.idle_seconds > max(stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS):
                     message = f"a task made no progress for {progress.idle_seconds} s"
