@@ -169,7 +169,7 @@ class UsageMeter:
         unread_usd = max(unread_usd, self._max_allowance_usd / 4, MIN_ALLOWANCE_USD)
         allowance_usd = min(scale * self._max_allowance_usd, unread_usd)
         self._allowance_usd = max(allowance_usd, MIN_ALLOWANCE_USD)
-        self._unrecorded_seconds = scale * UNRECORDED_SECONDS
+        self._unrecorded_seconds = math.sqrt(scale) * UNRECORDED_SECONDS
         self._grace_usd = self._compute_grace(remaining_usd, scale)
         self._read_due_usd = cost_usd + unread_usd
         return remaining_usd <= 0
