@@ -1,6 +1,7 @@
 """A client reports the true state of a submitted run, whatever else fails."""
 
 import asyncio
+import os
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,13 @@ import scatterfit
 from scatterfit.config.job import load_job
 from scatterfit.emulator import client as emulator_client
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import EmulatorError, RunEndedError, StoreError, StoreUnavailableError
+from scatterfit.errors import (
+    EmulatorError,
+    RunEndedError,
+    ScatterfitError,
+    StoreError,
+    StoreUnavailableError,
+)
 from scatterfit.protocol.control import append_control, find_latest_control
 from scatterfit.service import training
 from scatterfit.service.connection import Connection
@@ -98,3 +105,35 @@ def test_iterator_raises_for_a_run_that_ends_after_its_last_version(
     assert [next(versions).number for _ in range(3)] == [1, 2, 3]
     with pytest.raises(RunEndedError, match=f"is {state} at version 3: the cause"):
         next(versions)
+
+
+def test_refusal_of_the_first_read_after_the_submission_gives_the_run_id(
+    job, platform, monkeypatch
+):
+    async def refuse_request(*_):
+        raise StoreError("403 AccessDenied")
+
+    monkeypatch.setattr("scatterfit.service.runs.follow.find_latest_control", refuse_request)
+    result = scatterfit.train(job, platform=platform)
+    assert (result.state, result.is_version_lower_bound) == ("stalled", True)
+    monkeypatch.undo()
+    assert scatterfit.resume(result.run_id, platform=platform).state == "succeeded"
+
+
+def test_error_of_the_export_names_the_run(job, platform, monkeypatch):
+    async def fail_export(*_):
+        raise OSError("No space left on device")
+
+    results = []
+    monkeypatch.setattr("scatterfit.service.runs.export.export_run", fail_export)
+    with pytest.raises(OSError, match="No space") as error:
+        scatterfit.train(job, "model", platform=platform, on_progress=results.append)
+    assert f"run {results[-1].run_id} has succeeded" in error.value.__notes__[0]
+
+
+def test_call_in_a_forked_process_names_the_fork(platform, monkeypatch):
+    scatterfit.list_runs(platform=platform)
+    child_id = os.getpid() + 1
+    monkeypatch.setattr(os, "getpid", lambda: child_id)
+    with pytest.raises(ScatterfitError, match=r"forked.*spawn"):
+        scatterfit.list_runs(platform=platform)

@@ -1,6 +1,7 @@
-"""The timeout of a download applies to the pauses between its bytes, not to its duration."""
+"""The timeout of a transfer applies to the pauses between its bytes, not to its duration."""
 
 import asyncio
+import socket
 import threading
 import time
 from contextlib import contextmanager, suppress
@@ -22,7 +23,7 @@ DATA = Random(0).randbytes(40 * CHUNK_BYTES + 1)
 
 @contextmanager
 def connect_slow_store(sent_size):
-    """Yield a client of a server that sends `sent_size` bytes of `DATA` slowly, and then hangs."""
+    """Yield a client of a server that moves `sent_size` bytes of `DATA` slowly, and then hangs."""
     is_closed = threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
@@ -36,7 +37,19 @@ def connect_slow_store(sent_size):
                     time.sleep(0.1)
             is_closed.wait()
 
+        def do_PUT(self):
+            for start in range(0, sent_size, CHUNK_BYTES):
+                self.rfile.read(min(CHUNK_BYTES, sent_size - start))
+                time.sleep(0.1)
+            if sent_size < len(DATA):
+                is_closed.wait()
+            with suppress(ConnectionError):
+                self.send_response_only(200)
+                self.send_header("ETag", '"0"')
+                self.end_headers()
+
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, CHUNK_BYTES)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         config = StoreConfig(buckets=("main",), endpoint=f"http://127.0.0.1:{server.server_port}")
         try:
@@ -59,3 +72,15 @@ def test_download_that_receives_bytes_outlasts_the_timeout():
 def test_download_that_stops_receiving_bytes_times_out():
     with connect_slow_store(4 * CHUNK_BYTES) as client, pytest.raises(StoreUnavailableError):
         asyncio.run(client.get(Location("main", "object")))
+
+
+def test_upload_that_sends_bytes_outlasts_the_timeout_and_counts_as_progress():
+    with connect_slow_store(len(DATA)) as client:
+        start_time = time.monotonic()
+        assert asyncio.run(client.create(Location("main", "object"), DATA))
+        assert client.has_transferred_since(start_time + 2)
+
+
+def test_upload_that_stops_sending_bytes_times_out():
+    with connect_slow_store(4 * CHUNK_BYTES) as client, pytest.raises(StoreUnavailableError):
+        asyncio.run(client.create(Location("main", "object"), DATA))

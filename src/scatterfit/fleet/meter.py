@@ -161,8 +161,8 @@ class UsageMeter:
         others = [entry for entry in entries if entry.launcher_id != self._agent_id]
         cost_usd = self._get_cost_usd()
         remaining_usd = _compute_remaining_budget(self._budget_usd, others) - cost_usd
-        # A killed process's entry is wrong by up to its margin for good. Margins that
-        # shrink with the square of the open entries keep the sum of these errors bounded.
+        # A killed process's entry is wrong by up to its margin for good. Allowances that
+        # shrink with the square of the open entries keep the sum of these errors small.
         open_count = 1 + sum(not entry.is_final for entry in others)
         scale = (self._share_count / max(self._share_count, open_count)) ** 2
         unread_usd = UNREAD_FRACTION * remaining_usd / self._share_count

@@ -36,7 +36,7 @@ class WorkerContext:
     prefetcher: Prefetcher
     replica: ReplicaLoader
     durations: Durations
-    row_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    row_lock: asyncio.Lock
     """Held by the task that consumes rows."""
     slice_states: dict[int, tuple[str, SliceState]] = field(default_factory=dict)
     """The digest and the state of the slices that this worker merged last."""

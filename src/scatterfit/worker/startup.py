@@ -1,5 +1,6 @@
 """The start of an invocation, in which downloads overlap with loading the kernels."""
 
+import asyncio
 from dataclasses import dataclass
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
@@ -46,6 +47,7 @@ class Startup:
     prefetcher: Prefetcher | None = None
 
     def __post_init__(self) -> None:
+        self._row_lock = asyncio.Lock()
         self._utilization = UtilizationMeter(
             self.runtime.get_cpu_seconds, self.client.usage, self.invocation.fleet.memory_mb
         )
@@ -90,6 +92,7 @@ class Startup:
             model=model.result(),
             prefetcher=prefetcher,
             replica=replica,
+            row_lock=self._row_lock,
         )
 
     async def _invoke_descendants(self) -> None:
@@ -142,7 +145,7 @@ class Startup:
             memory_mb = invocation.fleet.memory_mb
             self.scope.start(
                 hand_over_when_starved(
-                    runtime, self.client, self.progress, claim_manager, memory_mb
+                    runtime, self.client, self.progress, claim_manager, self._row_lock, memory_mb
                 )
             )
             self.scope.start(hand_over_when_partitioned(supervisor, claim_manager))

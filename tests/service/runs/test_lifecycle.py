@@ -12,6 +12,7 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from scatterfit.service.runs.pruning import STALE_WORKER_SECONDS, prune_run
 from scatterfit.service.runs.status import read_status
+from scatterfit.storage.memory import MemoryStore
 from tests.service.idle_runs import RecordingLauncher, start_idle_run
 
 
@@ -84,8 +85,19 @@ def test_late_marker_removal_keeps_a_resumed_run_active(run):
         (151, False, -1, "stalled"),
     ],
 )
-def test_status_derives_a_stall(run, now, is_fleet_dead, platform_start_time, expected):
+@pytest.mark.parametrize("store_offset", [0, -180, 180])
+def test_status_derives_a_stall(store_offset, now, is_fleet_dead, platform_start_time, expected):
+    store_time = store_offset
+    run = asyncio.run(start_idle_run(MemoryStore(lambda: store_time)))
+    store_time += now
     assert asyncio.run(read_status(run, now, is_fleet_dead, platform_start_time)).state == expected
+
+
+@pytest.mark.parametrize(("max_cost_usd", "memory_mb"), [(0.0009, 512), (0.004, 10240)])
+def test_resume_refuses_a_cost_limit_that_is_too_small(run, max_cost_usd, memory_mb):
+    changes = RunChanges(max_cost_usd=max_cost_usd, memory_mb=memory_mb)
+    with pytest.raises(InvalidJobError, match="too small to be enforced"):
+        asyncio.run(resume_run(RecordingLauncher(), run, changes))
 
 
 def test_prune_keeps_what_resume_needs_until_the_run_is_abandoned(run):

@@ -4,6 +4,7 @@ import asyncio
 from typing import NoReturn
 
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
+from scatterfit.core.concurrency import TaskScope
 from scatterfit.storage.client import MAX_BACKOFF_SECONDS, StoreClient
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
@@ -24,6 +25,7 @@ async def hand_over_when_starved(
     client: StoreClient,
     progress: Progress,
     claim_manager: ClaimManager,
+    row_lock: asyncio.Lock,
     memory_mb: int,
 ) -> NoReturn:
     """Start a successor and exit, since the successor may be queued behind this invocation.
@@ -43,7 +45,9 @@ async def hand_over_when_starved(
             starved_seconds = max(0.0, starved_seconds - IDLE_DECAY_FRACTION * TICK_SECONDS)
         elif not client.pending_request_count:
             starved_seconds += TICK_SECONDS
-    await claim_manager.replace_starved_invocation()
+    async with TaskScope() as scope:
+        scope.start(row_lock.acquire())  # Invoking needs CPU time, so no further task starts.
+        await claim_manager.replace_starved_invocation()
     raise WorkerExit("starved of CPU time")
 
 

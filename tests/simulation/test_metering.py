@@ -1,0 +1,51 @@
+"""The bill of a run whose workers end without a final usage entry."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from scatterfit.config.job import LimitsConfig
+from scatterfit.core.billing import compute_cost
+from scatterfit.platforms.interface import Platform
+from simulation.faults import Fault
+from simulation.limit_scenarios import create_cost_scenario
+from simulation.world import simulate
+from tests.simulation.test_limits import LONG_RUN
+from tests.simulation.test_repair import SimulatedRun
+
+ONE_WORKER = replace(LONG_RUN, shard_count=1, is_client_attached=False, fault_end_seconds=math.inf)
+
+
+def compute_cost_ratio(scenario):
+    limits = simulate(scenario).limits
+    assert limits.is_stopped_for_cost()
+    return limits.compute_bill() / scenario.limits.max_cost_usd
+
+
+def test_kills_just_after_usage_entries_do_not_stop_a_run_early():
+    kill = Fault("kill", "usage/*/1-*-open", ("put",), max_count=4, timing="after")
+    limits = LimitsConfig(max_cost_usd=0.006)
+    scenario = replace(ONE_WORKER, memory_mb=10240, faults=(kill,), limits=limits)
+    assert 0.8 <= compute_cost_ratio(scenario) <= 1.2
+
+
+def test_the_reported_bill_includes_killed_workers():
+    limits = LimitsConfig(max_cost_usd=0.02)
+    run = SimulatedRun(replace(LONG_RUN, limits=limits, faults=(Fault("kill_all", at_seconds=40),)))
+    assert "max_cost_usd" in run.follow().reason
+    usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
+    assert 0.8 <= compute_cost(usage).total / limits.max_cost_usd <= 1.2
+
+
+@pytest.mark.xfail(strict=True, reason="the store cannot tell a frozen worker from a dead one")
+def test_the_cost_limit_holds_with_a_frozen_worker():
+    pause = Fault("pause", "manifests/0002.json", seconds=90)
+    limits = LimitsConfig(max_cost_usd=0.002)
+    assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
+
+
+@pytest.mark.xfail(strict=True, reason="each outage leaves some seconds unrecorded")
+def test_a_small_cost_limit_holds_through_six_outages():
+    scenarios = [create_cost_scenario("short lifetime", "full_disk", s, 30) for s in range(12)]
+    assert max(map(compute_cost_ratio, scenarios)) <= 1.2

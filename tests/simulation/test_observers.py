@@ -1,0 +1,77 @@
+"""Clients and waiting workers judge a run correctly despite outages and wrong clocks."""
+
+import asyncio
+import math
+from dataclasses import replace
+
+import pytest
+
+from scatterfit.config.job import LimitsConfig
+from scatterfit.errors import FunctionError, RepairError
+from simulation.faults import Fault
+from simulation.inputs import InputFiles
+from simulation.runtime import INVOKER_IMPORT_SECONDS, SimulatedRuntime
+from simulation.scenario import Scenario, Workload
+from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
+from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
+from tests.simulation.test_slow_workers import SCENARIO, list_exit_reasons
+
+
+def create_run_with_outage_in_replay(seconds):
+    outage = Fault("outage", "rounds/0008/1/contribution-0000", seconds=seconds)
+    run = SimulatedRun(replace(ONE_LEVEL, faults=(outage,)))
+    run.follow()
+    run.damage("corrupt", "versions/0008/0/slice-0000")
+    return run
+
+
+def test_resume_outlasts_an_outage_during_a_replay():
+    run = create_run_with_outage_in_replay(50)
+    assert run.resume().state == "succeeded"
+    assert (run.world.faults.counts["outage"], run.list_problems()) == (1, [])
+
+
+def test_resume_names_the_run_if_an_outage_during_its_replay_exceeds_the_timeout():
+    with pytest.raises(RepairError, match=r"repair of run run: .*status 500"):
+        create_run_with_outage_in_replay(200).resume()
+
+
+def test_a_failed_invocation_does_not_stall_a_run_whose_workers_have_started(monkeypatch):
+    async def lose_connection(self, invocation):
+        await self.invoke(invocation)
+        await asyncio.sleep(4)
+        raise FunctionError("cannot invoke the worker: connection refused")
+
+    monkeypatch.setattr(SimulatedRuntime, "invoke_and_watch", lose_connection)
+    assert simulate_and_check(SCENARIO).history.final_state == "succeeded"
+
+
+def test_a_worker_with_a_slow_clock_keeps_its_index_during_a_long_task(monkeypatch):
+    list_chunks = InputFiles.list_chunks
+
+    def list_skewed_chunks(self, round_index, shard_index):
+        return list_chunks(self, round_index, shard_index) * (10 if shard_index == 1 else 1)
+
+    monkeypatch.setattr(InputFiles, "list_chunks", list_skewed_chunks)
+    skew = Fault("clock_skew", "1", ("start",), seconds=-90, max_count=math.inf)
+    assert not list_writes(simulate_and_check(SCENARIO, skew, round_count=2), "claim-1")
+
+
+def test_a_starved_worker_with_short_tasks_replaces_itself():
+    faults = [Fault("slow_cpu", at_seconds=seconds) for seconds in (3, 3.1)]
+    workload = Workload(train_seconds=0.01)
+    world = simulate_and_check(SCENARIO, *faults, workload=workload, shard_count=1, round_count=20)
+    assert list_exit_reasons(world).count("starved of CPU time") == 1
+    assert world.functions.started[0].end_time < 3 + 20 + 100 * INVOKER_IMPORT_SECONDS
+
+
+@pytest.mark.xfail(strict=True, reason="`status` does not record a stall, so the watchdog restarts")
+def test_a_run_that_status_reported_as_stalled_stays_stalled():
+    limits = LimitsConfig(stall_timeout_seconds=10)
+    faults = (Fault("kill_all", at_seconds=2), Fault("outage", seconds=60, at_seconds=2))
+    run = SimulatedRun(Scenario(limits=limits, faults=faults))
+    loop = run.world.loop
+    loop.run_until(lambda: False, 63)
+    first_state = run.get_status().state
+    loop.run_until(lambda: False, 300)
+    assert (first_state, run.get_status().state) != ("stalled", "succeeded")
