@@ -40,7 +40,7 @@ class EmulatorConfig(ConfigSection, frozen=True, kw_only=True):
     concurrency_quota: PositiveInt = 1000
     """The number of invocations that can run at once. Further events wait in a queue."""
     cold_start_seconds: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.25
-    """The median of the billed delay before a new environment's process starts."""
+    """The median of the billed delay before a new environment's process runs."""
     idle_timeout_seconds: PositiveFloat = 10
     """How long an emulator started for a detached run stays after its last invocation."""
 

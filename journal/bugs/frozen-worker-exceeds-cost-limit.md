@@ -1,0 +1,14 @@
+# A frozen worker exceeds the cost limit
+
+**Found by:** a model that reproduced the documented limits
+
+**Symptom:** A worker that was paused for its lifetime of 90 s took the bill to 3 times a limit of $0.001.
+
+**Cause:** A frozen worker is billed and records nothing.
+
+**Status:** open. A worker that is killed at a request, and one that is frozen at it, leave the same objects.
+Charging a silent worker for its whole lifetime stops the killed run at a tenth of its limit. The frozen
+invocation alone costs 2.6 times the limit, and no API ends it, so refusing the second fleet would not hold
+the bound either. A shorter `workers.lifetime_seconds` bounds the excess.
+
+**Test:** An expected failure in `tests/simulation/test_metering.py`.
