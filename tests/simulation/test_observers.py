@@ -75,3 +75,12 @@ def test_a_run_that_status_reported_as_stalled_stays_stalled():
     first_state = run.get_status().state
     loop.run_until(lambda: False, 300)
     assert (first_state, run.get_status().state) != ("stalled", "succeeded")
+
+
+@pytest.mark.xfail(strict=True, reason="a tick with a pending request does not count as starved")
+def test_a_starved_worker_whose_requests_are_slow_replaces_itself():
+    faults = [Fault("slow_cpu", at_seconds=seconds) for seconds in (3, 3.1)]
+    faults.append(Fault("late_write", methods=("get",), seconds=2, max_count=math.inf))
+    workload = Workload(import_seconds=0.01, train_seconds=0.01)
+    world = simulate_and_check(SCENARIO, *faults, workload=workload, shard_count=1, round_count=4)
+    assert "starved of CPU time" in list_exit_reasons(world)
