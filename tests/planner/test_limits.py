@@ -100,3 +100,16 @@ def test_local_fleet_slightly_larger_than_the_machine_is_refused():
     environment = Environment(machine_memory_mb=128_000)
     plan = plan_logs(describe_logs(100_000), environment, model=CALDER_MODEL, **tables)
     assert "set workers.count" in plan.refusals[0]
+
+
+@pytest.mark.parametrize("lifetime_seconds", [1, 5, 900])
+def test_all_advised_values_together_are_accepted(lifetime_seconds):
+    tables = {
+        "training": {"shard_count": 1, "round_count": 2},
+        "workers": {"lifetime_seconds": lifetime_seconds},
+    }
+    refusal = plan_logs(CALDER, model=CALDER_MODEL, **tables).refusals[0]
+    assert "set training.shard_count" in refusal
+    for table, key, value in re.findall(r"(\w+)\.(\w+) = (\d+)", refusal):
+        tables[table][key] = int(value)
+    assert not plan_logs(CALDER, model=CALDER_MODEL, **tables).refusals

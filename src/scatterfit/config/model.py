@@ -7,6 +7,7 @@ import msgspec
 from scatterfit.config.section import ConfigSection, PositiveInt, Seed, extend_section
 
 DEFAULT_RANK = 7
+MAX_SHARD_COUNT = 4096
 LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
 
@@ -83,7 +84,7 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
 class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """The computation. Every key here changes the model's bits."""
 
-    shard_count: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None
+    shard_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SHARD_COUNT)] | None = None
     """The number of data shards. With 1, this is the sequential learner."""
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     """The number of merges."""
@@ -127,7 +128,7 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
 class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
     """`[training]` with its defaults filled in. `TypeSettings.read` gives a type's own keys."""
 
-    shard_count: Annotated[int, msgspec.Meta(ge=1, le=4096)]
+    shard_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SHARD_COUNT)]
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)]
     epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
 

@@ -6,7 +6,7 @@ import math
 from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob
-from scatterfit.config.model import ModelConfig
+from scatterfit.config.model import MAX_SHARD_COUNT, ModelConfig
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.family import load_family
 from scatterfit.planner.choice import predict_memory_sizes
@@ -118,7 +118,19 @@ def _advise_lifetime(
     seekable = predict_run(job, dataclasses.replace(inputs, train=train), environment)
     if seekable.task_seconds < prediction.task_seconds / 2:
         return "split the input into smaller compressed files or Parquet row groups"
-    shard_count = math.ceil(
-        job.training.shard_count * lifetime_seconds / job.workers.lifetime_seconds
-    )
-    return f"set training.shard_count = {shard_count}"
+    return _advise_shorter_tasks(job, inputs, environment)
+
+
+def _advise_shorter_tasks(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
+    """Predict each candidate, because more shards shorten neither a cold start nor a merge."""
+    shard_count = job.training.shard_count
+    while shard_count < MAX_SHARD_COUNT:
+        shard_count = min(math.ceil(1.5 * shard_count), MAX_SHARD_COUNT)
+        candidate = replace(job, training=replace(job.training, shard_count=shard_count))
+        prediction = predict_run(candidate, inputs, environment)
+        if prediction.compute_min_lifetime(TIME_MARGIN) <= MAX_LIFETIME_SECONDS:
+            advice = f"set training.shard_count = {shard_count}"
+            if job.workers.lifetime_seconds < MAX_LIFETIME_SECONDS:
+                advice += f" and workers.lifetime_seconds = {MAX_LIFETIME_SECONDS}"
+            return advice
+    return "no shard count suffices; raise training.round_count, or use a smaller model"
