@@ -2,15 +2,14 @@
 
 **Found by:** a model that tested serving independently.
 
-**Symptom:** A model trained with `quoting = "none"` gave 3,013 of 9,000 rows another prediction in the CSV file that
-pandas wrote.
+**Symptom:** A model trained on TSV with `quoting = "none"` gave 3,013 of 9,000 rows another prediction in the CSV file
+that pandas wrote.
 
 **Cause:** `data.quoting` applied to every file to score, so the doubled and the surrounding quotes were hashed.
 
-**Fix:** A file to score switches to standard quoting at the first block that has a doubled quote within a quoted value,
-unless a stray quote has shown the training's quoting. Binding the quoting to the delimiter was rejected, since pandas
-quotes TSV too. Two inputs cannot be told apart: the bytes `"desk"` are the value with its quotes in unquoted logs, and
-`desk` from a writer that quotes all strings. They keep the training's meaning. Such a writer also quotes its header,
-which is refused.
+**Fix:** The feature spec records the delimiters of the sampled training files, and a file to score with another
+delimiter has standard quoting. The bug stays open for a standard file with a training delimiter: there the bytes `"24""
+monitor"` are a literal value of the training log, and `24" monitor` if pandas wrote them. A first fix decided from the
+content, and [misread training files](predict-overrides-declared-quoting.md).
 
-**Test:** `tests/data/text/test_serving_quoting.py`.
+**Test:** `tests/data/text/test_serving_quoting.py`, with an expected failure for the open case.

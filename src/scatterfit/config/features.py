@@ -132,6 +132,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     object_paths: tuple[str, ...] = ()
     """Where training had maps, JSON, NaN or words for null, which Python objects do not tell from
     structs and nulls. Examples are `user.tags.MAP`, `user.JSON`, `prices.[].NaN` and `os.NULL`."""
+    delimiters: tuple[str, ...] = ()
+    """Unless `data.quoting` is standard, those of the sampled training files. If there are any,
+    a file to score with another delimiter has standard quoting."""
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""

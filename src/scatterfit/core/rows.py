@@ -38,6 +38,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     """Rows up to this weight hold most of the total weight."""
     class_weight_ratio: float = 1.0
     """The mean weight of a positive row over that of a negative one."""
+    label_variance: float = 0.0
+    """The weighted variance of the labels. Exact for a small input, otherwise that of a sample."""
 
     @property
     def total_field_count(self) -> int:

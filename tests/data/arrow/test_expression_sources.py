@@ -79,6 +79,45 @@ def test_key_that_every_training_record_had_is_required(tmp_path):
         scatterfit.load_model(tmp_path / "model").predict({"x": [{"renamed": 1}]})
 
 
+@pytest.mark.parametrize(("key", "served_key"), [("1", 1), ("true", True), ("osName", "osname")])
+def test_member_is_found_by_its_json_key_or_in_another_letter_case(key, served_key, tmp_path):
+    path = write_values(tmp_path, "jsonl", [{key: "a"}, {}])
+    config = inspect_path(path, [f"x.{key}"])
+    assert read_hashes({"x": [{served_key: "a"}, {}]}, config) == read_hashes(path, config)[::2]
+
+
+def test_member_of_an_array_of_objects_is_found_in_another_letter_case(tmp_path):
+    path = write_values(tmp_path, "jsonl", [[{"osName": "a"}]])
+    config = inspect_path(path, ["x.osName"])
+    assert read_hashes({"x": [[{"osname": "a"}]]}, config) == read_hashes(path, config)[::2]
+
+
+def test_exact_key_precedes_another_letter_case(tmp_path):
+    values = [{"a": None, "A": "c"}, {"a": "b"}, {"A": "c"}]
+    path = write_values(tmp_path, "jsonl", values)
+    config = inspect_path(path, ["x.a"])
+    expected = read_hashes(path, config)[::2]
+    assert read_hashes({"x": values}, config) == expected
+    assert read_hashes({"x": values[:1]}, config) == expected[:1]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        '{"a": "b"}',
+        pytest.param(
+            {"renamed": "b"},
+            marks=pytest.mark.xfail(strict=True, reason="a valid record may lack the key too"),
+        ),
+    ],
+)
+def test_column_that_cannot_have_a_sparse_member_is_refused(value, tmp_path):
+    path = write_values(tmp_path, "jsonl", [{"a": "b"}, {}])
+    train_model(path, tmp_path / "model", categorical=["x.a"])
+    with pytest.raises(InvalidInputError, match=r"no column is named 'x\.a'"):
+        scatterfit.load_model(tmp_path / "model").predict({"x": [value, None]})
+
+
 def test_json_object_is_a_map_after_training_on_maps(tmp_path):
     values = [{"a": "b"}, {"c": "d"}]
     path = tmp_path / "logs.parquet"

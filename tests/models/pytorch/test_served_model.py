@@ -8,7 +8,7 @@ import scatterfit
 from scatterfit.core.advances import observe_advances
 from scatterfit.errors import InvalidInputError, ModelError
 from tests.jobs import run_command, write_job
-from tests.models.pytorch.click_jobs import create_job, edit_module
+from tests.models.pytorch.click_jobs import create_job, edit_module, write_clicks
 from tests.models.pytorch.helpers import build_model, create_config, generate_batch
 
 pytest.importorskip("torch")
@@ -84,6 +84,19 @@ def test_diverged_network_fails_unless_the_guard_is_disabled(tmp_path, model_typ
     job["training"]["divergence_check_fraction"] = 0
     metrics = scatterfit.train_reference(job).metrics
     assert metrics.r2 < -0.2 if task == "regression" else metrics.log_loss > 0.75
+
+
+@pytest.mark.parametrize("offset", [0, -0.5])
+def test_regression_whose_last_labels_are_delayed_has_not_diverged(tmp_path, offset):
+    training = {"round_count": 20, "divergence_check_fraction": 0.04}
+    job = create_job(tmp_path, "torch", {"task": "regression"}, **training)
+    job["data"]["shuffle"] = False
+    write_clicks(tmp_path / "train.csv", 40_000, 0)
+    for name in ("train.csv", "holdout.csv"):
+        rows = pd.read_csv(tmp_path / name)
+        labels = rows.label * (rows.ad % 3) ** 2 * (rows.index < 38_000) + offset
+        rows.assign(label=labels).to_csv(tmp_path / name, index=False)
+    assert scatterfit.train_reference(job).metrics.r2 > 0.1
 
 
 def test_diverged_network_that_memorizes_its_last_rows_fails(tmp_path):

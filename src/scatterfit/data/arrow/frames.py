@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.config.features import FeatureSpec
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.json_objects import select_member
+from scatterfit.data.arrow.json_objects import select_members
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.features.columns import ObjectPathError, get_features
@@ -143,13 +143,18 @@ def _convert_members(
     for name in list_source_names(config, has_label):
         if (path := finder.find_path(name)) and keys[path.column_index] == key:
             is_list = features.column_types.get(name, "").endswith("[]")
-            members = [select_member(value, path.field_name, is_list) for value in values]
-            if name in required_names and all(member is None for member in members):
-                # The key may have been renamed, for which the selector raises an error.
+            members = select_members(values, path.field_name, is_list)
+            is_absent = all(member is None for member in members)
+            if is_absent and (name in required_names or any(map(_is_json_text, values))):
+                # The selector raises an error for a renamed key, and for unparsed objects.
                 batch = pa.record_batch({key: _convert_column(values, [])})
                 ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
             arrays[name] = _convert_objects(members, [])
     return arrays
+
+
+def _is_json_text(value: Any) -> bool:
+    return isinstance(value, str | bytes) and value.lstrip()[:1] in ("{", "[", b"{", b"[")
 
 
 def _is_data_frame(frame: Any, library: str) -> bool:

@@ -1,13 +1,29 @@
 """Reads parsed JSON records as the decoder of JSON lines reads their text: each one alone."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import numpy as np
 
+from scatterfit.data.schema import fold_name
 
-def select_member(value: Any, path: str | None, is_list: bool) -> Any:
+
+def select_members(values: Collection[Any], path: str | None, is_list: bool) -> list[Any]:
+    """Return each value's member. Letter case is ignored if no value has it exactly."""
+    members = [_select_member(value, path, is_list, str) for value in values]
+    if _has_value(members):
+        return members
+    return [_select_member(value, path, is_list, fold_name) for value in values]
+
+
+def _has_value(member: Any) -> bool:
+    return any(map(_has_value, member)) if isinstance(member, list) else member is not None
+
+
+def _select_member(
+    value: Any, path: str | None, is_list: bool, normalize_key: Callable[[str], str]
+) -> Any:
     """Return the member `path` of `value`, or without a path `value`, with objects as JSON text.
 
     The member of an array of objects is a list. That of `[]` is a list only if `is_list`.
@@ -15,16 +31,29 @@ def select_member(value: Any, path: str | None, is_list: bool) -> Any:
     if isinstance(value, list) and value and all(isinstance(item, tuple) for item in value):
         value = {item[0]: item[-1] for item in value}  # pandas has lists of pairs for maps.
     if isinstance(value, list | tuple | np.ndarray):
-        members = [select_member(item, path, is_list=False) for item in value]
+        members = [_select_member(item, path, False, normalize_key) for item in value]
         return members if members or is_list or path is None else None
     if not isinstance(value, Mapping):
         return value if path is None else None
     if path is None:
         return json.dumps(value, ensure_ascii=False, separators=(",", ":"), default=_convert_value)
     key, dot, rest = path.partition(".")
-    if dot and value.get(path) is None:
-        return select_member(value.get(key), rest, is_list)
-    return select_member(value.get(path), None, is_list)
+    member = _get_member(value, path, normalize_key)
+    if dot and member is None:
+        return _select_member(_get_member(value, key, normalize_key), rest, is_list, normalize_key)
+    return _select_member(member, None, is_list, normalize_key)
+
+
+def _get_member(value: Mapping[Any, Any], name: str, normalize_key: Callable[[str], str]) -> Any:
+    """A key such as `1` or `True` has the name that `json.dumps` gives it."""
+    if name in value:
+        return value[name]
+    name = normalize_key(name)
+    for key, member in value.items():
+        text = json.dumps(key) if key is None or isinstance(key, bool) else str(key)
+        if normalize_key(text) == name:
+            return member
+    return None
 
 
 def _convert_value(value: Any) -> Any:

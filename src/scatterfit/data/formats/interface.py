@@ -48,6 +48,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The stored bytes of the metadata that each cursor decodes."""
     page_size: int = 0
     """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
+    delimiter: str | None = None
+    """None unless the file is delimited text."""
 
     @property
     def decoded_size(self) -> int:

@@ -86,6 +86,7 @@ class TextCursor:
             unit_size=0 if is_seekable else self._size,
             expansion=expansion,
             is_streamed=True,
+            delimiter=None if self._schema.format == "jsonl" else self._schema.delimiter,
         )
 
     def _locate_offset(self, offset: int) -> int:

@@ -39,6 +39,8 @@ def inspect_features(
     features = choose_bins(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
+    if config.quoting != "standard":
+        features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)
     pairs = enumerate(zip(provisional.fields, features.fields, strict=True))
     rebinned = {index: new for index, (old, new) in pairs if new.boundaries != old.boundaries}

@@ -125,6 +125,11 @@ class Sampler:
             reads.append(UnitRead([(part, False) for part in parts], unit.is_deep))
         return list(chain.from_iterable(self._read_parts(reads, request, math.inf)))
 
+    def list_delimiters(self) -> tuple[str, ...]:
+        """Return the delimiters of the files that `read_samples` has described."""
+        delimiters = {layout.delimiter for layout in self._file_layouts.values()}
+        return tuple(sorted(filter(None, delimiters)))
+
     def _describe_files(
         self, file_indices: Iterable[int], request: RowRequest
     ) -> dict[int, Layout]:

@@ -26,14 +26,18 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         scales *= weights
         weight_sum = math.fsum(scales.tolist())
     list_value_count = math.fsum(s.scale * s.rows.list_value_count for s in samples)
+    weighted_labels = (scales * labels)[labels != 0]
+    mean_label = math.fsum(weighted_labels.tolist()) / (weight_sum or 1)
+    mean_square = math.fsum((weighted_labels * labels[labels != 0]).tolist()) / (weight_sum or 1)
     return InputSummary(
         field_count=columns.field_count,
         numeric_count=columns.numeric_count,
         row_count=max(1, round(row_count)),
-        positive_rate=math.fsum((scales * labels)[labels != 0].tolist()) / (weight_sum or 1),
+        positive_rate=mean_label,
         list_count=columns.list_count,
         mean_list_value_count=list_value_count / row_count,
         mean_weight=weight_sum / row_count,
+        label_variance=max(0.0, mean_square - mean_label * mean_label),
         **profile._asdict(),
     )
 

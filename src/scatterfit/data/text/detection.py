@@ -141,7 +141,7 @@ def _create_delimited_schema(
     return Schema(
         "tsv" if header.delimiter == "\t" else "csv",
         delimiter=header.delimiter,
-        quoting="none" if is_criteo else config.quoting,
+        quoting="none" if is_criteo else header.quoting,
         header_size=header.size,
         column_count=len(header.names),
         column_names=tuple(header.names),

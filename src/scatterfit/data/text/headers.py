@@ -5,7 +5,7 @@ import io
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.data.schema import MAX_ROW_SIZE, fold_name
 from scatterfit.errors import InvalidInputError
 
@@ -17,6 +17,7 @@ class Header(NamedTuple):
     names: list[str]
     size: int
     """The offset of the next row. 0 if the names are not from the file."""
+    quoting: Quoting
 
 
 def split_first_row(
@@ -27,7 +28,16 @@ def split_first_row(
     if config.delimiter:
         # A model scores files in any format.
         delimiters = config.delimiter + delimiters.replace(config.delimiter, "") * is_prediction
-    return [_parse_header(text, start, delimiter, config) for delimiter in delimiters]
+    # `data.quoting` describes the writer of the training files. Another delimiter shows another
+    # writer, but a file of one column has no delimiter.
+    trained = config.features.delimiters if is_prediction and config.features else ()
+    first_line = text[start : start + MAX_ROW_SIZE].partition(b"\n")[0]
+    headers = []
+    for delimiter in delimiters:
+        is_standard = trained and delimiter not in trained and delimiter.encode() in first_line
+        quoting = "standard" if is_standard else config.quoting
+        headers.append(_parse_header(text, start, delimiter, quoting))
+    return headers
 
 
 def select_header(candidates: Sequence[Header], names: Sequence[str]) -> tuple[Header, int]:
@@ -56,18 +66,19 @@ def apply_column_names(
         return header
     unlabeled_names = [key for key in names if fold_name(key) != fold_name(config.label)]
     for layout in [names, unlabeled_names] if is_prediction else [names]:
-        delimiters = [row.delimiter for row in candidates if len(row.names) == len(layout)]
+        rows = [row for row in candidates if len(row.names) == len(layout)]
+        delimiters = [row.delimiter for row in rows]
         if len(delimiters) > 1 and len(layout) > 1 and config.delimiter not in delimiters:
             raise InvalidInputError(
                 f"{name}: both {delimiters[0]!r} and {delimiters[1]!r} split line 1 into "
                 f"{len(layout)} columns; set data.delimiter"
             )
-        if delimiters:
-            return Header(delimiters[0], layout, 0)
-    return Header(header.delimiter, names, 0)  # The parser reports the malformed row.
+        if rows:
+            return rows[0]._replace(names=layout, size=0)
+    return header._replace(names=names, size=0)  # The parser reports the malformed row.
 
 
-def _parse_header(text: bytes, start: int, delimiter: str, config: DataConfig) -> Header:
+def _parse_header(text: bytes, start: int, delimiter: str, quoting: Quoting) -> Header:
     stream = io.BytesIO(text[start : start + MAX_ROW_SIZE + 1])
 
     def iterate_lines() -> Iterator[str]:
@@ -77,8 +88,8 @@ def _parse_header(text: bytes, start: int, delimiter: str, config: DataConfig) -
     rows = csv.reader(
         iterate_lines(),
         delimiter=delimiter,
-        quoting=csv.QUOTE_NONE if config.quoting == "none" else csv.QUOTE_MINIMAL,
-        escapechar="\\" if config.quoting == "backslash" else None,
+        quoting=csv.QUOTE_NONE if quoting == "none" else csv.QUOTE_MINIMAL,
+        escapechar="\\" if quoting == "backslash" else None,
         skipinitialspace=True,
     )
-    return Header(delimiter, next(rows), start + stream.tell())
+    return Header(delimiter, next(rows), start + stream.tell(), quoting)

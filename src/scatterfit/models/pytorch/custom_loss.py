@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from dataclasses import replace
 
 import numpy as np
 import torch
@@ -22,14 +23,24 @@ def compare_losses(
 ) -> CustomLoss:
     """Return the losses of both networks and of a constant output on `rows`."""
     task = trained.config.task
-    constants = (
+    constants = [
         (_fill_constant(outputs, task, rows, summary), batch)
         for outputs, batch in trained.iterate_outputs([rows], batch_size)
-    )
+    ]
+    constant_loss = _average_loss(trained, constants, summary)
+    if task == "regression":
+        # Rows whose labels have not arrived yet make the constant look better than it is.
+        shift = math.fsum(rows.labels.tolist()) / rows.row_count - summary.positive_rate
+        label = summary.positive_rate + math.sqrt(summary.label_variance + shift * shift)
+        typical = (
+            (outputs, replace(batch, labels=np.full_like(batch.labels, label)))
+            for outputs, batch in constants
+        )
+        constant_loss = max(constant_loss, _average_loss(trained, typical, summary))
     return CustomLoss(
         final=_average_loss(trained, trained.iterate_outputs([rows], batch_size), summary),
         initial=_average_loss(untrained, untrained.iterate_outputs([rows], batch_size), summary),
-        constant=_average_loss(trained, constants, summary),
+        constant=constant_loss,
         task=task,
     )
 

@@ -4,7 +4,7 @@ import random
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from operator import attrgetter
 from typing import Any
 
@@ -78,8 +78,25 @@ class _SettingsLock:
         self._holder_count = 0
         self._key: object = None
         self._caller_settings: Settings = {}
+        self._thread_state = threading.local()
 
-    def acquire(self, settings: Settings, is_exclusive: bool) -> None:
+    @contextmanager
+    def hold_settings(self, settings: Settings, is_exclusive: bool) -> Iterator[None]:
+        """A nested call, as from a builder that loads an export, suspends the outer one."""
+        was_exclusive: bool | None = getattr(self._thread_state, "is_exclusive", None)
+        with ExitStack() as stack:
+            if was_exclusive is not None:
+                stack.callback(self._acquire, read_settings(), was_exclusive)
+                self._release()
+            self._acquire(settings, is_exclusive)
+            try:
+                self._thread_state.is_exclusive = is_exclusive
+                yield
+            finally:
+                self._thread_state.is_exclusive = was_exclusive
+                self._release()
+
+    def _acquire(self, settings: Settings, is_exclusive: bool) -> None:
         key = object() if is_exclusive else settings
         with self._condition:
             self._condition.wait_for(lambda: not self._holder_count or self._key == key)
@@ -89,7 +106,7 @@ class _SettingsLock:
                 _write_settings(settings)
             self._holder_count += 1
 
-    def release(self) -> None:
+    def _release(self) -> None:
         with self._condition:
             self._holder_count -= 1
             if not self._holder_count:
@@ -104,12 +121,10 @@ _settings_lock = _SettingsLock()
 def apply_settings(settings: Settings, is_exclusive: bool = False) -> Iterator[None]:
     """Apply `settings`, and restore the caller's. Code that changes them must be exclusive."""
     flushes_denormals = sys.float_info.min / 2 == 0  # This flag of the thread affects kernels too.
-    _settings_lock.acquire(settings, is_exclusive)
     try:
-        with use_one_thread():
+        with _settings_lock.hold_settings(settings, is_exclusive), use_one_thread():
             yield
     finally:
-        _settings_lock.release()
         torch.set_flush_denormal(flushes_denormals)
 
 

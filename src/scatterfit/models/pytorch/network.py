@@ -6,6 +6,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -24,7 +25,7 @@ from scatterfit.models.pytorch.global_state import (
     seed_random_state,
 )
 from scatterfit.models.pytorch.tasks import TASKS, convert_class_labels
-from scatterfit.models.pytorch.tensor_groups import separate_storages
+from scatterfit.models.pytorch.tensor_groups import has_shared_storage, separate_storages
 from scatterfit.models.pytorch.user_code import (
     ModuleSource,
     compute_builder_digests,
@@ -191,7 +192,9 @@ def load_tensors(network: Network, tensors: dict[str, NDArray[Any]]) -> None:
     """Load a `state_dict` and any non-persistent buffers, and select evaluation mode."""
     module = network.module
     with translate_errors("loading the state_dict"):
-        separate_storages(module)
+        # Other strides select other kernels, which would change the bits of an old export.
+        if network.config.pinned is not msgspec.UNSET or has_shared_storage(module):
+            separate_storages(module)
         state = {name: torch.from_numpy(array) for name, array in tensors.items()}
         persistent_names = module.state_dict().keys()
         for name, buffer in module.named_buffers():

@@ -79,6 +79,12 @@ def prepare_module(module: nn.Module, is_sorted: bool) -> TensorGroups:
     return tensor_groups
 
 
+def has_shared_storage(module: nn.Module) -> bool:
+    """Return whether two distinct parameters are views of one storage."""
+    addresses = [parameter.untyped_storage().data_ptr() for parameter in module.parameters()]
+    return len(set(addresses)) < len(addresses)
+
+
 def separate_storages(module: nn.Module) -> None:
     """Give their own storage to the parameters that have it in training, such as all tables."""
     owners = _find_owners(module)
