@@ -65,7 +65,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
         scenario,
         faults=tuple(faults),
         fault_end_seconds=random.choice([20, 60]),
-        limits=_draw_limits(random, scenario, is_severe),
+        limits=_draw_limits(random, is_severe),
         is_client_attached=random.random() < 0.4,
         reader_count=random.choice([0, 1]),
         prune_times=draw_times(0.2),
@@ -111,15 +111,13 @@ def _add_real_job(scenario: Scenario, random: Random) -> Scenario:
     return replace(scenario, real_job=job, constants=constants)
 
 
-def _draw_limits(random: Random, scenario: Scenario, is_severe: bool) -> LimitsConfig:
+def _draw_limits(random: Random, is_severe: bool) -> LimitsConfig:
     """Limits below their defaults may stall a run, which only severe faults justify."""
-    # Behind a quota, short lifetimes use up attempts with no fault, and no resume would help.
-    min_attempt_count = 3 if scenario.concurrency_quota >= scenario.shard_count else 10
     return LimitsConfig(
         deadline_seconds=random.choice([30, 300]),
         max_cost_usd=random.choice([10, 100]),
         stall_timeout_seconds=random.choice([20, 120] if is_severe else [120, 300]),
-        max_attempt_count=random.choice([min_attempt_count, 10] if is_severe else [10, 30]),
+        max_attempt_count=random.choice([3, 10] if is_severe else [10, 30]),
     )
 
 

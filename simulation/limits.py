@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 MIN_COST_RATIO = 0.8
 MAX_COST_RATIO = 1.2
 MAX_STALL_DELAY_SECONDS = 30.0
+MAX_RESTART_GRACE_SECONDS = 10.0
 PROGRESS_KEY = re.compile(r"/(rounds|versions|manifests|replays)/|/result\.json")
 
 
@@ -59,7 +60,7 @@ class LimitMonitor:
     def observe_running_state(self, time: float) -> None:
         """Note that a client had not reported a stall by `time`."""
         # The watchdog restarts a fleet once however late it is, which ends a derived stall.
-        if time > self._restart_time + MAX_STALL_DELAY_SECONDS:
+        if time > self._restart_time + MAX_RESTART_GRACE_SECONDS:
             self._running_reads.append((time, time - self.progress_time))
 
     def compute_bill(self) -> float:

@@ -139,7 +139,8 @@ class Startup:
         claim_manager = ClaimManager(
             runtime, run, invocation, self.scope, self.timeline, durations, self.children
         )
-        await claim_manager.join(is_ready=False)
+        # A starved predecessor has exited, and only a holder can show a sign of life.
+        await claim_manager.join(is_ready=invocation.is_predecessor_starved)
         self.scope.start(supervisor.enforce_idle_timeouts())
         if not invocation.is_predecessor_starved:
             memory_mb = invocation.fleet.memory_mb
