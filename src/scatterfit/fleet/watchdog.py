@@ -20,7 +20,7 @@ from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.progress import (
     MAX_CLOCK_ERROR_SECONDS,
-    read_output_time,
+    has_output_since,
     read_stall_time,
     read_store_time,
 )
@@ -130,7 +130,8 @@ async def restart_or_stall(
 ) -> None:
     """Restart a dead fleet, or record the limit that forbids it."""
     restart_count = control.get_restart_count(run.get_open_round_index()) + 1
-    if restart_count > 1 and await _has_stored_output(run, control):
+    launch = run.keys.get_control(control.launch_epoch)
+    if restart_count > 1 and await has_output_since(run, launch):
         restart_count = 1
     control = await add_unrecorded_cost(run, control)
     if await is_budget_spent(run, control):
@@ -173,12 +174,6 @@ async def _invoke_and_store_failure(
         failure = Failure("invocation", str(error))
     if failure is not None:
         await write_failure(run.client, run.keys, failure)
-
-
-async def _has_stored_output(run: Run, control: Control) -> bool:
-    """Return whether the current fleet stored work of the open round, by the store's clock."""
-    launch = await run.client.head(run.keys.get_control(control.launch_epoch))
-    return launch is not None and await read_output_time(run) >= launch.modified_time
 
 
 async def list_active_runs(client: StoreClient, buckets: Sequence[str]) -> list[str]:

@@ -102,6 +102,12 @@ async def read_output_time(run: Run) -> float:
     return max((info.modified_time for infos in listings for info in infos), default=-math.inf)
 
 
+async def has_output_since(run: Run, location: Location) -> bool:
+    """Return whether the open round has stored an output since `location` was written."""
+    info = await run.client.head(location)
+    return info is not None and await read_output_time(run) >= info.modified_time
+
+
 async def read_stall_time(run: Run, control: Control, now: float, margin_seconds: float) -> float:
     """Return a time until which the run has not stalled. It has if that is not after `now`.
 

@@ -10,7 +10,7 @@ from scatterfit.fleet.launch import has_descendants
 from scatterfit.fleet.watchdog import read_write_time
 from scatterfit.protocol.claims import Claim, Heartbeat
 from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.progress import read_object_age
+from scatterfit.protocol.progress import has_output_since, read_object_age
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
@@ -127,11 +127,22 @@ class TakeoverMonitor:
             return False
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         is_slow = is_holder_slow(missing_task, self._describe_observer(), holder)
-        if claim_manager.get_attempt_count(claim) < max_attempt_count:
+        if claim_manager.get_attempt_count(
+            claim
+        ) < max_attempt_count or await self._has_advanced_since(claim):
             return await claim_manager.take_over(index, claim, is_eviction=is_slow)
         if not is_slow:
             await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
         return False
+
+    async def _has_advanced_since(self, claim: Claim | None) -> bool:
+        """Behind a quota, short lifetimes use up the attempts of a round that keeps advancing."""
+        if claim is None:
+            return False
+        run = self._worker.run
+        launch_epoch = self._worker.invocation.launch_epoch
+        location = run.keys.get_claim(launch_epoch, claim.worker_index, claim.attempt)
+        return await has_output_since(run, location)
 
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
