@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import sys
 import tempfile
 from pathlib import Path
 
@@ -31,6 +32,14 @@ def isolate_test_directory():
     """Give each test an empty working directory, so that no two tests share an emulator."""
     with contextlib.chdir(tempfile.mkdtemp(dir=Path.cwd())):
         yield
+
+
+@pytest.fixture(autouse=True)
+def unload_import_directory():
+    """Otherwise, undoing a later `syspath_prepend` would leave that directory on `sys.path`."""
+    yield
+    if user_code := sys.modules.get("scatterfit.models.pytorch.user_code"):
+        user_code._unload_directories()
 
 
 def pytest_addoption(parser):
