@@ -26,7 +26,8 @@ SHARED_ARGUMENTS = [
     (
         "`platform`",
         "The path of a [platform file](../guides/operations.md#select-a-platform), its "
-        "settings, or a `Platform`. The default is `$SCATTERFIT_PLATFORM`, else the emulator",
+        "settings, or a `Platform`. The default is the job's `[store]`, else "
+        "`$SCATTERFIT_PLATFORM`, else the emulator",
     ),
     ("`on_progress`", "A function that is called with the current `RunResult` during the run"),
 ]

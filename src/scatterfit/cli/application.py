@@ -68,6 +68,6 @@ PlatformOption = Annotated[
     typer.Option(
         "--platform",
         metavar="FILE",
-        help="The platform file. Default: $SCATTERFIT_PLATFORM, else a local emulator.",
+        help="The platform file. Default: the job's store, $SCATTERFIT_PLATFORM or an emulator.",
     ),
 ]

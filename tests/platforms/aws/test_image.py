@@ -45,7 +45,8 @@ def test_read_only_image_trains_without_compiling_or_leaking_credentials(tmp_pat
     assert "[cache] data loaded" in logs
     assert re.findall(r"\[cache\] data saved.*", logs) == []
     assert re.search(r"code object from '.*/task/scatterfit/.*\.pyc'", logs)
-    assert re.findall(r"code object from .*/task/scatterfit/.*\.py$", logs, re.M) == []
+    # Only a source file's path is unquoted. Concurrent imports can put two messages on one line.
+    assert re.findall(r"code object from /\S*/task/scatterfit/\S*", logs) == []
     outputs = [logs.encode(), repr(events).encode(), *mock.payloads]
     outputs.append((tmp_path / "report.html").read_bytes())
     objects = [path for path in tmp_path.glob("store/*/**/*") if path.is_file()]
