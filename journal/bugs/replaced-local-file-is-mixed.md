@@ -6,8 +6,8 @@
 
 **Cause:** Each range opens the path again, and only the size was compared with the listing.
 
-**Fix:** After each read, the open file's `ctime` must equal that of the listing. The inode was rejected
-because FUSE file systems may renumber it, and the modification time because a copy can preserve it. So
-`chmod` or a new hard link during the read also stops the command.
+**Fix:** After each read, the open file must have the modification time of the listing, and also its `ctime` or
+its inode. None suffices alone: a copy can preserve the first, `chmod` changes the second, and FUSE file systems
+may renumber the third.
 
 **Test:** `tests/data/files/test_local.py`.

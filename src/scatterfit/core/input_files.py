@@ -23,8 +23,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """For a file of a Delta Lake or Iceberg table, its key in `DataConfig.table_schemas`."""
     digest: str = ""
     """For the copy of a local file, the XXH3-64 of its bytes, which outlasts a change of `etag`."""
-    change_time: int = 0
-    """For a local file, `st_ctime_ns` when it was listed, by which a read detects a change."""
+    local_status: tuple[int, ...] = ()
+    """For a local file, `st_mtime_ns`, `st_ctime_ns` and `st_ino` when it was listed."""
 
     @property
     def path(self) -> str:

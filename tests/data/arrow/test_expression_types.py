@@ -265,3 +265,59 @@ def test_feature_version_3_keeps_its_conversions(value, text, tmp_path):
     sources = (path, write_values(tmp_path, "csv", [text]))
     expected, rows = (list_rows(iterate_input_batches(source, config)) for source in sources)
     assert rows[0][1:] == expected[0][1:]
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected"),
+    [
+        ("x <> 2", 4),
+        ("x >= '2.5'", 1),
+        ("greatest(x, '3') = 3", 3),
+        ("x <> '10.0' AND x <> 2", 3),
+        ("x || '_' = '2.10_'", 1),
+    ],
+)
+def test_decimal_partition_is_a_number_unless_it_is_used_as_text(condition, expected, tmp_path):
+    path = write_values(tmp_path, "partition", ["1.5", "2.1", "2.10", "10.0"])
+    assert count_values(path, condition) == expected
+
+
+@pytest.mark.parametrize("kind", ["csv", "partition"])
+def test_compact_dates_may_be_ordered_as_strings(kind, tmp_path):
+    path = write_values(tmp_path, kind, [20260301, 20260303, 20260401])
+    assert count_values(path, "x >= '20260302' AND x LIKE '202603%'") == 1
+
+
+@pytest.mark.parametrize("value", ["2026.1.2", "2026/03/01"])
+def test_string_that_resembles_a_date_keeps_its_text(value, tmp_path):
+    assert count_values(write_values(tmp_path, "csv", [value]), f"x || '_' = '{value}_'") == 1
+
+
+@pytest.mark.parametrize(
+    "values", [("marketing-1", "2026-03-01"), ("may-1", "2026-03-01_sale", "20260301_sale")]
+)
+def test_names_are_not_dates_in_different_notations(values, tmp_path):
+    path = write_values(tmp_path, "parquet", values)
+    for value in values:
+        assert count_values(path, f"x = '{value}'") == 1
+
+
+def test_cancellation_error_of_a_float_is_no_decimal_place():
+    argument = convert_column(pa.array([20 - 19.99, 0.1 + 0.2 - 0.3]), InputType("DECIMAL(9,2)"))
+    assert run_query("c0", [argument], 2).array.to_pylist() == [Decimal("0.01"), 0]
+
+
+@pytest.mark.parametrize("condition", ["x IS NOT NULL", "x > 0 AND x IS NOT NULL"])
+def test_null_test_may_drop_files_older_than_a_table_column(condition, tmp_path):
+    for added in ({}, {"x": [1, 1]}):
+        rows = pa.table({"label": [0, 1], "ad_id": [1, 1], **added})
+        write_deltalake(tmp_path, rows, mode="append", schema_mode="merge")
+    assert count_values(tmp_path, condition) == 1
+
+
+@pytest.mark.parametrize("path", ["$.{}[0].id", "/{}/b", "$.{}.*", '$."{}".a', "{}"])
+@pytest.mark.parametrize("key", ["items", "clicked:source"])
+def test_leading_keys_of_a_json_path_decide_whether_it_reads_the_label(path, key):
+    assert load_feature(f"e->>'{path.format(key)}'", label="e.clicked").data.label == "e.clicked"
+    with pytest.raises(InvalidJobError, match=r"the label 'e\.clicked'"):
+        load_feature(f"e->>'{path.format('clicked')}'", label="e.clicked")

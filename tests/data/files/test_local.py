@@ -25,3 +25,14 @@ def test_file_that_was_replaced_by_one_of_the_same_size_is_rejected(tmp_path):
         (tmp_path / "next").replace(path)
     with pytest.raises(InvalidInputError, match="day_0: the file changed"):
         LocalStorage().read_file(file, 1, 3)
+
+
+def test_file_with_new_permissions_and_links_is_read(tmp_path):
+    path = tmp_path / "day_0"
+    path.write_bytes(b"abcd")
+    (file,) = list_local_files(str(path))
+    listed_time = path.stat().st_ctime_ns
+    (tmp_path / "backup").hardlink_to(path)
+    while path.stat().st_ctime_ns == listed_time:
+        path.chmod(0o600)
+    assert LocalStorage().read_file(file, 1, 3) == b"bc"

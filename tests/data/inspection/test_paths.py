@@ -22,3 +22,9 @@ from scatterfit.data.inspection.paths import parse_path_dates
 def test_order_of_the_job_and_of_directories_precedes_other_dates(paths, expected_ranks):
     dates = parse_path_dates([f"/logs/{path}" for path in paths.split()])
     assert [sorted(set(dates)).index(date) for date in dates] == expected_ranks
+
+
+@pytest.mark.parametrize("layout", ["day={0}/week_day={1}", "cohort_day={1}/day={0}"])
+def test_prefixed_partition_does_not_replace_the_day(layout):
+    paths = [f"/logs/year=2026/month=3/{layout.format(day, day % 7)}/a.csv" for day in (6, 7)]
+    assert parse_path_dates(paths) == [(2026, 3, 6, 0), (2026, 3, 7, 0)]

@@ -118,3 +118,12 @@ def test_zstd_window_of_2_gib_is_read():
 def test_zstd_window_above_the_limit_is_named():
     with pytest.raises(InvalidInputError, match="window exceeds the limit of 128 MiB"):
         read_text(compress_with_long_window())
+
+
+def test_element_of_a_truncated_line_is_no_record():
+    row = {"label": 1, "a": 1, "b": 2, "history": [{"a": 3, "label": 0}] * 3}
+    line = json.dumps(row).encode() + b"\n"
+    expected, _ = read_text(line * 2)
+    for size in range(1, len(line) - 1):
+        text = line + line[:size] + b"\n" + line
+        assert read_text(text, SKIPPING_CONFIG) == (expected, 1), line[:size]

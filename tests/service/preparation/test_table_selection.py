@@ -289,3 +289,25 @@ def test_partition_values_of_a_table_stay_distinct():
     train_model("table", "model", categorical=["version"])
     low, high = scatterfit.load_model("model").predict(rows[:2])
     assert low < high
+
+
+@pytest.mark.parametrize("pattern", ["*/dt=*", "*/dt=a", "**/dt=*"])
+def test_glob_ignores_a_table_without_its_partition_key(pattern):
+    append_delta_row("lake/clicks", 1, dt="a")
+    append_delta_row("lake/evaluation", 2)
+    append_delta_row("lake/users", 3, region="eu")
+    assert read_row_ids(f"lake/{pattern}") == [1]
+
+
+@pytest.mark.parametrize("convert", [int, datetime.date.fromordinal])
+def test_random_constant_of_each_commit_does_not_order_a_table(convert):
+    for row_id, value in enumerate(random.Random(3).sample(range(730_000, 740_000), 20)):
+        write_deltalake("table", create_row(row_id, batch=convert(value)), mode="append")
+    assert read_row_ids("table") == list(range(20))
+
+
+def test_time_column_that_confirms_the_commit_order_has_precedence():
+    for row_id, day in enumerate([1, 3, 4, 2]):
+        start, time = datetime.date(2026, 2, day), datetime.date(2026, 3, 1 + row_id)
+        write_deltalake("table", create_row(row_id, start=start, time=time), mode="append")
+    assert read_row_ids("table") == [0, 1, 2, 3]

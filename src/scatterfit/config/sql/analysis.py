@@ -24,7 +24,8 @@ _EXTRACTING_FUNCTIONS = (
     *("->>", "array_extract", "element_at", "json_extract", "json_extract_string"),
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
-_FIELD_PATH = re.compile(r"(?:\$\.|/)?([\w -]+(?:\.[\w -]+)*)")
+_CONCATENATING_FUNCTIONS = ("||", "concat", "concat_ws")
+_JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
 
 
 class Comparison(NamedTuple):
@@ -43,13 +44,20 @@ class Conjunct(NamedTuple):
     column_indices: frozenset[int]
     strict_indices: frozenset[int]
     """Columns that make the result null whenever they are null."""
+    is_null_test: bool
+    """Whether it is `... IS NOT NULL`."""
 
 
 @lru_cache(maxsize=64)
 def list_conjuncts(sql: str) -> list[Conjunct]:
     """Return the conditions that must all be true for `sql` to be true."""
     return [
-        Conjunct(format_tree(node), _find_columns(node), _find_strict_columns(node))
+        Conjunct(
+            format_tree(node),
+            _find_columns(node),
+            _find_strict_columns(node),
+            node["type"] == "OPERATOR_IS_NOT_NULL",
+        )
         for node in _split_conjunction(parse_tree(sql))
     ]
 
@@ -73,6 +81,14 @@ def list_comparisons(sql: str) -> list[Comparison]:
     return comparisons
 
 
+def find_concatenated_columns(sql: str) -> frozenset[int]:
+    """Return the columns whose unchanged value is an operand of a concatenation."""
+    nodes = iterate_nodes(parse_tree(sql))
+    calls = (node for node in nodes if get_function_name(node) in _CONCATENATING_FUNCTIONS)
+    operands = (operand for call in calls for operand in list_children(call))
+    return frozenset().union(*map(_find_unchanged_columns, operands))
+
+
 def list_field_reads(sql: str) -> list[tuple[int, str]]:
     """Return each use of a column with the field that it is reduced to, such as ".a.b", or ""."""
     return list(_iterate_field_reads(parse_tree(sql), ""))
@@ -88,9 +104,18 @@ def _iterate_field_reads(node: Node, suffix: str) -> Iterator[tuple[int, str]]:
         or get_function_name(node) in _EXTRACTING_FUNCTIONS
     )
     literal = children[1].get("literal", {}) if is_extraction else {}
-    match = literal.get("kind") == "STRING" and _FIELD_PATH.fullmatch(literal["text"])
+    suffix = _prepend_path(literal["text"], suffix) if literal.get("kind") == "STRING" else ""
     for child in children:
-        yield from _iterate_field_reads(child, f".{match[1]}{suffix}" if match else "")
+        yield from _iterate_field_reads(child, suffix)
+
+
+def _prepend_path(path: str, suffix: str) -> str:
+    """`path` is a key, a JSON pointer or a JSONPath, which counts up to an index or a wildcard."""
+    if match := _JSON_PATH_KEYS.fullmatch(path):
+        return match[1].replace('"', "") + ("" if match[2] else suffix)
+    if path.startswith("/"):
+        return path.replace("/", ".").replace("~1", "/").replace("~0", "~") + suffix
+    return "" if path in ("", "*") or '"' in path else f".{path}{suffix}"
 
 
 def _find_unchanged_columns(node: Node) -> frozenset[int]:

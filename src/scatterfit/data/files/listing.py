@@ -144,4 +144,5 @@ class _LocalFileSystem(LocalStorage):
             status = os.stat(name)  # noqa: PTH116 (a Path for each file is much slower)
         if not stat.S_ISREG(status.st_mode):
             raise InvalidInputError(f"{name}: not a regular file")
-        return InputFile(name, status.st_size, change_time=status.st_ctime_ns)
+        local_status = (status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
+        return InputFile(name, status.st_size, local_status=local_status)

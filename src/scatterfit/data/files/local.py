@@ -27,10 +27,18 @@ class LocalStorage:
             stream.seek(start)
             data = stream.read(end - start)
             status = os.fstat(stream.fileno())
-        is_modified = file.change_time not in (0, status.st_ctime_ns)
-        if is_modified or status.st_size != file.size or len(data) != end - start:
+        if _is_modified(file, status) or status.st_size != file.size or len(data) != end - start:
             raise InvalidInputError(
                 f"{file.name}: the file changed after it was listed ({file.size} to "
                 f"{status.st_size} bytes)"
             )
         return data
+
+
+def _is_modified(file: InputFile, status: os.stat_result) -> bool:
+    """`chmod` and a hard link change only `st_ctime_ns`, and FUSE may change only `st_ino`."""
+    if not file.local_status:
+        return False
+    modification_time, change_time, inode = file.local_status
+    is_replaced = status.st_ctime_ns != change_time and status.st_ino != inode
+    return is_replaced or status.st_mtime_ns != modification_time

@@ -3,8 +3,9 @@
 import glob
 import hashlib
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -60,10 +61,13 @@ class Listing(NamedTuple):
             return []
         return list(self.files) or [self.prefix]
 
-    def find_table_paths(self, root: str) -> dict[str, list[str]]:
+    def find_table_paths(
+        self, root: str, has_keys: Callable[[list[str]], bool]
+    ) -> dict[str, list[str]]:
         """Return the directories through which the pattern selects from the table `root`.
 
-        Each has the components of the equivalent pattern below `root`.
+        Each has the components of the equivalent pattern below `root`. A table that a wildcard
+        reaches without a matching file must pass `has_keys`, as in `PartitionIndex`.
         """
         patterns = (glob.escape(self.directory) + self.key_pattern).rstrip("/").split("/")
         paths: dict[str, list[str]] = {}
@@ -77,8 +81,8 @@ class Listing(NamedTuple):
             if rest is not None and (
                 self.prefix.startswith(directory)
                 or self.table
-                or is_partition_pattern(rest, directory)
                 or any(name.startswith(directory) for name in self.files)
+                or (is_partition_pattern(rest, directory) and has_keys(rest))
             ):
                 paths[directory] = glob.escape(real_directory[len(root) :]).split("/")[:-1] + rest
         return paths
@@ -130,7 +134,10 @@ class FileSelector:
         if listing.is_single_file:
             return [self._describe_file(name, listing) for name in listing.files]
         candidates = [listing.table] if listing.table else self._tables
-        paths = {table: listing.find_table_paths(table.root) for table in candidates}
+        paths = {
+            table: listing.find_table_paths(table.root, partial(self._has_keys, table))
+            for table in candidates
+        }
         tables = [table for table in candidates if paths[table]]
         roots = tuple(directory for table in tables for directory in paths[table])
         files = [self._describe_file(n, listing) for n in listing.files if not n.startswith(roots)]
@@ -158,9 +165,7 @@ class FileSelector:
     def _select_live_files(
         self, table: Table, paths: Iterable[list[str]], listing: Listing
     ) -> list[InputFile]:
-        if table not in self._open_tables:
-            self._open_tables[table] = self._open_table(table)
-        open_table = self._open_tables[table]
+        open_table = self._get_open_table(table)
         live_files = [file for path in paths for file in open_table.partitions.select_files(path)]
         live_files = sort_live_files(live_files)
         for file in live_files:
@@ -177,6 +182,14 @@ class FileSelector:
             _attach_table(listing.files.get(file.name) or next(unlisted_files), file, open_table)
             for file in live_files
         ]
+
+    def _has_keys(self, table: Table, patterns: list[str]) -> bool:
+        return self._get_open_table(table).partitions.has_keys(patterns)
+
+    def _get_open_table(self, table: Table) -> _OpenTable:
+        if table not in self._open_tables:
+            self._open_tables[table] = self._open_table(table)
+        return self._open_tables[table]
 
     def _open_table(self, table: Table) -> _OpenTable:
         with translate_import_errors(table.format, table.root):

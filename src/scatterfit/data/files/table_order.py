@@ -38,11 +38,12 @@ def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
         return time_key, file.commit_order, get_natural_sort_key(file.name)
 
     ordered = sorted(files, key=get_order)
-    for name in ordered[0].ranges if ordered else ():
-        ranges = [file.ranges[name] for file in ordered if name in file.ranges]
-        if len(ranges) == len(ordered) and _follows_time(ranges):
-            return [ordered[index] for index in _order_ranges(ranges)]
-    return ordered
+    names = ordered[0].ranges if ordered else ()
+    columns = [[file.ranges[name] for file in ordered if name in file.ranges] for name in names]
+    columns = [ranges for ranges in columns if len(ranges) == len(files) and _follows_time(ranges)]
+    if not columns:
+        return ordered
+    return [ordered[index] for index in _order_ranges(max(columns, key=_rank_column))]
 
 
 def format_partition_time(file: LiveFile) -> str:
@@ -60,12 +61,21 @@ def _list_time_keys(keys: tuple[str, ...]) -> list[str]:
     return [key for unit in _TIME_UNITS for key, word in words if re.fullmatch(unit, word)]
 
 
+def _rank_column(ranges: Sequence[ValueRange]) -> tuple[bool, bool]:
+    """Prefer a time to an integer, and then a column that confirms the order of the commits."""
+    return ranges[0].is_time, all(first.lower <= second.lower for first, second in pairwise(ranges))
+
+
 def _follows_time(ranges: Sequence[ValueRange]) -> bool:
     """An integer must look like a serial number, because an hour or a day starts again."""
     min_uppers = accumulate((r.upper for r in ranges[:-1]), min)
     count = sum(r.lower > upper for r, upper in zip(ranges[1:], min_uppers, strict=True))
     is_disjoint = all(first.upper < second.lower for first, second in pairwise(sorted(ranges)))
     is_serial = is_disjoint and max(ranges).upper > MAX_CYCLIC_VALUE
+    if not ranges[0].is_time or all(r.lower == r.upper for r in ranges):
+        # An attribute of a batch may be random, and most random values exceed an earlier one too.
+        max_lowers = accumulate((r.lower for r in ranges), max)
+        count = min(count, sum(r.upper >= low for r, low in zip(ranges, max_lowers, strict=True)))
     return (ranges[0].is_time or is_serial) and count >= MIN_ADVANCING_SHARE * len(ranges)
 
 

@@ -19,8 +19,10 @@ _TIME_VALUE = re.compile(r"(19|20)[0-9]{2}-?(0[1-9]|1[0-2])(-?[0-3][0-9]([-T _]?
 _YEAR = r"((?:19|20)(?<![0-9]{3})[0-9]{2})"
 _HOUR = r"(?:(?:[^/]*+/)+?(?:hour|hr|h)=([0-9]+))?"
 """Only a named hour counts: two digits after a date may as well be a part number."""
-_DATE_PART_KEY = re.compile(r"(?:\w+_)?(?:(year|y|yyyy)|(month|mm?)|(day|dd?)|(hour|hr|hh?))")
-_DAY = r"(?:[^/]*+/)+?(?:\w+_)?(?:day|dd?)=([0-9]+)"
+_DATE_PART_KEY = re.compile(
+    r"(?:\w+_(?<!week_))?(?:(year|y|yyyy)|(month|mm?)|(day|dd?)|(hour|hr|hh?))"
+)
+_DAY = r"(?:[^/]*+/)+?(?:\w+_(?<!week_))?(?:day|dd?)=([0-9]+)"
 _FULL_DATE_PATTERNS = (
     re.compile(rf"{_YEAR}/(?:month|m)=([0-9]+){_DAY}(?![-0-9]){_HOUR}"),
     re.compile(rf"{_YEAR}[-_/.]?(0[1-9]|1[0-2])[-_/.]?([0-3][0-9])(?![0-9]){_HOUR}"),
@@ -59,10 +61,15 @@ def parse_path_dates(paths: Sequence[str]) -> list[Date] | None:
 
 
 def _parse_partition_date(path: str) -> Date:
-    """Return the date of partitions for the year, month and day in any order, or else ()."""
+    """Return the date of partitions for the year, month and day in any order, or else ().
+
+    Of several keys for one unit, that without a prefix counts, or else the first.
+    """
+    partitions = parse_partitions(_EXTENSION.sub("/", path))
+    items = sorted(partitions.items(), key=lambda item: "_" in item[0])
     numbers = {
         match.lastindex: int(value)
-        for key, value in parse_partitions(_EXTENSION.sub("/", path)).items()
+        for key, value in reversed(items)
         if value.isdecimal() and (match := _DATE_PART_KEY.fullmatch(key))
     }
     has_date = {1, 2, 3}.issubset(numbers)

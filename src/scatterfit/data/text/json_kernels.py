@@ -181,13 +181,25 @@ def _skip_malformed_record(address: int) -> int:
 
 
 @kernel
+def _has_same_first_key(address: int, other: int) -> bool:
+    """Compare the valid, non-empty object at `address` with the earlier one at `other`."""
+    address, other = skip_spaces(address + 1), skip_spaces(other + 1)
+    end = skip_string(address)
+    while address < end and load_byte(address) == load_byte(other):
+        address += 1
+        other += 1
+    return address == end
+
+
+@kernel
 def _find_joined_record(
     start: int, stop: int, limit: int, table: Integers, spans: Integers, scratch: int
 ) -> int:
     """Return the address of a record that follows the truncated one at `start`, or else `stop`.
 
-    Where a nested object could stand, a record needs half of the keys of `table`. The result is
-    `limit` if it depends on text from there. Overwrites `spans[:, 0]`.
+    Where a nested object could stand, a record needs half of the keys of `table`, the first key of
+    the truncated one, and no comma after it. The result is `limit` if it depends on text from
+    there. Overwrites `spans[:, 0]`.
     """
     previous = load_byte(start)
     for address in range(start + 1, stop):
@@ -197,12 +209,11 @@ def _find_joined_record(
             if following + _MAX_TOKEN_SIZE >= limit:
                 return limit
             key_count = np.count_nonzero(spans[:, 0]) if end > 0 else 0
-            is_last = (
-                load_byte(following) == OPEN_BRACE or load_byte(skip_spaces(abs(end))) == _LINE_FEED
-            )
-            may_be_nested = previous in _VALUE_PREFIXES and 2 * key_count < len(spans)
-            if key_count and is_last and not may_be_nested:
-                return address
+            next_byte = load_byte(skip_spaces(abs(end)))
+            if key_count and (load_byte(following) == OPEN_BRACE or next_byte == _LINE_FEED):
+                is_similar = 2 * key_count >= len(spans) and _has_same_first_key(address, start)
+                if previous not in _VALUE_PREFIXES or (is_similar and next_byte != COMMA):
+                    return address
         if load_byte(address) > _SPACE:
             previous = load_byte(address)
     return stop

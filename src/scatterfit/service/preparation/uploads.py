@@ -135,7 +135,7 @@ async def _upload_datasets(
             key=location.key,
             etag=info.etag,
             digest=digest,
-            change_time=0,
+            local_status=(),
         )
 
     async def upload_dataset(role: str, dataset: Dataset) -> Dataset:

@@ -6,15 +6,20 @@ from collections.abc import Sequence
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.sql.analysis import list_comparisons
+from scatterfit.config.sql.analysis import Comparison, find_concatenated_columns, list_comparisons
 from scatterfit.config.sql.syntax import Expression
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.expressions.conversion import decode_strings, get_value_type
 from scatterfit.data.arrow.expressions.queries import TypedArray
 
 _ISO_DATE = r"^\d{4}-\d\d-\d\d"
-_ISO_PREFIX = re.compile(r"\d{4}-\d\d(-\d\d|$)")
-_MONTH_NAME = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_ISO_TIME = rf"{_ISO_DATE}([T ]\d.*|[T ]|[-_/]\d\d)?$"
+_ISO_LITERAL = re.compile(rf"{_ISO_TIME}|\d{{4}}-\d\d$")
+_COMPACT_DATE = re.compile(r"(19|20)\d\d([01]\d(\d\d){0,4})?")
+_MONTH_NAME = (
+    "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+    "|oct(ober)?|nov(ember)?|dec(ember)?)"
+)
 _ANY_DATE = (
     r"^(\d{1,4}[-/._ ]\d\d?[-/._ ]\d"  # 03/17/2026
     r"|(19|20)\d\d[01]\d[0-3]\d"  # 20260317
@@ -24,13 +29,33 @@ _ANY_DATE = (
 _OFFSET_TIME = re.compile(rf"{_ISO_DATE}[T ][\d:.]+ ?[+-][0:]*[1-9][\d:]*")
 
 
-def has_numeric_comparison(expression: Expression, name: str) -> bool:
-    """Return whether `expression` orders the number `name`, or compares it with a date."""
-    return any(
-        is_ordering or any(map(_ISO_PREFIX.match, strings))
-        for index, is_ordering, strings in list_comparisons(expression.sql)
-        if expression.column_names[index] == name
-    )
+def has_numeric_comparison(expression: Expression, name: str, samples: Sequence[pa.Array]) -> bool:
+    """Return whether `expression` needs the numeric order of `name`, or compares it with a date.
+
+    Dates of one width, such as 20260317, have the same order as strings.
+    """
+    comparisons = _list_column_comparisons(expression, name)
+    if any(_ISO_LITERAL.match(text) for other in comparisons for text in other.strings):
+        return True
+    if not (orderings := [other for other in comparisons if other.is_ordering]):
+        return False
+    texts = {text for ordering in orderings for text in ordering.strings}
+    for array in samples:
+        values = decode_strings(array) if get_value_type(array) in STRING_TYPES else array
+        texts.update(map(str, values.drop_null().unique().to_pylist()))
+    return len(set(map(len, texts))) > 1 or not all(map(_COMPACT_DATE.fullmatch, texts))
+
+
+def is_used_as_text(expression: Expression, name: str) -> bool:
+    """Return whether `name` is compared only with string literals, or else concatenated."""
+    if comparisons := _list_column_comparisons(expression, name):
+        return all(comparison.strings for comparison in comparisons)
+    return name in (expression.column_names[i] for i in find_concatenated_columns(expression.sql))
+
+
+def _list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
+    comparisons = list_comparisons(expression.sql)
+    return [other for other in comparisons if expression.column_names[other.column_index] == name]
 
 
 def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray]) -> None:
@@ -51,13 +76,15 @@ def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArra
 
 def _check_date_notation(name: str, array: pa.Array, literal: str) -> None:
     """Refuse dates of which either the values or the literal, but not both, follow ISO 8601."""
-    is_iso_literal = bool(_ISO_PREFIX.match(literal))
-    if not (is_iso_literal or re.match(_ANY_DATE, literal, re.IGNORECASE)):
+    if _ISO_LITERAL.match(literal):
+        values = decode_strings(array.unique())
+        values = values.filter(pc.invert(pc.match_substring_regex(values, _ISO_DATE)))
+        pattern = _ANY_DATE
+    elif re.match(_ANY_DATE, literal, re.IGNORECASE) and not re.match(_ISO_DATE, literal):
+        values, pattern = decode_strings(array.unique()), _ISO_TIME
+    else:
         return
-    values = decode_strings(array.unique())
-    is_date = pc.match_substring_regex(values, _ANY_DATE, ignore_case=True)
-    is_other = pc.not_equal(pc.match_substring_regex(values, _ISO_DATE), is_iso_literal)
-    if len(values := values.filter(pc.and_(is_date, is_other))):
+    if len(values := values.filter(pc.match_substring_regex(values, pattern, ignore_case=True))):
         raise ColumnTypeError(
             f"{values[0].as_py()!r:.40} in column {name!r} and the date {literal!r:.40} have "
             "different notations, and would be compared as strings; write the date as the column "

@@ -36,6 +36,8 @@ _TEXT_NULL_MARKERS = pa.array([b"", rb"\N"], pa.large_binary())
 _MAX_EXACT_FLOAT = 2.0**53
 _FLOAT_TOLERANCE = 1e-14
 """The relative error up to which a float, such as 0.1 + 0.2, stands for a decimal."""
+_GUARD_DIGIT_COUNT = 6
+"""So does a difference such as 20 - 19.99, if it is exact to this many further decimal places."""
 _MAX_DECIMAL_PRECISION = 76
 _TIMESTAMP = pa.timestamp("us")
 _INSTANT = pa.timestamp("us", "UTC")
@@ -241,14 +243,15 @@ def _convert_to_decimal(array: pa.Array, target: DuckDBPyType) -> pa.Array:
 
 def _check_scale(array: pa.Array, target: DuckDBPyType) -> None:
     """The engine's cast to the decimal type `target` would round."""
-    scale = dict(target.children)["scale"]
+    scale: Any = dict(target.children)["scale"]
     if pa.types.is_decimal(array.type) and array.type.scale > scale:
         values = array.cast(pa.decimal256(_MAX_DECIMAL_PRECISION, array.type.scale))
         is_rounded = pc.not_equal(pc.round(values, scale), values)
     elif pa.types.is_floating(array.type) or array.type == pa.large_string():
         values = _convert_to_float(array)
         errors = pc.abs(pc.subtract(pc.round(values, scale), values))
-        is_rounded = pc.greater(errors, pc.multiply(pc.abs(values), _FLOAT_TOLERANCE))
+        tolerances = pc.multiply(pc.abs(values), _FLOAT_TOLERANCE)
+        is_rounded = pc.greater(errors, pc.add(tolerances, 0.1 ** (scale + _GUARD_DIGIT_COUNT)))
     else:
         return
     if is_rounded.true_count:

@@ -25,7 +25,7 @@ NULL_TYPE = '"NULL"'
 """The type of text that has had no value yet."""
 
 _INTEGER = r"-?(0|[1-9]\d*)"
-_DATE = r"\d{4}(-\d\d?-|/\d\d?/|\.\d\d?\.| \d\d? )\d\d?"
+_DATE = r"\d{4}-\d\d?-\d\d?"
 _NUMBER_PATTERNS = {
     "BIGINT": _INTEGER,
     "HUGEINT": r"-?(0|[1-9]\d{0,37})",
@@ -53,7 +53,7 @@ def detect_type(array: pa.Array, origin: Origin) -> str:
         types = [parse_type(detect_type(field, origin)) for field in array.flatten()]
         return str(duckdb.struct_type(dict(zip(kind.names, types, strict=True))))
     if origin != "declared" and kind in STRING_TYPES:
-        return _detect_text_type(array, origin, is_quoted=origin == "json" and kind == pa.string())
+        return _detect_text_type(array, is_quoted=origin == "json" and kind == pa.string())
     if pa.types.is_timestamp(kind) and kind.unit != "ns":
         kind = pa.timestamp("us", kind.tz)
     elif pa.types.is_decimal256(kind):
@@ -61,17 +61,12 @@ def detect_type(array: pa.Array, origin: Origin) -> str:
     return get_type_name(pa.float32() if kind == pa.float16() else kind)
 
 
-def _detect_text_type(array: pa.Array, origin: Origin, is_quoted: bool) -> str:
+def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:
     strings = decode_strings(array).drop_null().unique()
     if not len(strings):
         return NULL_TYPE
     strings = pc.ascii_trim_whitespace(strings)
-    patterns = {} if is_quoted else dict(_NUMBER_PATTERNS)
-    if origin == "partition":  # The directories `2.1` and `2.10` are distinct.
-        del patterns["DOUBLE"]
-    if origin == "text" or not pc.match_substring_regex(strings, r"^\d{4}[/. ]").true_count:
-        patterns |= _TIME_PATTERNS
-    for name, pattern in patterns.items():
+    for name, pattern in (({} if is_quoted else _NUMBER_PATTERNS) | _TIME_PATTERNS).items():
         if not pc.match_substring_regex(strings, f"^({pattern})$", ignore_case=True).false_count:
             try:
                 convert_column(strings, InputType(name))

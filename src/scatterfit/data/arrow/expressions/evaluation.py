@@ -125,8 +125,10 @@ class Evaluator:
         row_count = len(arguments[0].array) if arguments else 0
         failed_names: set[str] = set()
         other_conditions = ["true"]
-        for sql, indices, strict_indices in list_conjuncts(step.expression.sql):
-            if strict_indices & nulls or (
+        for sql, indices, strict_indices, is_null_test in list_conjuncts(step.expression.sql):
+            if is_null_test and all(names[i].issubset(self.added_names) for i in indices):
+                other_conditions.append(sql)
+            elif strict_indices & nulls or (
                 indices
                 and indices <= absent
                 and not _evaluate_condition(sql, arguments, row_count).true_count

@@ -21,7 +21,7 @@ from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
 from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.arrow.expressions.comparisons import has_numeric_comparison
+from scatterfit.data.arrow.expressions.comparisons import has_numeric_comparison, is_used_as_text
 from scatterfit.data.arrow.expressions.conversion import (
     decode_strings,
     get_value_type,
@@ -72,7 +72,7 @@ def infer_types(
     features = replace(features, column_types=column_types, expression_types={})
     for count, step in enumerate(steps, 1):
         options = {
-            name: _remove_string_fallback(candidates[name], name, step)
+            name: _rank_string_type(candidates[name], name, step, failures)
             for name in step.direct_input_names
         }
         inherited = _inherit_types(step, options, config, base)
@@ -89,11 +89,20 @@ def infer_types(
     return features
 
 
-def _remove_string_fallback(candidates: list[InputType], name: str, step: Step) -> list[InputType]:
-    """Any comparison of strings succeeds, so it would turn a failed cast into wrong rows."""
+def _rank_string_type(
+    candidates: list[InputType], name: str, step: Step, failures: list[ExpressionError]
+) -> list[InputType]:
+    """Return the `candidates` of a column of numbers with VARCHAR removed, first or unchanged."""
     detected, *others = candidates
-    if detected.name in _NUMBER_TYPES and has_numeric_comparison(step.expression, name):
-        return [detected, *(other for other in others if other.name != "VARCHAR")]
+    if not others or detected.name not in _NUMBER_TYPES:
+        return candidates
+    arrays, origins = zip(*(failure.sample[name] for failure in failures), strict=True)
+    # Any comparison of strings succeeds, so it would turn a failed cast into wrong rows.
+    if has_numeric_comparison(step.expression, name, arrays):
+        return [candidate for candidate in candidates if candidate.name != "VARCHAR"]
+    may_be_version = detected.name == "DOUBLE" and "partition" in origins  # `2.1` is not `2.10`.
+    if may_be_version and is_used_as_text(step.expression, name):
+        return sorted(candidates, key=lambda candidate: candidate.name != "VARCHAR")
     return candidates
 
 
@@ -195,7 +204,6 @@ def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> 
     if origins != {"declared"} or NULL_TYPE in type_name:
         suffix = "[]" * type_name.count("[]")
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
-        names += ["DOUBLE"] * ("partition" in origins and type_name == "VARCHAR")
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
         if "json" in origins:
             names += [name + suffix for name in _detect_object_types(strings)]

@@ -1,0 +1,13 @@
+# A partition glob selected a table without that partition
+
+**Found by:** a model that tested the recent fixes to tables and expressions independently.
+
+**Symptom:** `logs/*/dt=*` trained on all of an unpartitioned sibling table, and `logs/*/dt=DAY` was refused.
+
+**Cause:** Every table below the wildcard was selected, and its unpartitioned files matched any key.
+
+**Fix:** A table in which no path matches needs a partition field for each key of the pattern. Its metadata is
+read to find that out, so it must be readable.
+
+**Test:** `test_glob_ignores_a_table_without_its_partition_key` in
+`tests/service/preparation/test_table_selection.py`.
