@@ -39,7 +39,7 @@ class InputSummary(msgspec.Struct, frozen=True):
     class_weight_ratio: float = 1.0
     """The mean weight of a positive row over that of a negative one."""
     label_variance: float = 0.0
-    """The weighted variance of the labels. Exact for a small input, otherwise that of a sample."""
+    """The weighted variance of the sampled labels, or 0 for task `binary`."""
 
     @property
     def total_field_count(self) -> int:

@@ -26,9 +26,11 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         scales *= weights
         weight_sum = math.fsum(scales.tolist())
     list_value_count = math.fsum(s.scale * s.rows.list_value_count for s in samples)
-    weighted_labels = (scales * labels)[labels != 0]
-    mean_label = math.fsum(weighted_labels.tolist()) / (weight_sum or 1)
-    mean_square = math.fsum((weighted_labels * labels[labels != 0]).tolist()) / (weight_sum or 1)
+    mean_label = math.fsum((scales * labels)[labels != 0].tolist()) / (weight_sum or 1)
+    label_variance = 0.0
+    if columns.options.has_real_labels:
+        squares = np.square(labels.astype(np.float64) - mean_label)
+        label_variance = math.fsum((scales * squares).tolist()) / (weight_sum or 1)
     return InputSummary(
         field_count=columns.field_count,
         numeric_count=columns.numeric_count,
@@ -37,7 +39,7 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         list_count=columns.list_count,
         mean_list_value_count=list_value_count / row_count,
         mean_weight=weight_sum / row_count,
-        label_variance=max(0.0, mean_square - mean_label * mean_label),
+        label_variance=label_variance,
         **profile._asdict(),
     )
 
