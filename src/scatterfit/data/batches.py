@@ -101,10 +101,12 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
     """Return the rows of one or more batches with the same columns as one batch."""
     if len(batches) == 1:
         return batches[0]
+    # A batch without rows lacks the arrays that are added after parsing, such as `split_hashes`.
+    parts = [batch for batch in batches if batch.row_count] or batches[:1]
     arrays: dict[str, Any] = {
-        name: np.concatenate([getattr(batch, name) for batch in batches])
+        name: np.concatenate([getattr(batch, name) for batch in parts])
         for name in (*_ROW_ARRAY_NAMES, "list_hashes")
-        if getattr(batches[0], name) is not None
+        if getattr(parts[0], name) is not None
     }
     if names := [batch.segment_names for batch in batches if batch.segment_names]:
         arrays["segment_names"] = dict(ChainMap(*names))
