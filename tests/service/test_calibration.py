@@ -138,7 +138,13 @@ def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path,
     assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
 
 
-@pytest.mark.parametrize("holdout", ["none", "next day", "fraction"])
+NO_LATER_ROWS = pytest.mark.xfail(strict=True, reason="only a later holdout identifies a clock")
+
+
+@pytest.mark.parametrize(
+    "holdout",
+    ["next day", *(pytest.param(name, marks=NO_LATER_ROWS) for name in ("none", "fraction"))],
+)
 def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path, holdout):
     def generate_timed_days(start, end):
         rows = generate_days(start, end).to_pandas()
@@ -155,11 +161,39 @@ def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path
         assert result.metrics.calibration == pytest.approx(1, abs=0.05)
 
 
-@pytest.mark.parametrize("is_grouped", [False, True])
-def test_instant_that_describes_a_user_is_no_clock(tmp_path, is_grouped):
+@pytest.mark.parametrize("case", ["hour", "trend", "step"])
+def test_real_effect_of_the_last_bin_is_kept(tmp_path, case):
+    random = np.random.default_rng(0)
+    days = np.linspace(0, 8, 200_000, endpoint=False)
+    values, effects, end_day = {
+        "hour": (days * 24 % 24 // 1, -0.5 * np.cos(2 * np.pi * days), 8 - 1 / 24),
+        "trend": (1.77e9 + 86_400 * days, -0.1 * days, 7),
+        "step": (1.77e9 + 86_400 * days, -0.6 * (days > 4), 7),
+    }[case]
+    rates = 1 / (1 + np.exp(1 - effects))
+    rows = pd.DataFrame({"label": random.random(len(days)) < rates, "served": values})
+    is_later = days >= end_day
+    data = {"train": rows[~is_later], "holdout": rows[is_later], "numeric": ["served"]}
+    scatterfit.train_reference({"data": data | {"shuffle": case != "hour"}}, tmp_path)
+    prediction = scatterfit.load_model(tmp_path).predict(rows[is_later]).mean()
+    assert prediction == pytest.approx(rates[is_later].mean(), rel=0.12)
+
+
+def test_holdout_fraction_is_scored_with_its_own_timestamps(tmp_path):
+    days = np.linspace(0, 7, 100_000)
+    labels = np.random.default_rng(0).random(len(days)) < 0.6 - 0.08 * days
+    rows = pd.DataFrame({"label": labels, "time": 1.77e9 + 86_400 * days})
+    data = {"train": rows, "numeric": ["time"], "holdout_fraction": 0.3, "shuffle": True}
+    result = scatterfit.train_reference({"data": data}, tmp_path)
+    predictions = scatterfit.load_model(tmp_path).predict(rows)
+    assert result.metrics.log_loss == pytest.approx(log_loss(labels, predictions), rel=0.02)
+
+
+@pytest.mark.parametrize("sort_names", [[], ["user"], ["signup_time"]])
+def test_instant_that_describes_a_user_is_no_clock(tmp_path, sort_names):
     rows = generate_visits(50_000, 1)
     rows["signup_time"] = 1.6e9 + 1e8 * rows.probability
-    rows = rows.sort_values("user") if is_grouped else rows
+    rows = rows.sort_values(sort_names)
     scatterfit.train_reference({"data": {"train": rows, "numeric": ["signup_time"]}}, tmp_path)
     prediction = scatterfit.load_model(tmp_path).predict(rows).mean()
     assert prediction == pytest.approx(rows.label.mean(), rel=0.01)

@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import FeatureSpec
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
@@ -40,8 +39,8 @@ from scatterfit.models.fm.divergence import (
     find_first_checked_round,
     measure_sample_loss,
 )
-from scatterfit.models.intercept import SCORED_ROW, fit_intercept
-from scatterfit.models.logit_sums import sum_totals
+from scatterfit.models.intercept import SCORED_ROW, choose_clock_fit, fit_intercept
+from scatterfit.models.logit_sums import LogitTotals, sum_totals
 from scatterfit.models.metrics import derive_metrics, derive_reliability
 
 
@@ -54,6 +53,8 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     scored_rows: dict[int, bytes]
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
     present_counts: dict[str, int]
+    clock_rows: dict[int, bytes]
+    """`scored_rows` in the last bin of each of `FeatureSpec.clock_names`, if there are any."""
 
 
 class FinalEvaluation(NamedTuple):
@@ -89,7 +90,7 @@ class Evaluator:
                 running_weights.append(item.running_weights)
                 if item.sample is not None:
                     samples[item.round_index] = item.sample
-                return item.holdout and advance_clocks(item.holdout, features)
+                return item.holdout
             holdout_sample.add_rows(item, features)
             return item
 
@@ -102,14 +103,20 @@ class Evaluator:
         holdout_sums = replica.evaluate_shard(assign_segments(iterate_holdout(), features.segments))
         first_index = find_first_checked_round(self.history, self.training)
         checked = [sample for index, sample in samples.items() if index >= first_index]
+        clock_samples = {
+            index: advance_clocks(sample, features)
+            for index, sample in samples.items()
+            if features.clock_names
+        }
         evaluation = ShardEvaluation(
             bytes(holdout_sums),
             holdout_row_count,
             measure_sample_loss(replica, checked) if checked else None,
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
-            _score_samples(replica, features, samples, running_weights),
+            _score_samples(replica, samples, running_weights),
             present_counts,
+            _score_samples(replica, clock_samples, running_weights),
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -125,15 +132,12 @@ class Evaluator:
         self._check_overlap(shards, holdout_row_count / max(totals.row_count, 1))
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
-        if len(rows := self._order_scored_rows(shards)):
+        if len(rows := self._order_scored_rows([shard.scored_rows for shard in shards])):
             holdout = sum_totals(sums)
-            fit = fit_intercept(
-                rows,
-                totals.positive_count,
-                holdout,
-                not self.data.holdout_fraction,
-                self.plan.class_weight_ratio if self.plan else 1.0,
-            )
+            fit = self._fit_intercept(rows, holdout)
+            clock_rows = self._order_scored_rows([shard.clock_rows for shard in shards])
+            if fit and (clock_fit := self._fit_intercept(clock_rows, holdout)):
+                fit = choose_clock_fit(fit, clock_fit, holdout)
             offset = fit.offset if fit else 0.0
             holdout = holdout.shift_logits(offset)
             segments = combine_segments(
@@ -148,6 +152,15 @@ class Evaluator:
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
         return FinalEvaluation(model.compute_metrics(sums), bins, segments, None)
 
+    def _fit_intercept(self, rows: NDArray[Any], holdout: LogitTotals) -> InterceptFit | None:
+        return fit_intercept(
+            rows,
+            sum_first_epoch(self.history, self.training).positive_count,
+            holdout,
+            not self.data.holdout_fraction,
+            self.plan.class_weight_ratio if self.plan else 1.0,
+        )
+
     def _create_overlap_sample(self, part_count: int) -> OverlapSample:
         fraction = self.plan.fingerprint_fraction if self.plan else 0.0
         return OverlapSample(fraction, get_max_fingerprint_count(part_count))
@@ -160,12 +173,12 @@ class Evaluator:
             holdout_sample.add_encoded(shard.holdout_overlap_sample)
         check_overlap(train_sample, holdout_sample, size_ratio)
 
-    def _order_scored_rows(self, shards: Sequence[ShardEvaluation]) -> NDArray[Any]:
+    def _order_scored_rows(self, shards: Sequence[dict[int, bytes]]) -> NDArray[Any]:
         """Return the rows of all tasks in input order, which differs from that of the rounds."""
         parts = sorted(
             (get_shard_interval(self.training, round_index, shard_index), rows)
             for shard_index, shard in enumerate(shards)
-            for round_index, rows in shard.scored_rows.items()
+            for round_index, rows in shard.items()
         )
         return np.frombuffer(b"".join(rows for _, rows in parts), SCORED_ROW)
 
@@ -180,7 +193,6 @@ def sum_present_counts(payloads: Sequence[Buffer]) -> dict[str, int]:
 
 def _score_samples(
     replica: Replica,
-    features: FeatureSpec,
     samples: dict[int, RowBatch],
     running_weights: Sequence[NDArray[np.int64]],
 ) -> dict[int, bytes]:
@@ -195,7 +207,7 @@ def _score_samples(
     )
     ends[-1] = starts[-1]
     rows = np.empty(batch.row_count, SCORED_ROW)
-    rows["logit"] = learner.compute_logits(advance_clocks(batch, features))
+    rows["logit"] = learner.compute_logits(batch)
     rows["is_positive"] = batch.labels > 0
     rows["weight"] = 1 if batch.weights is None else batch.weights
     rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T

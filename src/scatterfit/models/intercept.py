@@ -96,6 +96,23 @@ def fit_intercept(
     )
 
 
+def choose_clock_fit(
+    fit: InterceptFit, clock_fit: InterceptFit, holdout: LogitTotals
+) -> InterceptFit:
+    """Return `clock_fit` only if it explains the positives of a later holdout significantly better.
+
+    `clock_fit` cancels the effect of a timestamp's last bin. That is right for a cycle or late
+    labels, and wrong for a lasting change, which the training rows alone do not distinguish.
+    """
+
+    def compute_deviance(offset: float) -> float:
+        calibration = _compute_calibration(holdout, offset) or 1.0
+        return 2 * int(holdout.counts[1].sum()) * (calibration - 1 - compute_log(calibration))
+
+    gain = compute_deviance(fit.offset) - compute_deviance(clock_fit.offset)
+    return clock_fit if gain > DEVIATION_COUNT**2 else fit
+
+
 def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> float:
     """Return the offset at which the weighted mean prediction is `rate`."""
     low, high = -MAX_OFFSET, MAX_OFFSET

@@ -13,7 +13,6 @@ from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.features.clocks import advance_clocks
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import RowRequest
@@ -151,9 +150,6 @@ class _Sampler:
             batches.append(self._read_same_rows(ranges, np.concatenate(masks), batches[0]))
         split = self._split if self._fraction else IncumbentSplit()
         mask = split.select_held_out(batches[-1], file_index)
-        if self._fraction:
-            pairs = zip(batches, self._requests, strict=True)
-            batches = [advance_clocks(batch, request.columns.features) for batch, request in pairs]
         return _FileSample(batches, mask, file_index in split.file_indices)
 
     def _read_same_rows(self, ranges: list[FileRange], mask: Mask, rows: RowBatch) -> RowBatch:

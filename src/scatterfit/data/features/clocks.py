@@ -1,4 +1,4 @@
-"""Numeric fields that grow with the time of the logs, so that all later rows are in the last bin.
+"""Timestamp fields that grow with the time of the logs, so that all later rows are in the last bin.
 
 Their bins absorb the click rate of each period, which the intercept's fit must see through.
 """
@@ -15,8 +15,6 @@ from scatterfit.data.features.bins import hash_numeric_field
 MIN_LATER_SHARE = 0.9
 """A holdout with this share of its values in the last bin follows the training rows."""
 MAX_LAST_BIN_SHARE = 0.6
-MAX_STEP_RATIO = 0.5
-"""A clock's mean step between consecutive values, relative to that between random ones."""
 
 _LARGEST_VALUE = float(np.finfo(np.float32).max)
 
@@ -24,20 +22,22 @@ _LARGEST_VALUE = float(np.finfo(np.float32).max)
 def find_clock_names(
     features: FeatureSpec, rows: RowBatch, holdout_rows: RowBatch | None
 ) -> tuple[str, ...]:
-    """Judge by a separate holdout, or else by whether instants follow the file order of `rows`."""
+    """Return the timestamps whose last bin has a separate holdout, but not most training `rows`.
+
+    Row order is no evidence: in logs that are sorted by user, a sign-up time grows too.
+    """
+    if holdout_rows is None:
+        return ()
     names = []
     for index, field in enumerate(features.scalar_fields):
-        if not field.boundaries:
+        if not (field.boundaries and features.get_value_rules(field.name).time_unit):
             continue
         last_bin = len(field.boundaries)
         bins = _list_bins(field, rows.hashes[:, index])
         if np.count_nonzero(bins == last_bin) >= MAX_LAST_BIN_SHARE * len(bins):
             continue
-        if holdout_rows is not None:
-            later_bins = _list_bins(field, holdout_rows.hashes[:, index])
-            if np.count_nonzero(later_bins == last_bin) > MIN_LATER_SHARE * len(later_bins):
-                names.append(field.name)
-        elif features.get_value_rules(field.name).time_unit and _is_ordered(bins):
+        later_bins = _list_bins(field, holdout_rows.hashes[:, index])
+        if np.count_nonzero(later_bins == last_bin) > MIN_LATER_SHARE * len(later_bins):
             names.append(field.name)
     return tuple(names)
 
@@ -64,15 +64,3 @@ def _list_bins(field: Field, hashes: NDArray[np.uint32]) -> NDArray[np.intp]:
     order = np.argsort(bin_hashes, kind="stable")
     bins = order.take(np.searchsorted(bin_hashes[order], hashes), mode="clip")
     return bins.compress(bin_hashes[bins] == hashes)
-
-
-def _is_ordered(bins: NDArray[np.intp]) -> bool:
-    """Repeated values count once, since rows that are grouped by user repeat any user attribute."""
-    steps = np.diff(bins)
-    steps = steps[steps != 0]
-    if not len(steps):
-        return False
-    lower_counts = np.bincount(bins).cumsum()
-    random_step = 2 * int((lower_counts * (len(bins) - lower_counts)).sum()) / len(bins) ** 2
-    is_gradual = int(np.abs(steps).sum()) <= MAX_STEP_RATIO * random_step * len(steps)
-    return is_gradual or bool((steps > 0).all())
