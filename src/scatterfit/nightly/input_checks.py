@@ -7,9 +7,11 @@ import statistics
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import Statistics, sum_statistics
+from scatterfit.data.features.notations import get_categorical_rules
 from scatterfit.data.schema import fold_name
 
 MIN_EXPECTED_VALUE_COUNT = 50
@@ -21,6 +23,9 @@ class Presence(NamedTuple):
 
     share: float
     row_count: int
+    includes_markers: bool = False
+    """Whether `share` may count null markers as values, as that of a profile does."""
+    profile_share: float = 0.0
 
 
 class TrainingInput(NamedTuple):
@@ -36,10 +41,13 @@ def describe_training_input(
 ) -> TrainingInput:
     """A stored run without `present_counts` has only the profiles of its sample."""
     row_count = sum_statistics(history).row_count // (job.training.epoch_count or 1)
-    profiles = job.data.features.profiles if job.data.features else ()
-    presences = {p.name: Presence(1 - p.missing_share, p.row_count) for p in profiles}
+    presences = _list_profile_presences(job.data.features) if job.data.features else {}
     if present_counts:
-        presences = {key: Presence(n / row_count, row_count) for key, n in present_counts.items()}
+        shares = {name: presence.share for name, presence in presences.items()}
+        presences = {
+            name: Presence(count / row_count, row_count, profile_share=shares.get(name, 0.0))
+            for name, count in present_counts.items()
+        }
     return TrainingInput(row_count, len(list_patterns(job.data.train)), presences)
 
 
@@ -71,7 +79,19 @@ def list_input_failures(
     return failures
 
 
+def _list_profile_presences(features: FeatureSpec) -> dict[str, Presence]:
+    return {
+        profile.name: Presence(
+            1 - profile.missing_share,
+            profile.row_count,
+            includes_markers=bool(get_categorical_rules(features, profile.name).kept_notations),
+        )
+        for profile in features.profiles
+    }
+
+
 def _has_lost_values(presence: Presence, previous: Presence, min_ratio: float) -> bool:
     expected_count = previous.share * min(presence.row_count, previous.row_count)
-    is_lower = presence.share < min_ratio * previous.share
+    share = max(presence.share, presence.profile_share if previous.includes_markers else 0)
+    is_lower = share < min_ratio * previous.share
     return is_lower and expected_count >= MIN_EXPECTED_VALUE_COUNT
