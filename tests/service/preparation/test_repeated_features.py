@@ -6,6 +6,7 @@ import pytest
 
 import scatterfit
 from scatterfit.data.holdout_split import has_independent_repeats
+from scatterfit.service.preparation.tuning import EPOCH_COUNTS
 
 EFFECTS = np.random.default_rng(0).normal(0, 0.6, (3, 2000))
 NAMES = ["user", "ad", "site"]
@@ -52,6 +53,24 @@ def test_other_heavy_tailed_weights_get_no_further_epochs(value_count):
     rows["weight"] = random.lognormal(0, 2, len(rows))
     job = {"data": {"train": rows, "categorical": NAMES, "weight": "weight"}}
     assert scatterfit.train_reference(job).tuned is None
+
+
+@pytest.mark.parametrize("weighting", ["none", "percent", "by class", "by row"])
+def test_soft_labels_are_not_taken_for_counts(weighting):
+    random = np.random.default_rng(4)
+    rows = label_rows(random.integers(0, 2000, (5000, 3)), random)
+    rates = 0.02 + 0.96 * rows.label
+    weights = {
+        "none": 1,
+        "percent": 100,
+        "by class": 10 - 9 * rows.label,
+        "by row": random.lognormal(0, 1, len(rows)),
+    }[weighting]
+    positives = rows.assign(label=1, weight=weights * rates)
+    train = pd.concat([positives, rows.assign(label=0, weight=weights * (1 - rates))])
+    data = {"train": train.sort_index(kind="stable"), "categorical": NAMES, "weight": "weight"}
+    tuned = scatterfit.train_reference({"data": data}).tuned
+    assert tuned is None or (tuned.epoch_count or 1) <= max(EPOCH_COUNTS)
 
 
 @pytest.mark.parametrize("seed", range(3))

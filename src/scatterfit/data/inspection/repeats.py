@@ -15,6 +15,8 @@ from scatterfit.data.holdout_split import (
 )
 
 MIN_NEAR_COPY_SHARE = 0.05
+MIN_DISTINCT_TOTAL_COUNT = 8
+"""The two weights of a soft label have the same sum in all rows, or one sum for each class."""
 
 
 def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | None:
@@ -44,16 +46,21 @@ def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | Non
 
 
 def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
-    """Return whether most of the weight belongs to features that have one row for each label."""
-    if rows.weights is None:
+    """Return whether the weights are counts, mostly of features with one row for each label."""
+    if rows.weights is None or not rows.weights.any():
+        return False
+    multiples = rows.weights.astype(np.float64) / rows.weights[rows.weights > 0].min()
+    weights = multiples.round()
+    if not np.allclose(multiples, weights):
         return False
     fingerprints = compute_fingerprints(rows, features)
     order = np.argsort(fingerprints, kind="stable")
     _, starts, counts = np.unique(fingerprints[order], return_index=True, return_counts=True)
     starts = starts[counts == 2]
     starts = starts[_find_conflicts(fingerprints[order], rows.labels[order])[starts]]
-    paired_weights = rows.weights[order[np.concatenate([starts, starts + 1])]]
-    return 2 * math.fsum(paired_weights.tolist()) > math.fsum(rows.weights.tolist())
+    totals = weights[order[starts]] + weights[order[starts + 1]]
+    is_mostly_paired = 2 * math.fsum(totals.tolist()) > math.fsum(weights.tolist())
+    return is_mostly_paired and len(np.unique(totals)) >= MIN_DISTINCT_TOTAL_COUNT
 
 
 def _count_repeats(fingerprints: Fingerprints) -> int:
