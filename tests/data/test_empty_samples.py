@@ -35,5 +35,5 @@ def test_holdout_fraction_of_a_sampled_input_allows_a_file_without_rows(
     csv.write_csv(table, tmp_path / "b.csv")
     csv.write_csv(table[:0], tmp_path / empty_name)
     data = {"train": str(tmp_path / "*.csv"), "categorical": ["ad"], "holdout_fraction": 0.2}
-    result = scatterfit.train_reference({"data": data})
-    assert result.holdout_row_count == pytest.approx(6000, rel=0.05)
+    result = scatterfit.train_reference({"data": data, "training": {"epoch_count": 1}})
+    assert result.row_count == pytest.approx(24_000, rel=0.02)

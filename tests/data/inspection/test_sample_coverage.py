@@ -149,6 +149,25 @@ def test_rare_sorted_labels_are_refused_if_they_cannot_be_scanned(
         inspect_tables(tables, encoding)
 
 
+def test_a_final_burst_of_clicks_does_not_cause_a_refusal(large_input, monkeypatch):
+    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
+    table = pa.concat_tables([generate_table(200_000, 0.02), generate_table(150, 0.7)])
+    assert not inspect_tables({"part": table}, "csv").dataset.order.is_mixed
+
+
+@pytest.mark.parametrize("first_clicked_ad", [0, 20])
+def test_an_ad_with_a_high_click_rate_does_not_cause_a_refusal(monkeypatch, first_clicked_ad):
+    monkeypatch.setattr(f"{SAMPLING}.SMALL_INPUT_SIZE", 500_000)
+    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_RESIDENT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.label_scan.PART_COUNT", 512)
+    ads = np.arange(300_000) // 1500
+    rates = np.where(ads == 100, 0.65, 0.02) * (ads >= first_clicked_ad)
+    table = generate_table(len(ads), rates, ad=ads)
+    order = inspect_tables({"part": table}, "csv").dataset.order
+    assert order.shuffles_blocks
+    assert not order.interleaves_labels
+
+
 def test_a_small_file_of_clicks_does_not_cause_a_refusal(large_input, monkeypatch):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     table = generate_table(200_000)

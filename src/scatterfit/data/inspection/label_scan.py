@@ -37,7 +37,11 @@ class ScannedRange(NamedTuple):
 
 
 def scan_files(
-    dataset: Dataset, indices: Sequence[int], source: FileSource, time_indices: Sequence[int] = ()
+    dataset: Dataset,
+    indices: Sequence[int],
+    source: FileSource,
+    time_indices: Sequence[int] = (),
+    allows_impure: bool = True,
 ) -> list[ScannedRange]:
     """Partition the files with `indices`. A range has no label if chance could explain it."""
     reader = RangeReader(dataset.files, dataset.request, source)
@@ -63,7 +67,10 @@ def scan_files(
     ranges = [r for ranges in map_ahead(scan_file, wholes, concurrency) for r in ranges]
     rate = sum(r.positive_count for r in ranges) / max(1, sum(r.row_count for r in ranges))
     result = []
-    for label, group in groupby(ranges, lambda r: _choose_label([r], rate, r.label)):
+    groups = groupby(
+        ranges, lambda r: _choose_label([r], rate, r.label) if allows_impure else r.label
+    )
+    for label, group in groups:
         members = list(group)
         log_odds = -sum(r.row_count for r in members) * math.log((rate if label else 1 - rate) or 1)
         for _, equal in groupby(members, lambda r: (r.file_range[0], r.time_hash, not r.row_count)):
@@ -72,6 +79,8 @@ def scan_files(
             counts = (sum(row_counts), sum(positive_counts))
             kept_label = label if log_odds >= MIN_LOG_ODDS else None
             result.append(ScannedRange(file_range, kept_label, hashes[0], *counts))
+    if not allows_impure:
+        return result
     labels = {
         file_index: _choose_label(list(group), rate, None)
         for file_index, group in groupby(result, lambda r: r.file_range.file_index)

@@ -54,6 +54,22 @@ def choose_order(
 
     `concentrated_share` is the result of `count_rows`, or 0 if the rows were not counted.
     """
+    try:
+        return _choose_order(dataset, samples, concentrated_share, seed, source, allows_impure=True)
+    except InvalidInputError:
+        # A campaign or a bot concentrates clicks too. Only runs of one label justify a refusal.
+        return _choose_order(dataset, samples, 0, seed, source, allows_impure=False)
+
+
+def _choose_order(
+    dataset: Dataset,
+    samples: Sequence[RowSample],
+    concentrated_share: float,
+    seed: int,
+    source: FileSource,
+    allows_impure: bool,
+) -> Dataset:
+    """With `allows_impure`, rows in which the rarer label is the majority count as a run of it."""
     config = dataset.config
     if config.shuffle is False:
         return replace(dataset, order=RowOrder(reason="data.shuffle = false"))
@@ -69,7 +85,9 @@ def choose_order(
     other_keys = [key for key in partitions if key not in label_keys]
     is_label_sorted = bool(label_keys)
     if is_binary and not label_keys:
-        dataset, is_label_sorted = _detect_label_order(dataset, samples, concentrated_share, source)
+        dataset, is_label_sorted = _detect_label_order(
+            dataset, samples, concentrated_share, source, allows_impure
+        )
     is_sorted_in_files = is_label_sorted and not label_keys
     periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
     groups = number_partitions(partitions)
@@ -138,13 +156,19 @@ def _fits_in_memory(dataset: Dataset) -> bool:
 
 
 def _detect_label_order(
-    dataset: Dataset, samples: Sequence[RowSample], concentrated_share: float, source: FileSource
+    dataset: Dataset,
+    samples: Sequence[RowSample],
+    concentrated_share: float,
+    source: FileSource,
+    allows_impure: bool,
 ) -> tuple[Dataset, bool]:
     """Return whether the labels are grouped. Samples of such an input misstate its click rate,
     and may miss one label altogether, so a doubt is settled by counting all rows."""
     labels = np.concatenate([sample.rows.labels for sample in exclude_probes(samples)])
     is_sorted = are_labels_sorted(labels) or concentrated_share >= MIN_CONCENTRATED_SHARE
-    is_sorted = is_sorted or (not dataset.is_exact and _has_concentrated_samples(samples))
+    is_sorted = is_sorted or (
+        not dataset.is_exact and _has_concentrated_samples(samples, allows_impure)
+    )
     is_constant = np.count_nonzero(labels) in (0, len(labels))
     if dataset.is_exact or not (is_sorted or is_constant or has_label_gap(labels)):
         return dataset, is_sorted
@@ -152,7 +176,7 @@ def _detect_label_order(
         if is_sorted:
             raise _create_order_error(dataset, "the label", MAX_SCANNED_SIZE)
         return dataset, False
-    ranges = scan_files(dataset, range(len(dataset.files)), source)
+    ranges = scan_files(dataset, range(len(dataset.files)), source, allows_impure=allows_impure)
     row_count = sum(scanned.row_count for scanned in ranges)
     positive_count = sum(scanned.positive_count for scanned in ranges)
     # Sampled weights would need the share of each label, which is what the samples misstate.
@@ -170,7 +194,7 @@ def _detect_label_order(
     return replace(dataset, order=RowOrder(ranges=wholes)), False
 
 
-def _has_concentrated_samples(samples: Sequence[RowSample]) -> bool:
+def _has_concentrated_samples(samples: Sequence[RowSample], allows_impure: bool) -> bool:
     """Return whether the rarer label fills the last rows, or rows with a relevant share of it."""
     row_count = math.fsum(s.scale * s.rows.row_count for s in samples)
     positive_count = math.fsum(s.scale * np.count_nonzero(s.rows.labels) for s in samples)
@@ -179,9 +203,10 @@ def _has_concentrated_samples(samples: Sequence[RowSample]) -> bool:
     for sample in samples:
         is_rarer = (sample.rows.labels != 0) == (rarer_count == positive_count)
         blocks = is_rarer[len(is_rarer) % BLOCK_ROW_COUNT :].reshape(-1, BLOCK_ROW_COUNT)
+        counts = blocks.sum(axis=1) * (allows_impure | blocks.all(axis=1))
         concentrated_counts += [
             sample.scale * count * is_concentrated(count, BLOCK_ROW_COUNT, rarer_count / row_count)
-            for count in blocks.sum(axis=1).tolist()
+            for count in counts.tolist()
         ]
     is_relevant = math.fsum(concentrated_counts) > MIN_CONCENTRATED_SHARE * rarer_count
     return is_relevant or any(concentrated_counts[-1:])
