@@ -7,9 +7,11 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import sum_statistics
+from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.inspection.profiling import add_profiles
 from scatterfit.nightly.input_checks import describe_training_input, list_input_failures
 from tests.data.formats import encode_json_lines
-from tests.data.helpers import MemoryStorage, create_reader
+from tests.data.helpers import MemoryStorage
 
 SPARSE_VALUES = ["", "u1", *["NULL"] * 18]
 
@@ -18,10 +20,12 @@ def describe_night(values, has_counts):
     rows = [{"label": label, "user": value} for label in (0, 1) for value in values]
     rows *= 600 // len(rows)
     config = DataConfig(train=(), numeric=(), categorical=("user",))
-    dataset = create_reader(MemoryStorage(encode_json_lines(rows)), config=config).dataset
+    storage = MemoryStorage(encode_json_lines(rows))
+    dataset = add_profiles(*inspect_files(storage.files, config, storage), None)
     history = [replace(sum_statistics([]), row_count=len(rows))]
     counts = {"user": sum(row["user"].startswith("u") for row in rows)}
-    return describe_training_input(Job(data=dataset.config), history, counts if has_counts else {})
+    job = Job(data=replace(dataset.config, train=("logs",)))
+    return describe_training_input(job, history, counts if has_counts else {})
 
 
 @pytest.mark.parametrize(
