@@ -19,7 +19,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.history import describe_dates
 from tests.jobs import COMMAND
 from tests.released.sample_store import EMULATOR, create_job
-from tests.service.damage import damage_objects
+from tests.service.damage import damage_objects, list_locations
 from tests.service.scheduling.test_nights import wait_until
 from tests.service.test_copied_store import (
     extract_released_store,
@@ -70,14 +70,14 @@ class Chain:
     def list_faults(self):
         return {entry.fault for entry in read_injections(self.directory / "emulator/store", None)}
 
-    def train(self, changed_columns=(), suffix="csv", on_progress=None, **tables):
+    def train(self, changed_columns=(), suffix="csv", **tables):
         job = create_job(self.directory, self.day, **tables)
         path = self.directory / f"{self.day}.{suffix}"
         write_table = parquet.write_table if suffix == "parquet" else csv.write_csv
         write_table(pa.table(create_columns(self.day) | dict(changed_columns)), path)
         csv.write_csv(pa.table(create_columns(100 + self.day)), job["data"]["holdout"])
         job["data"] |= {"train": path, "categorical": ["ad", "user", "site", "slot"]}
-        return scatterfit.train(job, platform=self.platform, on_progress=on_progress)
+        return scatterfit.train(job, platform=self.platform)
 
     def expect_served(self, result):
         self.served_run_id = result.run_id
@@ -97,10 +97,6 @@ class Chain:
         job = scatterfit.load_job(create_job(self.directory, self.day, schedule={"time": "02:00"}))
         dates = describe_dates(Connection(self.platform), job, list(self.outcomes), END_TIME)
         assert {status.date: status.outcome for status in asyncio.run(dates)} == self.outcomes
-
-    def damage_candidate(self, status):
-        if status.state == "succeeded":
-            damage_objects(self.platform, f"runs/{status.run_id}/versions/0002/", "corrupt")
 
     def kill_promotion_after_its_entry(self, run_id):
         options = ["--platform", self.directory / "emulator/platform.toml"]
@@ -122,9 +118,10 @@ def test_fortnight_serves_each_healthy_night_and_no_other(tmp_path):
         chain.train_healthy({"slot": create_columns(4)["slot"].astype(float)}, "parquet")
     with chain.open_night(5, "refused"):
         chain.train({"user": ["null"] * ROW_COUNT})
-    with chain.open_night(6, "promoted"):
-        run_id = chain.train_healthy(on_progress=chain.damage_candidate).run_id
-        scatterfit.resume(run_id, platform=chain.platform)  # The function's gate may be first.
+    slice_key = "^runs/.*/versions/0002/"
+    rule = FaultRule(fault="corrupt_object", method="GET", key=slice_key, after="result.json$")
+    with chain.open_night(6, "promoted", rule):
+        assert list_locations(chain.platform, f"runs/{chain.train_healthy().run_id}/replays/")
     rule = FaultRule(fault="not_found", key="registry/", after="result.json$", seconds=1, count=2)
     with chain.open_night(7, "promoted", rule):
         chain.train_healthy()
