@@ -134,13 +134,14 @@ def test_gate_outlasts_a_brief_404_of_the_incumbent(hidden_text):
 
 
 @pytest.mark.parametrize(("log_loss", "expected_number"), [(0.4, 2), (0.5, None)])
-def test_corrupt_verdict_and_outcome_are_derived_again(log_loss, expected_number):
+@pytest.mark.parametrize("action", DAMAGE_ACTIONS)
+def test_lost_verdict_and_outcome_are_derived_again(action, log_loss, expected_number):
     async def damage_and_repeat():
         run = await create_second_night(MemoryStore(), log_loss)
         await promote_run(run, compare_stored_metrics, 0.0)
         expected_run_ids = await list_run_ids(run)
         for location in (run.keys.get_verdict(0), *run.keys.promotion_copies):
-            await damage_object(run.client, location, "corrupt")
+            await damage_object(run.client, location, action)
         outcome = await promote_run(run, compare_stored_metrics, 0.0)
         assert outcome.model_number == expected_number
         assert await list_run_ids(run) == expected_run_ids

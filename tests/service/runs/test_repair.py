@@ -3,15 +3,18 @@
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.faults import FaultRule
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import RepairError
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.preparation import submission
 from tests.jobs import INSTANT_EMULATOR, write_job
+from tests.released.sample_store import EMULATOR, create_job
 from tests.service.damage import damage_object, damage_objects, list_locations
 
 
@@ -85,3 +88,15 @@ def test_final_version_is_repaired_only_while_the_input_exists(tmp_path, platfor
     with pytest.raises(RepairError, match="the file was deleted"):
         scatterfit.resume(run_id, platform=platform)
     assert scatterfit.get_status(run_id, platform=platform).state == "succeeded"
+
+
+def test_resume_restores_the_holdout_of_an_open_verdict(tmp_path):
+    with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
+        scatterfit.train(create_job(tmp_path, 1), platform=platform)
+    rule = FaultRule(fault="changed_object", key="inputs/holdout", after="result.json$")
+    with open_local_emulator(tmp_path / "emulator", replace(EMULATOR, rules=(rule,))) as platform:
+        run_id = scatterfit.train(create_job(tmp_path, 2), platform=platform).run_id
+        verdict = scatterfit.get_status(run_id, platform=platform).promotion
+        assert not verdict.is_final
+        assert "holdout.csv: the file changed" in verdict.comparison_error
+        assert scatterfit.resume(run_id, platform=platform).promotion.model_number == 2
