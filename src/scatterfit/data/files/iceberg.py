@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NoReturn
 
 from pyiceberg import io as iceberg_io
+from pyiceberg.avro.file import MAGIC, AvroFile
 from pyiceberg.catalog import load_catalog
 from pyiceberg.conversions import from_bytes
 from pyiceberg.exceptions import ValidationError
@@ -21,6 +22,7 @@ from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
+from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, IntegerType, LongType, TimestampType, TimestamptzType
 
 from scatterfit.data.files.reading import map_ahead
@@ -34,6 +36,7 @@ from scatterfit.data.files.snapshots import (
     resolve_location,
 )
 from scatterfit.data.files.table_formats import ICEBERG_METADATA_NAME
+from scatterfit.data.files.table_order import format_partition_time
 from scatterfit.errors import InvalidInputError
 
 _METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
@@ -190,9 +193,9 @@ class _EntryConverter:
         }
         partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
         commit_order = (number, self._snapshot_ranks[entry.snapshot_id])
-        ranges = {} if partition or bounds else dict(self._iterate_ranges(file))
-        size = file.file_size_in_bytes
-        return LiveFile(name, size, partition, commit_order, feature, bounds, ranges)
+        live = LiveFile(name, file.file_size_in_bytes, partition, commit_order, feature, bounds)
+        ranges = () if format_partition_time(live) else self._iterate_ranges(file)
+        return live._replace(ranges=dict(ranges))
 
     def _iterate_ranges(self, file: DataFile) -> Iterator[tuple[str, ValueRange]]:
         for field in self._schema.fields:
@@ -249,7 +252,12 @@ class _FileIO(iceberg_io.FileIO):
 
     def new_input(self, location: str) -> iceberg_io.InputFile:
         file = self._file_system.describe_file(self.resolve_name(location))
-        return _MemoryFile(location, read_whole_file(file, self._file_system))
+        content = read_whole_file(file, self._file_system)
+        if content.startswith(MAGIC):  # The library decodes past the end of a truncated block.
+            with AvroFile[Record](_MemoryFile(location, content)) as avro_file:
+                if not content.endswith(avro_file.header.sync):
+                    raise EOFError(f"a truncated Avro file: {file.name}")
+        return _MemoryFile(location, content)
 
     def new_output(self, location: object) -> NoReturn:
         raise io.UnsupportedOperation("input tables are read-only")

@@ -8,6 +8,7 @@ import json
 from collections.abc import Callable
 from typing import Any
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -53,12 +54,17 @@ def resolve_column_type(column_type: str) -> InputType:
     return InputType(_SQL_TYPE_NAMES[name] + "[]" * bool(bracket), True, name == "verbatim")
 
 
-def convert_column(array: pa.Array, input_type: InputType) -> TypedArray:
-    """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`."""
+def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True) -> TypedArray:
+    """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`.
+
+    Without `is_exact`, as before feature version 4, the engine's lenient casts apply to decimals,
+    durations and JSON.
+    """
     is_version_2 = input_type.is_version_2
     input_type = resolve_column_type(input_type.name) if is_version_2 else input_type
     try:
-        converted = _Converter(input_type, is_version_2).convert(array, parse_type(input_type.name))
+        converter = _Converter(input_type, is_version_2, is_exact)
+        converted = converter.convert(array, parse_type(input_type.name))
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
         raise ColumnTypeError(str(error)[:200]) from None
     return TypedArray(converted, input_type.name)
@@ -77,9 +83,10 @@ def get_value_type(array: pa.Array) -> pa.DataType:
 
 
 class _Converter:
-    def __init__(self, input_type: InputType, is_version_2: bool) -> None:
+    def __init__(self, input_type: InputType, is_version_2: bool, is_exact: bool) -> None:
         self._input_type = input_type
         self._is_version_2 = is_version_2
+        self._is_exact = is_exact
 
     def convert(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         if pa.types.is_dictionary(array.type) and array.dictionary.null_count:
@@ -99,6 +106,12 @@ class _Converter:
             return pa.nulls(len(array))
         if target.id == "varchar":
             _check_type(array, not self._input_type.is_verbatim)
+            if self._is_exact and pa.types.is_struct(array.type):
+                return _format_json(array)
+        if self._is_exact and target.id == "decimal":
+            _check_scale(array, target)
+        if self._is_exact and target.id == "interval" and is_string:
+            return _parse_durations(array)
         # "timestamp with time zone", "utinyint" and so on have the conversion of their family.
         family = next((name for name in _CONVERSIONS if name in target.id), None)
         return array if family is None else _CONVERSIONS[family](array, target)
@@ -134,6 +147,10 @@ class _Converter:
             offsets, elements = flatten_lists(array)
             values = self.convert(elements, children["child"])
             return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+        if array.type == pa.large_string():  # An object of JSON lines.
+            if not self._is_exact:
+                return _parse_json(array, target)
+            return self.convert(_parse_json(array, _replace_scalar_types(target)), target)
         if target.id == "map":
             offsets, *entries = flatten_map(array)
             if not len(entries[0]):  # Arrow has no map with keys of the null type.
@@ -142,8 +159,6 @@ class _Converter:
                 ).array
             keys, values = map(self.convert, entries, children.values())
             return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
-        if array.type == pa.large_string():  # An object of JSON lines.
-            return _parse_json(array, target)
         _check_type(array, pa.types.is_struct(array.type))
         stored = dict(
             zip((field.name.casefold() for field in array.type), array.flatten(), strict=True)
@@ -156,6 +171,23 @@ class _Converter:
 def _parse_json(array: pa.Array, target: DuckDBPyType) -> pa.Array:
     structure = json.dumps(str(target)).replace("'", "''")
     return run_query(f"from_json(c0, '{structure}')", [TypedArray(array)], len(array)).array
+
+
+def _replace_scalar_types(kind: DuckDBPyType) -> DuckDBPyType:
+    """Return `kind` with strings as its scalars. `from_json` would round others, or drop them."""
+    if kind.id not in ("list", "map", "struct"):
+        return kind if kind.id == "varchar" else parse_type("VARCHAR")
+    children: dict[str, Any] = dict(kind.children)
+    types = {name: _replace_scalar_types(child) for name, child in children.items()}
+    if kind.id == "struct":
+        return duckdb.struct_type(types)
+    return parse_type(("{}[]" if kind.id == "list" else "MAP({}, {})").format(*types.values()))
+
+
+def _format_json(array: pa.Array) -> pa.Array:
+    """Omit null members, because a struct also has the keys of the other rows of its source."""
+    sql = "if(c0 IS NULL, NULL, json_merge_patch('{}', to_json(c0)))"
+    return run_query(sql, [TypedArray(array)], len(array)).array
 
 
 def _decode_dictionary(array: pa.Array) -> pa.Array:
@@ -202,7 +234,6 @@ def _convert_to_integer(array: pa.Array, target: DuckDBPyType | None = None) -> 
 
 
 def _convert_to_decimal(array: pa.Array, target: DuckDBPyType) -> pa.Array:
-    _check_scale(array, target)
     if pa.types.is_decimal256(array.type) or pa.types.is_floating(array.type):
         return _check_exact_floats(array).cast(pa.large_string())
     return array
@@ -267,6 +298,12 @@ def _parse_instants(array: pa.Array) -> pa.Array:
     if len(others := array.filter(instants.is_null()).drop_null()):
         raise ColumnTypeError(f"{others[0].as_py()!r:.60} is not a timestamp")
     return instants
+
+
+def _parse_durations(array: pa.Array) -> pa.Array:
+    """pandas writes 25 hours as `1 days 01:00:00`, but the interval of a duration has no days."""
+    sql = "to_microseconds(epoch_us(replace(c0, ' +', ' ')::INTERVAL))"
+    return run_query(sql, [TypedArray(array)], len(array)).array
 
 
 def _convert_to_date(array: pa.Array, target: DuckDBPyType) -> pa.Array:
