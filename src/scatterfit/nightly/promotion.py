@@ -34,7 +34,7 @@ from scatterfit.nightly.input_checks import (
     list_input_failures,
 )
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
-from scatterfit.protocol.backups import read_either_copy, recreate_record
+from scatterfit.protocol.backups import read_either_copy, read_intact_copy, recreate_record
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
@@ -111,7 +111,9 @@ async def read_stored_promotion(run: Run) -> Promotion | None:
             if manual := await read_record(run.client, run.keys.manual_promotion, Promotion):
                 return manual
         # `registry promote` may have been killed between its entry and that record.
-        if await run.client.head(run.keys.manual_request) and (number := await _find_number(run)):
+        if await run.client.head(run.keys.manual_request) and (
+            number := await find_model_number(run)
+        ):
             return replace(stored.record, is_promoted=True, is_manual=True, model_number=number)
     return stored.record
 
@@ -154,7 +156,7 @@ def open_registry(run: Run) -> Registry:
     return Registry(run.client, run.spec.buckets[0], run.spec.job.name)
 
 
-async def _find_number(run: Run) -> int | None:
+async def find_model_number(run: Run) -> int | None:
     return min(await open_registry(run).list_run_numbers(run.spec.run_id), default=None)
 
 
@@ -163,9 +165,7 @@ async def _find_last_verdict(
 ) -> Promotion:
     registry = open_registry(run)
 
-    async def get_verdict(location: Location) -> Promotion:
-        if stored := await read_record(run.client, location, Promotion):
-            return stored
+    async def create_verdict(location: Location) -> Promotion:
         verdict = await _evaluate_gate(run, registry, compare_runs, now)
         if verdict.is_final or must_decide:
             return await create_record(run.client, location, replace(verdict, is_final=True))
@@ -173,11 +173,13 @@ async def _find_last_verdict(
         return await read_record(run.client, location, Promotion) or verdict
 
     for location in map(run.keys.get_verdict, itertools.count()):
-        if await _is_corrupt(run, location):
-            if number := await _find_number(run):
-                return Promotion(is_promoted=True, model_number=number, time=now)
+        number = await find_model_number(run)  # First, because an entry follows its verdict.
+        stored = await read_intact_copy(run.client, location, Promotion)
+        if stored is None and number:  # The verdict is lost.
+            return Promotion(is_promoted=True, model_number=number, time=now)
+        if stored is None and await _is_corrupt(run, location):
             continue
-        verdict = await get_verdict(location)
+        verdict = stored.record if stored else await create_verdict(location)
         if verdict.model_number is None:
             break
         entry = await registry.create_entry(await describe_model(run, verdict.model_number))
@@ -217,11 +219,12 @@ async def _evaluate_gate(
                 not config.require_comparison and await _can_score(run, compare_runs)
             )
     if comparison_error is not None and (config.require_comparison or not is_final):
+        remedy = "use `registry promote`"
+        if config.require_comparison:
+            remedy += ", or train with registry.require_comparison = false"
         failures.append(
-            f"the comparison with model {last_number} failed: {comparison_error}. To promote "
-            "without one, use `registry promote`"
-            + ", or train with registry.require_comparison = false"
-            * config.require_comparison
+            f"the comparison with model {last_number} failed: {comparison_error}. "
+            f"To promote without one, {remedy}"
         )
     evaluation = await read_evaluation(run)
     history = run.latest.manifest.history

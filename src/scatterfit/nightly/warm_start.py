@@ -4,6 +4,7 @@ import datetime
 import logging
 from collections.abc import Sequence
 from itertools import zip_longest
+from os.path import normpath
 from typing import TypeVar
 
 import msgspec
@@ -76,16 +77,17 @@ async def _check_unfinished_base(job: Job, base: Run) -> None:
 def find_shared_files(files: Sequence[InputFile], base: Run) -> set[int]:
     """Return the indices of the `files` that are also training input of `base`."""
     base_inputs = msgspec.json.decode(base.spec.inputs, type=Inputs)
-    base_files = {file.name: file for file in base_inputs.train.files}
-    # A local file has no ETag. If the job names the same ones again, they have been rewritten.
-    if not any(file.etag for file in files) and {file.name for file in files} == set(base_files):
-        return set()
+    base_files = {normpath(file.name): file for file in base_inputs.train.files}
+    names = [normpath(file.name) for file in files]
+    # A job that names the same files again has rewritten them, unless their ETags are equal.
+    # Otherwise another ETag is no evidence, because a restore changes it too.
+    has_same_names = set(names) == set(base_files)
     return {
         index
-        for index, file in enumerate(files)
-        if (other := base_files.get(file.name))
+        for index, (name, file) in enumerate(zip(names, files, strict=True))
+        if (other := base_files.get(name))
         and file.size == other.size
-        and file.etag in ("", other.etag)
+        and (not has_same_names or (file.etag and file.etag == other.etag))
     }
 
 
