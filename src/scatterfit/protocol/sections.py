@@ -7,6 +7,7 @@ needs no index, and only a payload that outgrows its slot costs a second request
 
 import struct
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -78,7 +79,22 @@ class Payloads:
         self.digest = xxhash.xxh3_128_hexdigest(b"".join(self.checksums))
 
 
-_HEADER_DECODER = msgspec.msgpack.Decoder(Header)
+def _encode_header(header: Header) -> bytes:
+    """Statistics become a JSON array if they exceed 64 bits, or if their names do not fit."""
+    with suppress(OverflowError):
+        encoded = msgspec.msgpack.encode(header)
+        if PREFIX.size + len(encoded) <= HEADER_SIZE:
+            return encoded
+    identity, coverage, *rest = msgspec.to_builtins(header, builtin_types=[bytes])
+    totals = msgspec.json.encode(msgspec.structs.astuple(header.coverage.statistics))
+    return msgspec.msgpack.encode([identity, [*coverage[:-1], totals], *rest])
+
+
+def _parse_header(encoded: Buffer) -> Header:
+    identity, coverage, *rest = msgspec.msgpack.decode(encoded)
+    if isinstance(coverage[-1], bytes):
+        coverage[-1] = Statistics(*msgspec.json.decode(coverage[-1]))
+    return msgspec.convert([identity, coverage, *rest], Header)
 
 
 def get_slot_range(slot_sizes: Sequence[int], section_index: int) -> range:
@@ -101,7 +117,7 @@ def encode_object(
     for index, (view, slot_size) in enumerate(zip(payloads.views, slot_sizes, strict=True)):
         checksum = payloads.checksums[index]
         position = (index, len(view), checksum, overflow_offset)
-        header = msgspec.msgpack.encode(
+        header = _encode_header(
             Header(identity, coverage, payload_sizes, payloads.digest, *position)
         )
         prefix = PREFIX.pack(MAGIC, FORMAT_VERSION, len(header), xxhash.xxh3_64_intdigest(header))
@@ -123,7 +139,7 @@ def decode_header(slot: Buffer, expected_identity: Identity, section_index: int)
     expected_prefix = (MAGIC, FORMAT_VERSION, xxhash.xxh3_64_intdigest(encoded))
     if (magic, format_version, checksum) != expected_prefix:
         raise CorruptObjectError(f"the header of {task} does not match its checksum")
-    header = _HEADER_DECODER.decode(encoded)
+    header = _parse_header(encoded)
     check_identity(header, expected_identity, section_index)
     return header
 

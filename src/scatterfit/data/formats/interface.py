@@ -19,6 +19,9 @@ FORMATS = {
 """Each format's module, and the pattern of its first bytes. The first match applies. A module has
 an `open_cursor` with the signature of the one here, and is imported only if a file needs it."""
 
+MAX_OPEN_FOOTER_SIZE = 24 << 20
+"""Decoding a footer takes about twenty times its stored size."""
+
 _SIGNATURE_SIZE = 64
 
 
@@ -39,6 +42,21 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The uncompressed bytes per stored byte of a file that is compressed as a whole."""
     is_streamed: bool = False
     """Whether a file's bytes are read in order, so that its first request can be a large one."""
+    unit_offsets: tuple[int, ...] = ()
+    """The bounds of the row groups of one file, from 0 to its size."""
+    footer_size: int = 0
+    """The stored bytes of the metadata that each cursor decodes."""
+    page_size: int = 0
+    """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
+
+    @property
+    def decoded_size(self) -> int:
+        """The memory of a cursor besides its downloads: the footer and the large pages."""
+        return 10 * self.footer_size + 2 * self.page_size
+
+    def limit_concurrency(self, max_count: int) -> int:
+        """Return how many cursors may be open at a time."""
+        return max(1, min(max_count, MAX_OPEN_FOOTER_SIZE // max(1, self.footer_size)))
 
 
 class RowRequest(NamedTuple):
