@@ -32,14 +32,14 @@ class CheckedRun(NamedTuple):
     """Empty if the run succeeded with the reference digest, verifies and kept every promise."""
 
 
-def read_versions(run_id, platform):
+def read_versions(run_id, round_count, platform):
     """Return the reads and the errors of a reader, which continues after a damaged version."""
     reads = []
 
     def record_read(version, **fields):
         reads.append(VersionRead(agent="reader", end_time=time.time(), version=version, **fields))
 
-    while True:
+    while len(reads) < round_count:
         try:
             for version in scatterfit.iterate_versions(run_id, len(reads) + 1, platform=platform):
                 checksums = [xxhash.xxh3_128_hexdigest(data) for data in version.slices]
@@ -49,7 +49,8 @@ def read_versions(run_id, platform):
         except RunEndedError as error:
             return reads, [f"the reader gave up: {error}"]
         else:
-            return reads, []
+            break
+    return reads, []
 
 
 def train_with_reader(job, platform):
@@ -59,7 +60,9 @@ def train_with_reader(job, platform):
 
     def record_status(status):
         if not readers:
-            readers.append(executor.submit(read_versions, status.run_id, platform))
+            readers.append(
+                executor.submit(read_versions, status.run_id, status.round_count, platform)
+            )
         # The callback does not tell when the read began, so only its order and end are checked.
         fields = {name: getattr(status, name) for name in ("state", "version", "model_digest")}
         times = {"start_time": -math.inf, "end_time": time.time()}
