@@ -38,6 +38,10 @@ class ModelError(ScatterfitError):
     """The computation fails reproducibly, so a retry cannot succeed."""
 
 
+class IncomparableModelsError(ModelError):
+    """By their specs alone, no process can score both of two models."""
+
+
 class CorruptObjectError(ScatterfitError):
     """Stored or transferred bytes do not match their checksum or their expected identity."""
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from scatterfit.errors import (
     DamagedVersionError,
+    IncomparableModelsError,
     InputUnavailableError,
     InvalidInputError,
     ModelError,
@@ -93,7 +94,8 @@ def test_error_of_the_caller_leaves_the_verdict_open(error_type, require_compari
 
 
 @pytest.mark.parametrize(
-    ("error_type", "must_decide"), [(InvalidInputError, False), (WorkerImageError, True)]
+    ("error_type", "must_decide"),
+    [(InvalidInputError, False), (IncomparableModelsError, False), (WorkerImageError, True)],
 )
 def test_rows_or_a_manual_promotion_make_a_failed_comparison_final(error_type, must_decide):
     async def fail_and_repeat():

@@ -19,6 +19,7 @@ from scatterfit.config.job import describe_settings
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import (
     CorruptObjectError,
+    IncomparableModelsError,
     InputUnavailableError,
     InvalidInputError,
     InvalidJobError,
@@ -215,7 +216,7 @@ async def _evaluate_gate(
             comparison = await read_model(incumbent, partial(compare_runs, run))
         except COMPARISON_ERRORS as error:
             comparison_error = str(error)
-            is_final = _follows_from_rows(error) or (
+            is_final = _follows_from_rows_or_specs(error) or (
                 not config.require_comparison and await _can_score(run, compare_runs)
             )
     if comparison_error is not None and (config.require_comparison or not is_final):
@@ -247,8 +248,9 @@ async def _evaluate_gate(
     )
 
 
-def _follows_from_rows(error: Exception) -> bool:
-    return isinstance(error, InvalidInputError) and not isinstance(error, InputUnavailableError)
+def _follows_from_rows_or_specs(error: Exception) -> bool:
+    is_invalid = isinstance(error, InvalidInputError | IncomparableModelsError)
+    return is_invalid and not isinstance(error, InputUnavailableError)
 
 
 async def _can_score(run: Run, compare_runs: CompareRuns) -> bool:

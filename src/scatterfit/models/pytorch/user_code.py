@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from scatterfit.config.model import ModelConfig, PinnedModule
-from scatterfit.errors import InvalidJobError, ModelError, WorkerImageError
+from scatterfit.errors import IncomparableModelsError, InvalidJobError, ModelError, WorkerImageError
 from scatterfit.models.pytorch.source_files import (
     compute_source_digests,
     find_builder_sources,
@@ -97,9 +97,9 @@ def list_edited_modules(first: PinnedModule, second: PinnedModule) -> list[str]:
 
 
 def check_comparable_sources(candidate: ModelConfig, incumbent: ModelConfig) -> None:
-    """Check that this process has the code of both models. `ModelError` means that none has."""
+    """Check that this process has the code of both models."""
     if names := list_edited_modules(candidate.get_pinned(), incumbent.get_pinned()):
-        raise ModelError(
+        raise IncomparableModelsError(
             f"that model was trained with other code in module {', '.join(names)}, and cannot be "
             "scored with the current code"
         )
