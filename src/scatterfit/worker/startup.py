@@ -1,5 +1,6 @@
 """The start of an invocation, in which downloads overlap with loading the kernels."""
 
+import asyncio
 from dataclasses import dataclass
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
@@ -46,6 +47,7 @@ class Startup:
     prefetcher: Prefetcher | None = None
 
     def __post_init__(self) -> None:
+        self._row_lock = asyncio.Lock()
         self._utilization = UtilizationMeter(
             self.runtime.get_cpu_seconds, self.client.usage, self.invocation.fleet.memory_mb
         )
@@ -90,6 +92,7 @@ class Startup:
             model=model.result(),
             prefetcher=prefetcher,
             replica=replica,
+            row_lock=self._row_lock,
         )
 
     async def _invoke_descendants(self) -> None:
@@ -136,13 +139,14 @@ class Startup:
         claim_manager = ClaimManager(
             runtime, run, invocation, self.scope, self.timeline, durations, self.children
         )
-        await claim_manager.join(is_ready=False)
+        # A starved predecessor has exited, and only a holder can show a sign of life.
+        await claim_manager.join(is_ready=invocation.is_predecessor_starved)
         self.scope.start(supervisor.enforce_idle_timeouts())
         if not invocation.is_predecessor_starved:
             memory_mb = invocation.fleet.memory_mb
             self.scope.start(
                 hand_over_when_starved(
-                    runtime, self.client, self.progress, claim_manager, memory_mb
+                    runtime, self.client, self.progress, claim_manager, self._row_lock, memory_mb
                 )
             )
             self.scope.start(hand_over_when_partitioned(supervisor, claim_manager))
