@@ -11,8 +11,9 @@ from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissing
 from scatterfit.nightly.attempts import FIRST_RETRY_SECONDS, claim_attempt
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
-from scatterfit.nightly.promotion import promote_run, read_promotion
+from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import DamagedEntry, Registry
+from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.nightly.warm_start import find_base_run
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.model_copies import open_model

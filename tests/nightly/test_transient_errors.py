@@ -15,12 +15,9 @@ from scatterfit.errors import (
     WorkerImageError,
 )
 from scatterfit.nightly.manual_entries import promote_manually
-from scatterfit.nightly.promotion import (
-    open_registry,
-    promote_run,
-    read_promotion,
-)
+from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import DamagedEntry
+from scatterfit.nightly.verdicts import open_registry, read_promotion
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.runs.reader import read_version

@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from scatterfit.errors import InvalidJobError
-from scatterfit.nightly.promotion import Promotion, describe_model
+from scatterfit.nightly.promotion import describe_model
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.nightly.verdicts import Promotion
 from scatterfit.protocol.model_copies import copy_model, open_promoted_model, read_model
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run

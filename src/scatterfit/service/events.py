@@ -17,8 +17,8 @@ from scatterfit.core.concurrency import gather
 from scatterfit.errors import ScatterfitError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
-from scatterfit.nightly.promotion import read_promotion
 from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
+from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.outcome import has_succeeded, read_success
 from scatterfit.protocol.replay import read_replay_view

@@ -14,6 +14,7 @@ from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, find_limit_refusal, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
+from scatterfit.nightly.verdicts import read_latest_verdict
 from scatterfit.protocol.control import (
     Control,
     Fleet,
@@ -89,7 +90,7 @@ async def resume_run(
     `changes` alters a setting, provided that it needs no repair. `is_fleet_alive` is what the
     platform reports. With None, the store is observed for up to the inactivity timeout.
     `invoke` replaces `launcher.invoke`, unless the fleet has to replay a round.
-    `restore_inputs` is called before new workers start.
+    `restore_inputs` is called before new workers start, and if the gate has to run again.
     """
     control = await find_last_control_record(run)
     if control.state == "failed" and not control.follows_success:
@@ -97,6 +98,9 @@ async def resume_run(
     replay = await prepare_repair(run, control)
     view = await read_replay_view(run, replay)
     if view.is_finished():
+        verdict = await read_latest_verdict(view)
+        if restore_inputs is not None and verdict is not None and not verdict.is_final:
+            await restore_inputs(run)
         return await _accept_result(launcher, view, control)
     await _check_kernel_version(run)
     fleet, limits = changes.apply_to(control, run.spec.shard_count)

@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.nightly.promotion import read_promotion
+from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.reports import InvocationReport, read_reports

@@ -4,7 +4,8 @@ import time
 
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.nightly.promotion import Promotion, promote_run, write_open_verdict
+from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.verdicts import Promotion, write_open_verdict
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay

@@ -3,8 +3,8 @@
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.errors import RepairError
-from scatterfit.nightly.promotion import Promotion, open_registry
 from scatterfit.nightly.registry import RegistryEntry
+from scatterfit.nightly.verdicts import Promotion, open_registry
 from scatterfit.protocol.backups import restore_copies
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Manifest

@@ -18,7 +18,7 @@ from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.fleet.watchdog import read_activity, read_write_time
-from scatterfit.nightly.promotion import Promotion, read_latest_verdict
+from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.progress import read_clock_offset, read_stall_time

@@ -13,8 +13,8 @@ from scatterfit.errors import (
     StoreUnavailableError,
     VersionPrunedError,
 )
-from scatterfit.nightly.promotion import Promotion, open_registry, read_stored_promotion
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
+from scatterfit.nightly.verdicts import Promotion, open_registry, read_stored_promotion
 from scatterfit.protocol.backups import (
     StoredRecord,
     find_spare,

@@ -9,9 +9,9 @@ import msgspec
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
-from scatterfit.nightly.promotion import Promotion
 from scatterfit.nightly.registry import Registry, RegistryEntry
 from scatterfit.nightly.schedules import Schedule, SubmissionError, SubmissionKeys
+from scatterfit.nightly.verdicts import Promotion
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection

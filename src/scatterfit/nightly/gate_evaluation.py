@@ -1,0 +1,163 @@
+"""Collects what the gate judges a run by, and derives one verdict."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import (
+    CorruptObjectError,
+    IncomparableModelsError,
+    InputUnavailableError,
+    InvalidInputError,
+    InvalidJobError,
+    ModelError,
+    ObjectMissingError,
+    WorkerImageError,
+)
+from scatterfit.nightly.gate import Comparison, list_gate_failures
+from scatterfit.nightly.input_checks import (
+    TrainingInput,
+    describe_training_input,
+    list_input_failures,
+)
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.nightly.verdicts import Promotion
+from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
+from scatterfit.protocol.outcome import read_evaluation
+from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.versions import open_version
+
+CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
+
+RECENT_MODEL_COUNT = 7
+"""The promoted models that define the usual input."""
+
+COMPARISON_ERRORS = (
+    CorruptObjectError,
+    InvalidInputError,
+    InvalidJobError,
+    ModelError,
+    ObjectMissingError,
+    WorkerImageError,
+)
+"""A verdict reports these. Any other error, such as an outage, reaches the caller."""
+
+
+async def evaluate_gate(
+    run: Run, registry: Registry, compare_runs: CompareRuns, now: float
+) -> Promotion:
+    """Judge `run` against the registry's last number, whether or not that model is readable."""
+    config = run.spec.job.registry
+    assert config and run.latest
+    last_number = await registry.find_last_number()
+    failures = await _list_date_failures(run, registry, last_number)
+    failures += await _list_base_failures(run, registry, last_number)
+    comparison = None
+    comparison_error = None
+    is_final = True
+    if last_number and not failures:
+        try:
+            entry = await registry.get_intact_entry(last_number)
+            incumbent = await open_promoted_model(run.client, run.spec.buckets, entry.run_id)
+            comparison = await read_model(incumbent, partial(compare_runs, run))
+        except COMPARISON_ERRORS as error:
+            comparison_error = str(error)
+            is_final = _follows_from_rows_or_specs(error) or (
+                not config.require_comparison and await _can_score(run, compare_runs)
+            )
+    if comparison_error is not None and (config.require_comparison or not is_final):
+        remedy = "use `registry promote`"
+        if config.require_comparison:
+            remedy += ", or train with registry.require_comparison = false"
+        failures.append(
+            f"the comparison with model {last_number} failed: {comparison_error}. "
+            f"To promote without one, {remedy}"
+        )
+    evaluation = await read_evaluation(run)
+    history = run.latest.manifest.history
+    failures = failures or list_gate_failures(config, evaluation, history, comparison)
+    recent_inputs = await _adopt_recent_models(run, registry, last_number)
+    failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
+    is_promoted = not failures and not config.require_approval
+    await _check_slices(run)  # Any outcome deletes the inputs that a repair needs.
+    if not failures:
+        await copy_model(run)  # No entry may name an absent model.
+    return Promotion(
+        is_promoted=is_promoted,
+        model_number=last_number + 1 if is_promoted else None,
+        incumbent_number=last_number or None,
+        failures=tuple(failures),
+        is_compared=comparison is not None,
+        comparison_error=comparison_error,
+        is_final=is_final,
+        time=now,
+    )
+
+
+def _follows_from_rows_or_specs(error: Exception) -> bool:
+    is_invalid = isinstance(error, InvalidInputError | IncomparableModelsError)
+    return is_invalid and not isinstance(error, InputUnavailableError)
+
+
+async def _can_score(run: Run, compare_runs: CompareRuns) -> bool:
+    """Return whether this process can score `run` itself, so that the incumbent is at fault."""
+    try:
+        await compare_runs(run, run)
+    except COMPARISON_ERRORS:
+        return False
+    return True
+
+
+async def _check_slices(run: Run) -> None:
+    """Raise `CorruptObjectError` if the final version is damaged."""
+    version = await open_version(run, run.spec.round_count)
+
+    async def check_slice(index: int) -> None:
+        await version.read_slice(index, version.expected_slice_size)
+
+    await map_concurrently(check_slice, run.topology.shards)
+
+
+async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
+    date = run.spec.job.date
+    assert date
+    latest = await registry.find_latest(last_number, lambda entry: isinstance(entry, RegistryEntry))
+    if isinstance(latest, RegistryEntry) and latest.date > date:
+        return [f"model {latest.number} is for {latest.date}, later than {date}"]
+    return []
+
+
+async def _list_base_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
+    """A run that started before a rollback has the weights of the model that was undone."""
+    base_run_id = run.spec.job.warm_start_run
+
+    def is_base(entry: RegistryEntry | DamagedEntry) -> bool:
+        return registry.get_run_id(entry) == base_run_id
+
+    while base_run_id is not None and not await registry.find_latest(last_number, is_base):
+        for number in await registry.list_run_numbers(base_run_id):
+            if number <= last_number:
+                return [f"the run continues from model {number}, which was rolled back"]
+        base = await read_run(run.client, run.spec.buckets, base_run_id)  # It was never promoted.
+        base_run_id = base.spec.job.warm_start_run if base else None
+    return []
+
+
+async def _adopt_recent_models(
+    run: Run, registry: Registry, last_number: int
+) -> list[TrainingInput]:
+    """Copy the recent models that earlier releases left in their runs, and return their inputs."""
+    inputs = []
+    for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT):
+        with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
+            model = await open_model(run.client, run.spec.buckets, entry.run_id)
+            inputs.append(await read_model(model, _read_training_input))
+            await copy_model(model, [] if model.is_copy else None)
+    return inputs
+
+
+async def _read_training_input(run: Run) -> TrainingInput:
+    commit = await run.get_commit(run.topology.result_round_index)
+    present_counts = (await read_evaluation(run)).present_counts
+    return describe_training_input(run.spec.job, commit.manifest.history, present_counts)

@@ -1,0 +1,94 @@
+"""The verdicts of the gate, as a run stores them."""
+
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from scatterfit.errors import (
+    CorruptObjectError,
+)
+from scatterfit.nightly.registry import Registry
+from scatterfit.protocol.backups import read_either_copy
+from scatterfit.protocol.records import encode_record, read_record
+from scatterfit.protocol.run import Run
+
+
+class Promotion(msgspec.Struct, frozen=True, kw_only=True):
+    """A verdict of the gate. The last verdict of a run is its outcome."""
+
+    is_promoted: bool
+    model_number: int | None = None
+    incumbent_number: int | None = None
+    failures: tuple[str, ...] = ()
+    """Why the gate refused the model. A model that awaits approval has none."""
+    is_manual: bool = False
+    """Whether the run was promoted by hand. `failures` are then those that were overridden."""
+    is_compared: bool = False
+    """Whether the incumbent was scored on this run's holdout."""
+    comparison_error: str | None = None
+    """Why the incumbent could not be scored."""
+    is_final: bool = True
+    """False if `failures` names what kept the gate from deciding. It then runs again."""
+    time: float
+
+    def format_outcome(self) -> str:
+        if self.is_manual:
+            suffix = f", although {'; '.join(self.failures)}" if self.failures else ""
+            return f"promoted by hand as model {self.model_number}{suffix}"
+        if self.is_promoted:
+            note = self.comparison_error and f" without a comparison: {self.comparison_error}"
+            return f"promoted as model {self.model_number}{note or ''}"
+        if not self.failures:
+            return "not promoted yet: it passed the gate, and awaits `scatterfit registry promote`"
+        if not self.is_final:
+            return f"not promoted yet, and the gate will run again: {'; '.join(self.failures)}"
+        return f"not promoted: {'; '.join(self.failures)}"
+
+
+async def read_promotion(run: Run) -> Promotion | None:
+    """Return the outcome, or None while it is open or lost, or if the job has no registry."""
+    if run.spec.job.registry is None or not run.is_finished():
+        return None
+    return await read_stored_promotion(run)
+
+
+async def read_stored_promotion(run: Run) -> Promotion | None:
+    """Like `read_promotion`, whether or not `run` has seen its result."""
+    try:
+        stored = await read_either_copy(run.client, run.keys.promotion_copies, Promotion)
+    except CorruptObjectError:
+        return None  # `promote_run` derives it again from the verdicts.
+    if stored is None:
+        return None
+    if not stored.record.is_promoted:
+        with suppress(CorruptObjectError):
+            if manual := await read_record(run.client, run.keys.manual_promotion, Promotion):
+                return manual
+        # `registry promote` may have been killed between its entry and that record.
+        if await run.client.head(run.keys.manual_request) and (
+            number := await find_model_number(run)
+        ):
+            return replace(stored.record, is_promoted=True, is_manual=True, model_number=number)
+    return stored.record
+
+
+async def read_latest_verdict(run: Run) -> Promotion | None:
+    """Return the outcome, or else the open verdict of the gate's last attempt, if any."""
+    outcome = await read_promotion(run)
+    if outcome is None and run.spec.job.registry is not None and run.is_finished():
+        with suppress(CorruptObjectError):
+            return await read_record(run.client, run.keys.open_verdict, Promotion)
+    return outcome
+
+
+async def write_open_verdict(run: Run, verdict: Promotion) -> None:
+    await run.client.put(run.keys.open_verdict, encode_record(verdict))
+
+
+def open_registry(run: Run) -> Registry:
+    return Registry(run.client, run.spec.buckets[0], run.spec.job.name)
+
+
+async def find_model_number(run: Run) -> int | None:
+    return min(await open_registry(run).list_run_numbers(run.spec.run_id), default=None)
