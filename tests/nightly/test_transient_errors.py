@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from scatterfit.errors import (
     DamagedVersionError,
+    IncomparableModelsError,
     InputUnavailableError,
     InvalidInputError,
     ModelError,
@@ -14,12 +15,9 @@ from scatterfit.errors import (
     WorkerImageError,
 )
 from scatterfit.nightly.manual_entries import promote_manually
-from scatterfit.nightly.promotion import (
-    open_registry,
-    promote_run,
-    read_promotion,
-)
+from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import DamagedEntry
+from scatterfit.nightly.verdicts import open_registry, read_promotion
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.runs.reader import read_version
@@ -93,7 +91,8 @@ def test_error_of_the_caller_leaves_the_verdict_open(error_type, require_compari
 
 
 @pytest.mark.parametrize(
-    ("error_type", "must_decide"), [(InvalidInputError, False), (WorkerImageError, True)]
+    ("error_type", "must_decide"),
+    [(InvalidInputError, False), (IncomparableModelsError, False), (WorkerImageError, True)],
 )
 def test_rows_or_a_manual_promotion_make_a_failed_comparison_final(error_type, must_decide):
     async def fail_and_repeat():
@@ -134,13 +133,14 @@ def test_gate_outlasts_a_brief_404_of_the_incumbent(hidden_text):
 
 
 @pytest.mark.parametrize(("log_loss", "expected_number"), [(0.4, 2), (0.5, None)])
-def test_corrupt_verdict_and_outcome_are_derived_again(log_loss, expected_number):
+@pytest.mark.parametrize("action", DAMAGE_ACTIONS)
+def test_lost_verdict_and_outcome_are_derived_again(action, log_loss, expected_number):
     async def damage_and_repeat():
         run = await create_second_night(MemoryStore(), log_loss)
         await promote_run(run, compare_stored_metrics, 0.0)
         expected_run_ids = await list_run_ids(run)
         for location in (run.keys.get_verdict(0), *run.keys.promotion_copies):
-            await damage_object(run.client, location, "corrupt")
+            await damage_object(run.client, location, action)
         outcome = await promote_run(run, compare_stored_metrics, 0.0)
         assert outcome.model_number == expected_number
         assert await list_run_ids(run) == expected_run_ids
