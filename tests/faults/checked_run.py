@@ -105,8 +105,9 @@ def list_damage(directory, run_id):
 
 def repair_damage(directory, run_id, platform):
     """Call `resume` once after each new damage, which may follow a request of `resume` itself."""
-    repaired_count = -1  # The damage of a client's gate is not logged under the run's id.
-    while (damage_count := len(list_damage(directory, run_id))) > repaired_count:
+    repaired_count = 0
+    # The requests of a client's gate and of `resume` carry no run id.
+    while (damage_count := len(list_damage(directory, None))) > repaired_count:
         scatterfit.resume(run_id, platform=platform)
         repaired_count = damage_count
 

@@ -229,3 +229,17 @@ def test_undone_model_does_not_return_through_a_run_that_was_never_promoted():
 
     expected = ("the run continues from model 2, which was rolled back",)
     assert asyncio.run(roll_back_and_promote()).failures == expected
+
+
+def test_open_verdict_does_not_replace_a_later_promotion_of_its_date():
+    async def fail_and_repeat():
+        store = MemoryStore()
+        discarded = await create_second_night(store)
+        await promote_run(discarded, create_failing_comparison(WorkerImageError), 0.0)
+        corrected = await create_finished_run(store, "corrected", 2, 0.4)
+        await promote_run(corrected, compare_stored_metrics, 0.0)
+        return await promote_run(discarded, compare_stored_metrics, 0.0)
+
+    outcome = asyncio.run(fail_and_repeat())
+    assert outcome.is_final
+    assert outcome.failures == ("model 2 was promoted for 2024-01-02 while this verdict was open",)

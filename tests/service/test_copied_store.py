@@ -134,8 +134,8 @@ def test_commands_on_a_copy_neither_read_nor_change_the_original(tmp_path, relea
         damage_objects(copy, f"runs/{run_id}/versions/0002/", "corrupt")
         assert not scatterfit.verify(run_id, platform=copy).is_valid
         incomplete = replace(copy, store=replace(copy.store, buckets=("copy-0",)))
-        with pytest.raises(InvalidJobError, match="written to 2 buckets"):
-            scatterfit.prune_all(platform=incomplete)
+        errors = [result.error for result in scatterfit.prune_all(platform=incomplete)]
+        assert ["written to 2 buckets" in error for error in errors] == [True] * 3
 
 
 def test_restored_emulator_directory_accepts_its_earlier_etags(tmp_path):
@@ -156,3 +156,10 @@ def test_restore_keeps_the_order_and_the_durations_of_runs(tmp_path, released_st
     spec, result = (json.loads((root / name).read_text()) for name in ("spec.json", "result.json"))
     expected_seconds = result["body"]["commit_time"] - spec["body"]["submit_time"]
     assert runs[0].wall_seconds == round(expected_seconds, 3)
+
+
+def test_store_that_replaces_a_later_bucket_keeps_its_runs(tmp_path, released_store):
+    run_id, _ = read_runs(released_store)["promoted"]
+    with open_copy(released_store, tmp_path, "scatterfit") as platform:
+        store = replace(platform.store, buckets=("scatterfit-0", "new"))
+        assert scatterfit.verify(run_id, platform=replace(platform, store=store)).problems == []

@@ -22,7 +22,7 @@ from scatterfit.nightly.input_checks import (
     list_input_failures,
 )
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
-from scatterfit.nightly.verdicts import Promotion
+from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run, read_run
@@ -125,6 +125,10 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
     latest = await registry.find_latest(last_number, lambda entry: isinstance(entry, RegistryEntry))
     if isinstance(latest, RegistryEntry) and latest.date > date:
         return [f"model {latest.number} is for {latest.date}, later than {date}"]
+    if isinstance(latest, RegistryEntry) and latest.date == date:
+        verdict = await read_latest_verdict(run)
+        if verdict and not verdict.is_final and latest.number > (verdict.incumbent_number or 0):
+            return [f"model {latest.number} was promoted for {date} while this verdict was open"]
     return []
 
 

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.data.dataset import Dataset
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
@@ -14,14 +14,13 @@ from scatterfit.protocol.spec import RunSpec
 def relocate_spec(spec: RunSpec, buckets: Sequence[str]) -> RunSpec:
     """Return `spec`, which was found in `buckets[0]`, with the bucket names of that store.
 
-    A store that has only gained buckets, or of which `buckets` is a part, keeps its names. The
-    buckets of a copy correspond to those of the original by their indices.
+    The first bucket identifies a store, in which a run keeps the buckets that it was written to.
+    The buckets of a copy correspond to those of the original by their indices.
     """
-    is_nested = set(buckets) <= set(spec.buckets) or set(buckets) >= set(spec.buckets)
-    if is_nested and buckets[0] == spec.buckets[0]:
+    if buckets[0] == spec.buckets[0]:
         return spec
     if len(buckets) < len(spec.buckets):
-        raise InvalidJobError(
+        raise CorruptObjectError(
             f"run {spec.run_id} was written to {len(spec.buckets)} buckets, and store.buckets has "
             f"{len(buckets)}: list a copy of each of {', '.join(spec.buckets)}, in that order"
         )

@@ -244,6 +244,8 @@ async def finish_run(
             await exits
             with _add_run_note(run, "its gate"):
                 result = replace(result, promotion=await repair_and_promote(launcher, run))
+            # The gate may have started a replay, whose invocations belong to the bill.
+            exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
         if result.state == "succeeded" and output_directory is not None:
             with _add_run_note(run, "its export"):
                 await export_run(run, Path(output_directory), await preload)

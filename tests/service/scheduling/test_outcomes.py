@@ -13,7 +13,8 @@ import pytest
 
 import scatterfit
 from scatterfit.nightly.promotion import promote_run
-from scatterfit.nightly.schedules import SubmissionKeys, get_schedule_location
+from scatterfit.nightly.schedules import Submission, SubmissionKeys, get_schedule_location
+from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.scheduling import operations
@@ -123,3 +124,11 @@ def test_log_repeats_an_outcome_that_follows_a_resume(nights, capsys):
         asyncio.run(cancel_run(RecordingLauncher(), run))
         assert nights.read_logged_outcomes(capsys) == ["cancelled"]
         asyncio.run(resume_run(RecordingLauncher(), run))
+
+
+def test_scheduled_run_counts_after_the_job_has_gained_a_registry(nights):
+    run = nights.start_run(registry=None)
+    asyncio.run(nights.store.put(KEYS.submission, encode_record(Submission(run.spec.run_id))))
+    asyncio.run(commit_result(run))
+    asyncio.run(resume_run(RecordingLauncher(), run))
+    assert nights.list_outcomes() == ["succeeded"]

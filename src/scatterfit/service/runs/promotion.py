@@ -5,7 +5,7 @@ import time
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.nightly.promotion import promote_run
-from scatterfit.nightly.verdicts import Promotion, write_open_verdict
+from scatterfit.nightly.verdicts import Promotion, open_registry, write_open_verdict
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
@@ -23,7 +23,14 @@ async def repair_and_promote(
         return await promote_run(run, compare_runs, time.time(), must_decide)
     except CorruptObjectError as error:
         failures = (str(error),)
-    verdict = Promotion(is_promoted=False, failures=failures, is_final=False, time=time.time())
+    last_number = await open_registry(run).find_last_number()
+    verdict = Promotion(
+        is_promoted=False,
+        incumbent_number=last_number or None,
+        failures=failures,
+        is_final=False,
+        time=time.time(),
+    )
     await write_open_verdict(run, verdict)
     await follow_replay(launcher, run, await resume_run(launcher, run))
     return await promote_run(run, compare_runs, time.time(), must_decide)

@@ -10,8 +10,9 @@ from scatterfit.config.job import Job
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.registry import Registry, RegistryEntry
-from scatterfit.nightly.schedules import Schedule, SubmissionError, SubmissionKeys
+from scatterfit.nightly.schedules import Schedule, Submission, SubmissionError, SubmissionKeys
 from scatterfit.nightly.verdicts import Promotion
+from scatterfit.protocol.backups import read_intact_copy
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
@@ -184,9 +185,14 @@ async def _read_job_runs(
 
     async def read_job_run(connection: Connection, run: Run) -> RunResult | None:
         other = run.spec.job
-        is_trial = job.registry is not None and other.registry is None
-        if other.name != job.name or other.date is None or is_trial:
+        if other.name != job.name or other.date is None:
             return None
+        if job.registry is not None and other.registry is None:
+            # The schedule may have submitted it before the job gained its registry.
+            keys = SubmissionKeys(connection.buckets[0], job.name, other.date)
+            stored = await read_intact_copy(connection.client, keys.submission, Submission)
+            if stored is None or stored.record.run_id != run.spec.run_id:
+                return None
         return await read_listed_status(connection, run)
 
     run_ids = [
