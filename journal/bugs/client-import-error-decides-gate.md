@@ -13,4 +13,7 @@ which `status` shows, which keeps the inputs, and which the watchdog retries. Wi
 false`, the gate compares the candidate with itself to learn whether the incumbent is at fault. `registry
 promote` makes an open verdict final, so that no later gate adds an entry.
 
+Two models whose specs pin different code of one module get a final verdict too. `resume` uploads the holdout
+of an open verdict again.
+
 **Test:** `tests/nightly/test_transient_errors.py::test_error_of_the_caller_leaves_the_verdict_open`
