@@ -1,5 +1,6 @@
 """A worker that cannot reach a bucket loses its index, and a slow bucket ends no worker."""
 
+import math
 from dataclasses import replace
 from itertools import product
 
@@ -8,6 +9,7 @@ import pytest
 from scatterfit.config.job import LimitsConfig
 from simulation.faults import Fault
 from simulation.scenario import HeldBucket, Scenario, Workload
+from simulation.world import simulate
 from tests.simulation.test_scripted_faults import simulate_and_check
 from tests.simulation.test_slow_workers import count_evictions
 
@@ -42,3 +44,25 @@ def test_a_bucket_that_is_held_for_30_seconds_ends_no_worker(bucket, shard_count
         launched = [r for r in world.functions.started if r.invocation][:shard_count]
         assert {worker.report.exit_reason for worker in launched} == {"the run is complete"}
         assert count_evictions(world) == 0
+
+
+@pytest.mark.parametrize("lifetime_seconds", [45, 900])
+@pytest.mark.parametrize("stall_timeout_seconds", [45, 120])
+def test_an_eviction_does_not_delay_the_stall_of_an_unwritable_output(
+    lifetime_seconds, stall_timeout_seconds
+):
+    scenario = replace(
+        SCENARIO,
+        shard_count=2,
+        workload=Workload(),
+        lifetime_seconds=lifetime_seconds,
+        faults=(Fault("internal_error", "0003/*/slice-0001", max_count=math.inf),),
+        fault_end_seconds=math.inf,
+        limits=LimitsConfig(stall_timeout_seconds=stall_timeout_seconds),
+    )
+    requests = simulate(scenario).history.requests
+    writes = [r for r in requests if r.method == "create" and r.status == 200]
+    output_time = max(write.time for write in writes if "/versions/0003/" in write.key)
+    last_record = [write for write in writes if "/control/" in write.key][-1]
+    assert b'"stalled"' in last_record.body
+    assert last_record.time - output_time < stall_timeout_seconds + 30

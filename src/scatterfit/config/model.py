@@ -82,7 +82,7 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
-    """The computation. Every key here changes the model's bits."""
+    """The computation. Every key here can change the model's bits."""
 
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SHARD_COUNT)] | None = None
     """The number of data shards. With 1, this is the sequential learner."""
@@ -106,8 +106,8 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     round 1. 0 disables this pilot round, and a job of one shard, one round or several epochs has
     none."""
     divergence_check_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    """The last part of the input, which the final model must fit at least as well as a constant.
-    0 disables the divergence guard."""
+    """The last part of the input, on which the final model's loss may be at most 1.05 times that
+    of a constant, plus noise. 0 disables the divergence guard."""
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)] | None = None
     """For types `dcn` and `torch`: the rows of one local step."""
     dense_learning_rate: LearningRate | None = None

@@ -90,7 +90,7 @@ class HeartbeatWriter:
         )
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
         is_successor = any(
-            claim.kind == "handover" and claim.round_index == round_index
+            (claim.kind == "handover" or claim.is_eviction) and claim.round_index == round_index
             for claim in claim_manager.held.values()
         )
         is_retry = attempt_count > 1 or restart_count > 0 or is_successor
