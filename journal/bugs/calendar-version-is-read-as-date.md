@@ -7,8 +7,7 @@
 
 **Cause:** Type detection accepted dots, slashes and spaces as the separators of a date.
 
-**Fix:** Such text is a string. A comparison with an ISO date fails with that type and is retried as a
-timestamp. Against a literal in the column's own notation it is compared as text, which needs zero-padded
-numbers.
+**Fix:** Such text is a string. A comparison with an ISO date, or an ordering of dates such as `2026/3/7`,
+fails with that type and is retried as a timestamp. `2026.3.7` against `'2026.3.10'` is ordered as text.
 
 **Test:** `test_string_that_resembles_a_date_keeps_its_text` in `tests/data/arrow/test_expression_types.py`.

@@ -7,9 +7,8 @@
 **Cause:** To keep the versions `2.1` and `2.10` distinct, every such partition was a string, which the engine
 rounds to an integer or orders as text.
 
-**Fix:** It is a number, unless the expression tests it for equality with string literals only, or
-concatenates it. So `version >= '2.9'` and `coalesce(version, '0')` read `2.10` as 2.1, unless
-`data.column_types` makes it a string.
+**Fix:** It is a number, unless the expression tests it for equality with string literals only, or builds text
+from it. So `version >= '2.9'`, which has the form of `bid >= '2.5'`, reads `2.10` as 2.1.
 
 **Test:** `test_decimal_partition_is_a_number_unless_it_is_used_as_text` in
 `tests/data/arrow/test_expression_types.py`.

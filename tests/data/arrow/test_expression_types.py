@@ -275,6 +275,8 @@ def test_feature_version_3_keeps_its_conversions(value, text, tmp_path):
         ("greatest(x, '3') = 3", 3),
         ("x <> '10.0' AND x <> 2", 3),
         ("x || '_' = '2.10_'", 1),
+        ("x::VARCHAR = '2.10'", 1),
+        ("hash(coalesce(x, 'unknown')) = hash('2.10')", 1),
     ],
 )
 def test_decimal_partition_is_a_number_unless_it_is_used_as_text(condition, expected, tmp_path):
@@ -321,3 +323,17 @@ def test_leading_keys_of_a_json_path_decide_whether_it_reads_the_label(path, key
     assert load_feature(f"e->>'{path.format(key)}'", label="e.clicked").data.label == "e.clicked"
     with pytest.raises(InvalidJobError, match=r"the label 'e\.clicked'"):
         load_feature(f"e->>'{path.format('clicked')}'", label="e.clicked")
+
+
+@pytest.mark.parametrize("text", ["x::TEXT", "substr(x::TEXT, 1, 10)", "left(trim(x::TEXT), 10)"])
+@pytest.mark.parametrize("value", [20260301, "2026/03/01 10:00"])
+def test_prefix_of_a_date_in_another_notation_is_refused(text, value, tmp_path):
+    condition = f"{text} >= '2026-03-03'"
+    with pytest.raises(InvalidInputError, match="different notations"):
+        count_values(write_values(tmp_path, "parquet", [value]), condition)
+    assert count_values(write_values(tmp_path, "parquet", TIMES), condition) == 5
+
+
+def test_dates_without_leading_zeros_are_not_ordered_as_strings(tmp_path):
+    path = write_values(tmp_path, "csv", ["2026/3/7", "2026/3/8", "2026/3/12", "2026/11/12"])
+    assert count_values(path, "x >= '2026/3/10'") == 2

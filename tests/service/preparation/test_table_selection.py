@@ -311,3 +311,18 @@ def test_time_column_that_confirms_the_commit_order_has_precedence():
         start, time = datetime.date(2026, 2, day), datetime.date(2026, 3, 1 + row_id)
         write_deltalake("table", create_row(row_id, start=start, time=time), mode="append")
     assert read_row_ids("table") == [0, 1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, reason="a rewritten second file has the same statistics")
+def test_identifier_that_ascends_by_chance_does_not_order_a_table():
+    for row_id, value in enumerate([1, 3, 4, 2]):
+        write_deltalake("table", create_row(row_id, batch=value * 10**6), mode="append")
+    assert read_row_ids("table") == [0, 1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it equals a directory marker")
+def test_empty_object_that_is_named_like_a_partition_is_a_file():
+    client = StoreClient(MemoryStore(), random.Random(0))
+    asyncio.run(client.put(Location("logs", "dt=2026-03-04"), b""))
+    (file,) = asyncio.run(list_input_files(["s3://logs/dt=2026-03-04"], client))
+    assert file.size == 0

@@ -1,7 +1,7 @@
 """How the result of a checked expression depends on its columns, which are given by index."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -24,12 +24,14 @@ _EXTRACTING_FUNCTIONS = (
     *("->>", "array_extract", "element_at", "json_extract", "json_extract_string"),
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
+_PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
+_STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 _CONCATENATING_FUNCTIONS = ("||", "concat", "concat_ws")
 _JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
 
 
 class Comparison(NamedTuple):
-    """A comparison that has the unchanged value of a column as an operand."""
+    """A comparison that has a column as an operand."""
 
     column_index: int
     is_ordering: bool
@@ -70,23 +72,40 @@ def list_column_groups(sql: str) -> list[list[int]]:
 @lru_cache(maxsize=1024)
 def list_comparisons(sql: str) -> list[Comparison]:
     """Return an entry for each column of each comparison in `sql`."""
+    return _collect_comparisons(sql, _find_unchanged_columns)
+
+
+@lru_cache(maxsize=1024)
+def list_prefix_comparisons(sql: str) -> list[Comparison]:
+    """Like `list_comparisons`, for operands that are the start of a column's text."""
+    return _collect_comparisons(sql, _find_prefix_columns)
+
+
+def _collect_comparisons(
+    sql: str, find_columns: Callable[[Node], frozenset[int]]
+) -> list[Comparison]:
     comparisons = []
     for node in iterate_nodes(parse_tree(sql)):
         operands = list_children(node) if node["type"].startswith("COMPARE_") else []
         is_ordering = "THAN" in node["type"] or "BETWEEN" in node["type"]
         literals = [operand["literal"] for operand in operands if "literal" in operand]
         strings = tuple(literal["text"] for literal in literals if literal["kind"] == "STRING")
-        indices = [index for operand in operands for index in _find_unchanged_columns(operand)]
+        indices = [index for operand in operands for index in find_columns(operand)]
         comparisons += [Comparison(index, is_ordering, strings) for index in indices]
     return comparisons
 
 
-def find_concatenated_columns(sql: str) -> frozenset[int]:
-    """Return the columns whose unchanged value is an operand of a concatenation."""
-    nodes = iterate_nodes(parse_tree(sql))
-    calls = (node for node in nodes if get_function_name(node) in _CONCATENATING_FUNCTIONS)
-    operands = (operand for call in calls for operand in list_children(call))
-    return frozenset().union(*map(_find_unchanged_columns, operands))
+def find_text_columns(sql: str) -> frozenset[int]:
+    """Return the columns that are concatenated, cast to a string, or have a word as a default."""
+    indices: set[int] = set()
+    for node in iterate_nodes(parse_tree(sql)):
+        indices |= _find_prefix_columns(node)
+        operands = list_children(node)
+        default = operands[-1].get("literal", {}) if node["type"] == "OPERATOR_COALESCE" else {}
+        has_word = default.get("kind") == "STRING" and not default["text"][-1:].isdigit()
+        if has_word or get_function_name(node) in _CONCATENATING_FUNCTIONS:
+            indices.update(*map(_find_unchanged_columns, operands))
+    return frozenset(indices)
 
 
 def list_field_reads(sql: str) -> list[tuple[int, str]]:
@@ -127,6 +146,19 @@ def _find_unchanged_columns(node: Node) -> frozenset[int]:
     )
     children = list_children(node) if is_selection else []
     return frozenset().union(*map(_find_unchanged_columns, children))
+
+
+def _find_prefix_columns(node: Node) -> frozenset[int]:
+    """Return the columns that `node` casts to a string, trims or truncates."""
+    name, children = get_function_name(node), list_children(node)
+    if name in ("substr", "substring"):
+        is_prefix = any(start.get("literal", {}).get("text") == "1" for start in children[1:2])
+    else:
+        type_name = node.get("type_expr", {}).get("type_name", "")
+        is_prefix = name in _PREFIX_FUNCTIONS or type_name.lower() in _STRING_TYPE_NAMES
+    if not (is_prefix and children):
+        return frozenset()
+    return _find_unchanged_columns(children[0]) | _find_prefix_columns(children[0])
 
 
 def _split_conjunction(node: Node) -> Iterator[Node]:

@@ -6,7 +6,12 @@ from collections.abc import Sequence
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.sql.analysis import Comparison, find_concatenated_columns, list_comparisons
+from scatterfit.config.sql.analysis import (
+    Comparison,
+    find_text_columns,
+    list_comparisons,
+    list_prefix_comparisons,
+)
 from scatterfit.config.sql.syntax import Expression
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.expressions.conversion import decode_strings, get_value_type
@@ -26,6 +31,7 @@ _ANY_DATE = (
     r"|[12]\d{9}(\d{3})*(\.\d*)?$"  # Since the Unix epoch.
     rf"|([a-z]+,? )?(\d\d?[-/. ]*{_MONTH_NAME}|{_MONTH_NAME})[-/., ]+\d)"  # Tue, 17 Mar 2026
 )
+_UNPADDED_DATE = r"^\d{4}/(\d/\d\d?|\d\d/\d)( |$)"
 _OFFSET_TIME = re.compile(rf"{_ISO_DATE}[T ][\d:.]+ ?[+-][0:]*[1-9][\d:]*")
 
 
@@ -47,10 +53,10 @@ def has_numeric_comparison(expression: Expression, name: str, samples: Sequence[
 
 
 def is_used_as_text(expression: Expression, name: str) -> bool:
-    """Return whether `name` is compared only with string literals, or else concatenated."""
+    """Return whether `name` is compared only with string literals, or else becomes text."""
     if comparisons := _list_column_comparisons(expression, name):
         return all(comparison.strings for comparison in comparisons)
-    return name in (expression.column_names[i] for i in find_concatenated_columns(expression.sql))
+    return name in (expression.column_names[i] for i in find_text_columns(expression.sql))
 
 
 def _list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
@@ -60,13 +66,18 @@ def _list_column_comparisons(expression: Expression, name: str) -> list[Comparis
 
 def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray]) -> None:
     """Raise `ColumnTypeError` if a literal date meets a column that cannot be compared with it."""
-    for index, _, strings in list_comparisons(expression.sql):
+    for index, _, strings in list_prefix_comparisons(expression.sql):
+        array = arguments[index].array
+        if get_value_type(array) in STRING_TYPES or pa.types.is_integer(array.type):
+            for literal in strings:
+                _check_date_notation(expression.column_names[index], array, literal)
+    for index, is_ordering, strings in list_comparisons(expression.sql):
         name = expression.column_names[index]
         array = arguments[index].array
         is_local_time = pa.types.is_timestamp(array.type) and array.type.tz is None
         for literal in strings:
             if get_value_type(array) in STRING_TYPES:
-                _check_date_notation(name, array, literal)
+                _check_date_notation(name, array, literal, is_ordering)
             elif is_local_time and _OFFSET_TIME.fullmatch(literal):
                 raise ColumnTypeError(
                     f"column {name!r} has no time zone, so the offset of {literal!r} would be "
@@ -74,14 +85,26 @@ def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArra
                 )
 
 
-def _check_date_notation(name: str, array: pa.Array, literal: str) -> None:
-    """Refuse dates of which either the values or the literal, but not both, follow ISO 8601."""
+def _list_texts(array: pa.Array) -> pa.Array:
+    """Return the distinct strings or integers of `array` as strings."""
+    values = array.unique()
+    return values.cast(pa.string()) if pa.types.is_integer(values.type) else decode_strings(values)
+
+
+def _check_date_notation(
+    name: str, array: pa.Array, literal: str, is_ordering: bool = False
+) -> None:
+    """Refuse dates of which either the values or the literal, but not both, follow ISO 8601.
+
+    With `is_ordering`, also refuse values such as `2026/3/7`, which sorts after `2026/3/10`.
+    """
     if _ISO_LITERAL.match(literal):
-        values = decode_strings(array.unique())
+        values = _list_texts(array)
         values = values.filter(pc.invert(pc.match_substring_regex(values, _ISO_DATE)))
         pattern = _ANY_DATE
     elif re.match(_ANY_DATE, literal, re.IGNORECASE) and not re.match(_ISO_DATE, literal):
-        values, pattern = decode_strings(array.unique()), _ISO_TIME
+        values = _list_texts(array)
+        pattern = f"{_ISO_TIME}|{_UNPADDED_DATE}" if is_ordering else _ISO_TIME
     else:
         return
     if len(values := values.filter(pc.match_substring_regex(values, pattern, ignore_case=True))):
