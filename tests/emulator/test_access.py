@@ -8,6 +8,7 @@ import socket
 import pytest
 
 from scatterfit.emulator.auth import WorkerIdentity, generate_credentials
+from scatterfit.emulator.functions import socket_owner
 from scatterfit.emulator.functions.socket_owner import has_socket_diagnostics, is_own_connection
 from scatterfit.emulator.link import LinkClient, Signal, start_link_arbiter
 from tests.emulator.functions.probe_server import start_probe_server
@@ -64,3 +65,18 @@ def test_runtime_api_refuses_another_user(tmp_path):
         connection.sendall(b"POST /2018-06-01/runtime/init/error HTTP/1.1\r\n\r\n")
         assert connection.recv(12) == b"HTTP/1.1 403"
         assert client.call_function()["pid"] == response["pid"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the kernel names no owner, so every client is accepted",
+)
+def test_other_user_is_detected_without_socket_diagnostics(monkeypatch):
+    monkeypatch.setattr(socket_owner, "has_socket_diagnostics", lambda: False)
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+    ):
+        assert not is_own_connection(client.getsockname(), client.getpeername())

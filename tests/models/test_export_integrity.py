@@ -76,3 +76,26 @@ def test_unbuffered_predict_reports_a_partial_write(tmp_path):
             stderr=subprocess.PIPE,
         )
     assert process.returncode and b"File too large" in process.stderr
+
+
+KILLED_EXPORT = """
+import os, pathlib, signal, sys
+from scatterfit.models import export
+from tests.models.test_export_integrity import write_export
+
+replace_file = export._replace_file
+export._replace_file = lambda *items: (replace_file(*items), os.kill(os.getpid(), signal.SIGKILL))
+write_export(pathlib.Path(sys.argv[1]), seed=1)
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no system call replaces two files at once"
+)
+def test_killed_export_leaves_the_description_of_its_model(tmp_path, pytestconfig):
+    write_export(tmp_path)
+    command = [sys.executable, "-c", KILLED_EXPORT, tmp_path]
+    if subprocess.run(command, cwd=pytestconfig.rootpath).returncode != -signal.SIGKILL:
+        pytest.fail("the export was not killed")
+    digest = scatterfit.load_model(tmp_path).description.model_digest
+    assert digest in (tmp_path / "model.json").read_text()

@@ -49,3 +49,13 @@ def test_noise_raises_the_bound_only_up_to_its_limit(ratio, standard_error, is_r
     evaluation = Evaluation(model_digest="", metrics=candidate)
     failures = list_gate_failures(RegistryConfig(), evaluation, [], comparison)
     assert any("max_log_loss_ratio" in failure for failure in failures) == is_refused
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without an allowance, noise refuses healthy nights"
+)
+def test_ratio_above_max_log_loss_ratio_is_refused_despite_noise():
+    candidate, incumbent = (Metrics(0.3 * factor, 0.9, 0.7, 1.0) for factor in (1.004, 1))
+    comparison = Comparison(candidate, incumbent, 1.004, 0.0015)
+    evaluation = Evaluation(model_digest="", metrics=candidate)
+    assert list_gate_failures(RegistryConfig(max_log_loss_ratio=1.002), evaluation, [], comparison)

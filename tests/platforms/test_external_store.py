@@ -16,6 +16,7 @@ from scatterfit.emulator.auth import WorkerIdentity, generate_credentials, issue
 from scatterfit.emulator.daemon import write_platform_file
 from scatterfit.emulator.launcher import open_running_emulator
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
+from scatterfit.errors import ScatterfitError
 from tests.emulator.process_helpers import is_process_alive, wait_until
 from tests.jobs import COMMAND, write_job
 
@@ -129,3 +130,14 @@ def test_emulator_command_runs_the_schedules_of_the_store(tmp_path, platform, mo
             wait_until(lambda: [run.state for run in scatterfit.list_runs()] == ["succeeded"], 180)
         finally:
             process.send_signal(signal.SIGTERM)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ScatterfitError, reason="the function emulator's workers use one access key"
+)
+def test_other_credentials_resume_a_live_run(tmp_path, platform):
+    credentials = issue_worker_credentials(platform.credentials, WorkerIdentity(1, "127.0.0.1", 0))
+    other_platform = replace(platform, credentials=credentials)
+    with enter_directory("project"):
+        run_id = submit_long_run(tmp_path, platform)
+        assert scatterfit.resume(run_id, detach=True, platform=other_platform).state == "running"

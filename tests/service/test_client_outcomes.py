@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.config.job import load_job
 from scatterfit.emulator import client as emulator_client
+from scatterfit.emulator.daemon import write_platform_file
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import (
     EmulatorError,
@@ -137,3 +140,25 @@ def test_call_in_a_forked_process_names_the_fork(platform, monkeypatch):
     monkeypatch.setattr(os, "getpid", lambda: child_id)
     with pytest.raises(ScatterfitError, match=r"forked.*spawn"):
         scatterfit.list_runs(platform=platform)
+
+
+FORKING_PROGRAM = """
+import multiprocessing, scatterfit
+
+def count_runs():
+    return len(scatterfit.list_runs(platform="platform.toml"))
+
+expected_count = count_runs()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    assert pool.apply(count_runs) == expected_count
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a fork lacks the threads of obstore's runtime"
+)
+def test_forked_process_lists_the_runs(platform):
+    write_platform_file(Path("platform.toml"), platform)
+    command = [sys.executable, "-c", FORKING_PROGRAM]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert process.returncode == 0, process.stderr

@@ -49,3 +49,14 @@ def test_the_cost_limit_holds_with_a_frozen_worker():
 def test_a_small_cost_limit_holds_through_six_outages():
     scenarios = [create_cost_scenario("short lifetime", "full_disk", s, 30) for s in range(12)]
     assert max(map(compute_cost_ratio, scenarios)) <= 1.2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a killed worker cannot record its last seconds"
+)
+def test_the_reported_bill_has_the_last_seconds_of_killed_workers():
+    run = SimulatedRun(replace(LONG_RUN, is_client_attached=False))
+    run.cancel_at_version(2)
+    usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
+    expected = compute_cost(run.world.take_snapshot().usage).functions
+    assert compute_cost(usage).functions == pytest.approx(expected, rel=0.2)

@@ -84,3 +84,17 @@ def test_a_starved_worker_whose_requests_are_slow_replaces_itself():
     workload = Workload(import_seconds=0.01, train_seconds=0.01)
     world = simulate_and_check(SCENARIO, *faults, workload=workload, shard_count=1, round_count=4)
     assert "starved of CPU time" in list_exit_reasons(world)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Lambda does not report which invocations are alive"
+)
+def test_a_client_replaces_a_dead_fleet_of_another_client_within_15_seconds():
+    run = SimulatedRun(ONE_LEVEL)
+    run.wait_for_key("backups/commit-0001")
+    run.kill_workers()
+    kill_time = run.world.loop.now
+    start_count = len(run.world.functions.started)
+    run.follow()
+    workers = [worker for worker in run.world.functions.started[start_count:] if worker.invocation]
+    assert workers[0].handler_start_time - kill_time < 15

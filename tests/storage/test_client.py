@@ -1,5 +1,6 @@
 import asyncio
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -68,3 +69,13 @@ def test_an_unavailable_store_is_never_an_absent_object():
     with pytest.raises(StoreThrottledError):
         asyncio.run(client.get(KEY))
     assert client.usage.requests.throttled == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two equal reads are the only check of a range"
+)
+def test_range_with_the_same_altered_bit_in_two_reads_is_read_again(monkeypatch):
+    store = MemoryStore()
+    monkeypatch.setattr(store, "needs_confirmation", lambda bucket: True)
+    monkeypatch.setattr(store, "get", AsyncMock(side_effect=[b"0,a", b"0,a", b"1,a", b"1,a"]))
+    assert asyncio.run(StoreClient(store, Random(0)).get_confirmed(KEY, range(3))) == b"1,a"

@@ -134,3 +134,14 @@ def test_late_page_that_cannot_be_split_is_limited(monkeypatch):
     content = encode_table(table, compression="lz4", use_dictionary=False, data_page_size=1000)
     with pytest.raises(InvalidInputError, match="has a page of"):
         read_file_range(MemoryStorage(content), CONFIG)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the layout is that of a typical file"
+)
+def test_layout_has_the_largest_footer():
+    table = pa.concat_tables([TABLE] * 50)
+    typical, large = (encode_table(table, row_group_size=size) for size in (1000, 1))
+    storage = MemoryStorage(*[typical] * 200, large, *[typical] * 200)
+    layout = inspect_files(storage.files, CONFIG, storage)[0].layout
+    assert layout.footer_size >= int.from_bytes(large[-8:-4], "little")

@@ -62,3 +62,14 @@ def test_duration_has_its_unit_among_other_python_types(tmp_path):
     values = [np.timedelta64(2000, "ms"), datetime.timedelta(seconds=2), np.timedelta64("NaT")]
     expected = model.predict({"value": [2, 2, None]})
     np.testing.assert_array_equal(model.predict({"value": values}), expected)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one price from two writers gives the same files"
+)
+def test_files_with_one_version_each_are_distinct(tmp_path):
+    paths = [write_log(tmp_path / f"{value}.csv", [value]) for value in ("2.1", "2.10")]
+    files = [file for path in paths for file in list_local_files(str(path), {})]
+    config = inspect_files(files, CONFIG, LocalStorage())[0].config
+    old, new = list_hashes(config, {"value": ["2.1", "2.10"]})
+    assert old != new

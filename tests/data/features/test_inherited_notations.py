@@ -66,3 +66,15 @@ def test_chain_keeps_the_hashes_of_an_earlier_feature_version(tmp_path, version,
     base = replace(CONFIG, features=replace(get_features(CONFIG), version=version))
     last = inspect_night(path, values, inspect_night(path, values, base))
     assert list_hashes(last, path) == list_hashes(base, path)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a notation that the chain has rewritten is never kept",
+)
+def test_versions_are_distinct_after_a_night_with_only_the_padded_one(tmp_path):
+    path = tmp_path / "night.csv"
+    config = inspect_night(path, ["1.1", "1.10"] * 50, inspect_night(path, ["1.10"] * 100))
+    old, new = list_hashes(config, {"value": ["1.1", "1.10"]})
+    assert old != new

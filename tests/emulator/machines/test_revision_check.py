@@ -110,3 +110,13 @@ def test_returning_peer_stops_an_old_directory_until_its_loss_is_accepted(machin
     Path(PEER, "store/peers/first").unlink()
     assert machines.start_machine(HOST).startswith("export ")
     assert machines.list_keys() == ["a"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a running peer knows the later revisions"
+)
+def test_old_directory_is_not_served_while_the_peer_is_down(machines):
+    machines.stop_machine(PEER)
+    Path("old").rename(HOST)
+    is_serving = machines.start_machine(HOST).startswith("export ")
+    assert not is_serving or machines.list_keys() == ["a", "b"]
