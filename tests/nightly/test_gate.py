@@ -58,4 +58,6 @@ def test_ratio_above_max_log_loss_ratio_is_refused_despite_noise():
     candidate, incumbent = (Metrics(0.3 * factor, 0.9, 0.7, 1.0) for factor in (1.004, 1))
     comparison = Comparison(candidate, incumbent, 1.004, 0.0015)
     evaluation = Evaluation(model_digest="", metrics=candidate)
-    assert list_gate_failures(RegistryConfig(max_log_loss_ratio=1.002), evaluation, [], comparison)
+    config = RegistryConfig(max_log_loss_ratio=1.002)
+    failures = list_gate_failures(config, evaluation, [], comparison)
+    assert any("max_log_loss_ratio" in failure for failure in failures)

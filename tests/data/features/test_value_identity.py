@@ -15,9 +15,9 @@ from tests.data.features.test_inherited_notations import inspect_night, list_has
     raises=AssertionError,
     reason="such a number is rounded to 7 digits, like a float32",
 )
-def test_small_numbers_with_13_digits_are_distinct(tmp_path):
+def test_unseen_number_with_13_digits_is_distinct_from_a_trained_one(tmp_path):
     values = ["12345.67890123", "12345.67890124"]
-    config = inspect_night(tmp_path / "logs.csv", values)
+    config = inspect_night(tmp_path / "logs.csv", values[:1])
     first, second = list_hashes(config, {"value": values})
     assert first != second
 
@@ -49,3 +49,15 @@ def test_json_function_has_one_result_for_json_and_its_struct(values, expression
     path = write_values(tmp_path, "jsonl", values)
     config = inspect_path(path, y=expression)
     assert read_hashes(pa.table({"x": values}), config) == read_hashes(path, config)[::2]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the text is rounded to 7 digits, and this float32 has 8",
+)
+def test_float32_equals_its_text_as_a_double(tmp_path):
+    values = pa.array([0.89680123], pa.float32())
+    path = tmp_path / "logs.csv"
+    config = inspect_night(path, [str(values[0].as_py())])
+    assert list_hashes(config, pa.table({"value": values})) == list_hashes(config, path)

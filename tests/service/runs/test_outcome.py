@@ -90,3 +90,27 @@ def test_result_suffices_after_a_record_that_does_not_decide_the_outcome(state):
         assert await find_latest_control(run) == control
 
     asyncio.run(operate_on_earlier_run())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="under release 0.1.0, a result alone is a success"
+)
+def test_success_of_an_earlier_run_is_final_despite_a_racing_cancellation(monkeypatch):
+    async def commit_during_cancellation():
+        run = await start_idle_run()
+        control = replace(await find_latest_control(run), decides_outcome=False)
+        await run.client.put(run.keys.get_control(0), encode_record(control))
+        await run.client.delete([run.keys.get_control_copies(0).backup])
+        states = []
+
+        async def create_after_result(*arguments):
+            monkeypatch.undo()
+            await commit_result(run)
+            states.append(await read_state(run))
+            return await run.client.create(*arguments)
+
+        monkeypatch.setattr(run.client, "create", create_after_result)
+        await cancel_run(RecordingLauncher(), run)
+        assert states == [await read_state(run)]
+
+    asyncio.run(commit_during_cancellation())

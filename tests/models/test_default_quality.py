@@ -1,0 +1,73 @@
+"""Defaults on logs with no signal, repeated rows, counts or extreme weights."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidInputError
+from tests.service.preparation.test_repeated_features import NAMES, label_rows, measure_gain
+
+
+def generate_rows(row_count, value_count, seed, effect):
+    """A user's click rate is `effect` above or below 0.1."""
+    random = np.random.default_rng(seed)
+    values = random.integers(0, value_count, (row_count, 3))
+    labels = random.random(row_count) < 0.1 + effect * (values[:, 0] % 2 * 2 - 1)
+    return pd.DataFrame(values, columns=NAMES).assign(label=labels)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the divergence guard scores training rows"
+)
+def test_model_of_random_labels_is_not_worse_than_a_constant():
+    train, holdout = generate_rows(3000, 100, 0, 0), generate_rows(50_000, 100, 1, 0)
+    assert measure_gain(train, holdout) > -0.002
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="tuning takes the copies for independent rows"
+)
+def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant():
+    train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)
+    assert measure_gain(pd.concat([train] * 4, ignore_index=True), holdout) > 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only an input that is read whole gets more epochs"
+)
+def test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows(tmp_path, monkeypatch):
+    random = np.random.default_rng(2)
+    rows, holdout = (
+        label_rows(random.zipf(1.5, (200_000, 3)) % [100, 30, 4], random) for _ in range(2)
+    )
+    expected_gain = measure_gain(rows, holdout)
+    counts = rows.value_counts().reset_index().sample(frac=1, random_state=0)
+    counts.assign(unused="x" * 500).to_csv(tmp_path / "counts.csv", index=False)
+    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    gain = measure_gain(tmp_path / "counts.csv", holdout.assign(count=1), weight="count")
+    assert gain > 0.85 * expected_gain
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="equal labels of equal features count as copies"
+)
+def test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accepted():
+    users = np.random.default_rng(0).integers(0, 20_000, 35_000)
+    rows = pd.DataFrame({"user": users, "label": users % 3 == 0})
+    counts = rows[:30_000].value_counts().reset_index().sample(frac=1, random_state=0)
+    holdout = rows[30_000:].assign(count=1)
+    assert measure_gain(counts, holdout, tune=False, categorical=["user"], weight="count") > 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a row gets one step, whatever its weight"
+)
+def test_very_heavy_row_does_not_lower_the_prediction_of_another_value(tmp_path):
+    indices = np.arange(200_000)
+    rows = pd.DataFrame({"ad": indices // 2 % 2, "label": indices % 2, "count": 1})
+    rows.loc[100_000, "count"] = len(rows)
+    data = {"train": rows, "categorical": ["ad"], "weight": "count"}
+    scatterfit.train_reference({"data": data}, tmp_path)
+    predictions = scatterfit.load_model(tmp_path).predict({"ad": [0, 1]})
+    assert predictions == pytest.approx([1 / 6, 1 / 2], abs=0.05)
