@@ -88,8 +88,8 @@ def test_snappy_copy_from_before_the_window_is_decompressed():
 
 @pytest.mark.parametrize("codec", ["snappy", "zstd"])
 def test_memory_is_a_fraction_of_the_page_size(codec):
-    row_count = 500_000
-    sites = pa.array([f"s{index:0123}" for index in range(50)]).take(np.arange(row_count) % 50)
+    row_count = 250_000  # Long values, since each row of a row group takes memory too.
+    sites = pa.array([f"s{index:0251}" for index in range(50)]).take(np.arange(row_count) % 50)
     table = pa.table({"label": np.zeros(row_count, bool), "site": sites})
     storage = MemoryStorage(
         encode_table(table, compression=codec, use_dictionary=False, **ONE_PAGE)
