@@ -1,0 +1,13 @@
+# A `hash()` filter keeps other rows of JSON than DuckDB does
+
+**Found by:** a model that tested the system independently.
+
+**Symptom:** On the integers from -100 to 99, `hash(x) % 3 = 0` keeps 54 values in CSV, Parquet and JSON lines.
+DuckDB keeps 54, 54 and 57.
+
+**Cause:** Not traced. `hash()` depends on the type, and DuckDB probably infers another one for JSON.
+
+**Status:** unchanged, because a filter must keep the same rows in every format. Strings and fractions had equal
+counts in all three.
+
+**Test:** none.

@@ -1,0 +1,13 @@
+# `predict` truncates a cross of long lists
+
+**Found by:** a model that reviewed the code and the journal independently.
+
+**Symptom:** A row with two crossed lists of 2,000 elements is predicted at 0.73, and at 0.27 with the lists
+reversed.
+
+**Cause:** `predict` uses the first 2²⁰ combinations without an error. Training allows 1,024.
+
+**Status:** open. No fix was tried. Shorten the lists as for training.
+
+**Test:** `tests/models/test_serving_limits.py::test_cross_of_long_lists_does_not_depend_on_their_order`,
+expected to fail.

@@ -1,0 +1,11 @@
+# A worker ended with an uncaught `StoreError`
+
+**Found by:** the [audit](../promise-audit.md) on MinIO with random faults.
+
+**Symptom:** One invocation raised the error. The run had the right result.
+
+**Cause:** Unknown. No seed was recorded.
+
+**Status:** open, seen once. No reproduction was tried apart from later fault runs, in which it was not seen.
+
+**Test:** none.
