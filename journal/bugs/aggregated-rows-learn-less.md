@@ -14,3 +14,6 @@ need `training.epoch_count`.
 
 **Test:**
 `tests/service/preparation/test_repeated_features.py::test_counts_as_weights_give_most_of_the_gain_of_single_rows`.
+
+For the open case, `test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows` in
+`tests/models/test_default_quality.py` is expected to fail.

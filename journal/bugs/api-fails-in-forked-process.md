@@ -12,3 +12,6 @@ started again.
 second S3 client, so a fork remains unsupported.
 
 **Test:** `test_call_in_a_forked_process_names_the_fork` in `tests/service/test_client_outcomes.py`.
+
+For the open case, `test_forked_process_lists_the_runs` in `tests/service/test_client_outcomes.py` is expected
+to fail.

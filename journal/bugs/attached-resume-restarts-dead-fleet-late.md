@@ -11,3 +11,6 @@ has no such report, so there it still takes 30 s of silence.
 
 **Test:** `test_an_attached_resume_restarts_a_fleet_that_it_did_not_start` in
 `tests/service/test_metering.py`.
+
+For the open case, `test_a_client_replaces_a_dead_fleet_of_another_client_within_15_seconds` in
+`tests/simulation/test_observers.py` is expected to fail.

@@ -11,3 +11,6 @@ without a report. Measured: 0.92. What a killed worker used after that entry, at
 missing.
 
 **Test:** `test_the_reported_bill_includes_killed_workers` in `tests/simulation/test_metering.py`.
+
+For the open case, `test_the_reported_bill_has_the_last_seconds_of_killed_workers` in
+`tests/simulation/test_metering.py` is expected to fail.

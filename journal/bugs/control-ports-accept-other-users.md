@@ -13,3 +13,6 @@ initialization errors. So the Runtime API asks the kernel for the owner of the c
 answers 403 to other users. On a kernel without socket diagnostics, it cannot check.
 
 **Test:** `tests/emulator/test_access.py`.
+
+For the open case, `test_other_user_is_detected_without_socket_diagnostics` in `tests/emulator/test_access.py`
+is expected to fail.

@@ -10,3 +10,6 @@
 because no system call replaces two files at once. Only `model.safetensors` is ever loaded.
 
 **Test:** `tests/models/test_export_integrity.py::test_signal_during_an_export_is_delivered_after_both_files`.
+
+For the open case, `test_killed_export_leaves_the_description_of_its_model` in
+`tests/models/test_export_integrity.py` is expected to fail.

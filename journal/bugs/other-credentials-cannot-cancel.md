@@ -12,3 +12,6 @@ The other commands read the emulator's report with the key that its control sock
 directory's owner.
 
 **Test:** `tests/platforms/test_external_store.py::test_other_credentials_cancel_a_live_run`.
+
+For the open case, `test_other_credentials_resume_a_live_run` in `tests/platforms/test_external_store.py` is
+expected to fail.

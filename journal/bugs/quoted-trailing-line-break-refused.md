@@ -13,3 +13,6 @@ if both parses have the right number of columns.
 
 **Test:** `test_values_with_line_breaks_at_both_ends_need_no_long_lookbehind` in
 `tests/data/text/test_damaged_text.py`.
+
+For the open case, `test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit` in
+`tests/data/text/test_ambiguous_quotes.py` is expected to fail.

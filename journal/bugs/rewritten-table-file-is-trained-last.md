@@ -15,3 +15,6 @@ such a column still trains a rewritten file last.
 
 **Test:** `test_rewritten_file_keeps_its_position_if_a_column_follows_time` in
 `tests/service/preparation/test_table_selection.py`.
+
+For the open case, `test_rewritten_file_keeps_its_position_without_a_time_column` in
+`tests/service/preparation/test_incomplete_dates.py` is expected to fail.

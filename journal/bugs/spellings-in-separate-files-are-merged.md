@@ -11,3 +11,6 @@ the files are then compared with each other. Two inputs remain that cannot be to
 only `2.10` are two versions, or one price from two writers. They stay merged.
 
 **Test:** `tests/data/features/test_frame_spellings.py::test_versions_in_separate_files_are_distinct`.
+
+For the open case, `test_files_with_one_version_each_are_distinct` in
+`tests/data/features/test_frame_spellings.py` is expected to fail.

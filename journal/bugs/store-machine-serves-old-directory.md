@@ -17,3 +17,6 @@ whose peers are all down serves until the first returns. A single store machine,
 lacks only the last second of writes, cannot be checked.
 
 **Test:** `tests/emulator/machines/test_revision_check.py`.
+
+For the open case, `test_old_directory_is_not_served_while_the_peer_is_down` in
+`tests/emulator/machines/test_revision_check.py` is expected to fail.

@@ -12,3 +12,6 @@ value.
 could then inject rows. CSV is unchanged, because its writers quote, and commas are common in text.
 
 **Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/text/test_damaged_text.py`.
+
+For the open case, `test_rows_between_stray_quotes_of_csv_are_read_or_counted` in
+`tests/data/text/test_ambiguous_quotes.py` is expected to fail.

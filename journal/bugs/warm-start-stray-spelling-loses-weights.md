@@ -13,3 +13,6 @@ of an earlier release has no such list, so the first night's sample stands in fo
 trained `1.10` as `1.1` keeps them merged until it starts from scratch.
 
 **Test:** `tests/data/features/test_inherited_notations.py::test_stray_spelling_does_not_change_a_hash`.
+
+For the open case, `test_versions_are_distinct_after_a_night_with_only_the_padded_one` in
+`tests/data/features/test_inherited_notations.py` is expected to fail.
