@@ -163,3 +163,17 @@ def test_store_that_replaces_a_later_bucket_keeps_its_runs(tmp_path, released_st
     with open_copy(released_store, tmp_path, "scatterfit") as platform:
         store = replace(platform.store, buckets=("scatterfit-0", "new"))
         assert scatterfit.verify(run_id, platform=replace(platform, store=store)).problems == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the first bucket's name identifies a store"
+)
+def test_store_with_only_its_second_bucket_renamed_is_valid(tmp_path, released_store):
+    run_id, _ = read_runs(released_store)["finished"]
+    with open_copy(released_store, tmp_path, "scatterfit"):
+        directory = tmp_path / "emulator/store/buckets"
+    shutil.copytree(directory / "scatterfit-0", tmp_path / "new/store/buckets/scatterfit-0")
+    shutil.copytree(directory / "scatterfit-1", tmp_path / "new/store/buckets/copy-1")
+    with open_local_emulator(tmp_path / "new", EMULATOR) as platform:
+        store = replace(platform.store, buckets=("scatterfit-0", "copy-1"))
+        assert scatterfit.verify(run_id, platform=replace(platform, store=store)).problems == []

@@ -132,3 +132,13 @@ def test_scheduled_run_counts_after_the_job_has_gained_a_registry(nights):
     asyncio.run(commit_result(run))
     asyncio.run(resume_run(RecordingLauncher(), run))
     assert nights.list_outcomes() == ["succeeded"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the log closes a date once it is promoted"
+)
+def test_log_has_the_rollback_of_a_promoted_date(nights, capsys):
+    run = nights.train_day(2)
+    outcomes = nights.read_logged_outcomes(capsys)
+    asyncio.run(roll_back(run))
+    assert outcomes + nights.read_logged_outcomes(capsys) == ["promoted", "rolled_back"]
