@@ -6,6 +6,7 @@
 
 **Cause:** A running run ranked above a succeeded one.
 
-**Fix:** A good outcome ranks above a running run.
+**Fix:** A running run is shown only if the date has no good outcome without it. Ranking good outcomes first was
+tried, and hid the refused repetition of a model that awaited approval.
 
 **Test:** `tests/service/scheduling/test_outcomes.py::test_running_repetition_does_not_hide_a_good_outcome`

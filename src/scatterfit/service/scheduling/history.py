@@ -107,13 +107,19 @@ async def describe_dates(
     )
     ranks = {run_id: rank for rank, run_id in enumerate(reversed(lineage), start=1)}
 
-    def rank_status(status: DateStatus) -> tuple[int, bool, bool, bool]:
+    def rank_status(status: DateStatus) -> tuple[int, bool]:
         """Of several runs of one date, the highest is shown, and of equal ones the newest."""
         has_model = status.state == "succeeded" and status.outcome != "rolled_back"
-        is_good = status.outcome in get_args(GoodOutcome)
-        return ranks.get(status.run_id or "", 0), is_good, status.state == "running", has_model
+        return ranks.get(status.run_id or "", 0), has_model
 
-    statuses_by_date = {status.date: status for status in sorted(statuses, key=rank_status)}
+    ended = sorted((status for status in statuses if status.state != "running"), key=rank_status)
+    statuses_by_date = {status.date: status for status in ended}
+    good_dates = {
+        date for date, status in statuses_by_date.items() if status.outcome in get_args(GoodOutcome)
+    }
+    for status in statuses:
+        if status.state == "running" and status.date not in good_dates:
+            statuses_by_date[status.date] = status
     last_overdue_date = job.schedule.get_due_date(now - job.schedule.max_delay_seconds)
 
     async def describe_date(date: datetime.date) -> DateStatus:
