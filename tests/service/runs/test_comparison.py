@@ -24,7 +24,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.runs.comparison import compare_runs
 from tests.jobs import INSTANT_EMULATOR
 from tests.released.archive import EXPECTED, open_released_store
-from tests.service.damage import damage_object
+from tests.service.damage import damage_object, list_locations
 
 NEXT_DATE = datetime.date.fromisoformat(EXPECTED["next_night"]["date"])
 
@@ -131,8 +131,13 @@ def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_nig
         await run.client.delete(
             [*run.keys.promotion_copies, run.keys.get_verdict(0), *copy.keys.spec_copies]
         )
+        # The gate does not judge a run that has an entry.
+        entry_objects = {location: await run.client.get(location) for location in entry_locations}
+        await run.client.delete(entry_objects)
         with pytest.raises(DamagedVersionError):
             await promote_run(run, report_equal_metrics, 0.0)
+        for location, data in entry_objects.items():
+            await run.client.create(location, data)
         for location in (*run.keys.promotion_copies, run.keys.get_verdict(0)):
             assert await run.client.head(location) is None
 
@@ -141,6 +146,7 @@ def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_nig
 
     incumbent = train_night(["weak"], require_comparison=False)
     assert incumbent.promotion.model_number == 1
+    entry_locations = list_locations(platform, "registry/") + list_locations(platform, "backups/")
     asyncio.run(damage_and_judge_again(incumbent.run_id))
     (failure,) = train_night(["weak"]).promotion.failures
     assert "registry.require_comparison = false" in failure
