@@ -236,10 +236,23 @@ def test_open_verdict_does_not_replace_a_later_promotion_of_its_date():
         store = MemoryStore()
         discarded = await create_second_night(store)
         await promote_run(discarded, create_failing_comparison(WorkerImageError), 0.0)
-        corrected = await create_finished_run(store, "corrected", 2, 0.4)
+        corrected = await create_finished_run(store, f"{discarded.spec.run_id}-later", 2, 0.4)
         await promote_run(corrected, compare_stored_metrics, 0.0)
         return await promote_run(discarded, compare_stored_metrics, 0.0)
 
     outcome = asyncio.run(fail_and_repeat())
     assert outcome.is_final
     assert outcome.failures == ("model 2 was promoted for 2024-01-02 while this verdict was open",)
+
+
+def test_newer_of_two_open_verdicts_is_served():
+    async def fail_and_repeat():
+        store = MemoryStore()
+        await create_second_night(store)
+        run_ids = (f"job-20240103-0{hour}0000-00000000" for hour in (1, 2))
+        runs = [await create_finished_run(store, run_id, 2, 0.4) for run_id in run_ids]
+        for run in runs:
+            await promote_run(run, create_failing_comparison(WorkerImageError), 0.0)
+        return [await promote_run(run, compare_stored_metrics, 0.0) for run in runs]
+
+    assert [outcome.model_number for outcome in asyncio.run(fail_and_repeat())] == [2, 3]

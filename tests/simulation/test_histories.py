@@ -96,3 +96,14 @@ def test_the_checker_imports_nothing_from_the_product():
     modules = run_script("import sys, simulation.checker; print(*sys.modules)")
     assert "simulation.checker.commits" in modules
     assert not [name for name in modules if name.startswith("scatterfit")]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/open-simulated-histories.md; timing moves a history"
+)
+@pytest.mark.parametrize("seed", [5000665, 5001182, 5001212, 5002028, 5002447])
+def test_history_with_a_known_violation(seed):
+    scenario = create_chaos_scenario(seed)
+    if scenario.real_job is not None:
+        pytest.importorskip("torch")
+    assert check_history(simulate(scenario).history) == []

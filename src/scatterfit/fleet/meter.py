@@ -124,7 +124,9 @@ class UsageMeter:
         while True:
             await asyncio.sleep(OUTAGE_TICK_SECONDS)
             self._update_seconds += OUTAGE_TICK_SECONDS
-            if self._update_seconds <= MIN_OUTAGE_SECONDS:
+            is_confirmed = self._client.store.needs_confirmation(self._keys.usage_prefix.bucket)
+            listing_count = 3 if is_confirmed else 1  # See `StoreClient.list_objects`.
+            if self._update_seconds <= listing_count * MIN_OUTAGE_SECONDS:
                 continue
             if self._get_cost_usd() - self._get_due_usd() > self._grace_usd:
                 cause = self._client.get_retried_error() or "the store does not respond"

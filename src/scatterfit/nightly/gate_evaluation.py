@@ -126,7 +126,9 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
     if isinstance(latest, RegistryEntry) and latest.date > date:
         return [f"model {latest.number} is for {latest.date}, later than {date}"]
     if isinstance(latest, RegistryEntry) and latest.date == date:
-        verdict = await read_latest_verdict(run)
+        # The ids of one job's runs sort by their time of submission.
+        is_superseded = latest.is_manual or latest.run_id > run.spec.run_id
+        verdict = await read_latest_verdict(run) if is_superseded else None
         if verdict and not verdict.is_final and latest.number > (verdict.incumbent_number or 0):
             return [f"model {latest.number} was promoted for {date} while this verdict was open"]
     return []

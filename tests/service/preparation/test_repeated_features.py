@@ -55,7 +55,7 @@ def test_other_heavy_tailed_weights_get_no_further_epochs(value_count):
     assert scatterfit.train_reference(job).tuned is None
 
 
-@pytest.mark.parametrize("weighting", ["none", "percent", "by class", "by row"])
+@pytest.mark.parametrize("weighting", ["none", "percent", "by class", "by row", "by count"])
 def test_soft_labels_are_not_taken_for_counts(weighting):
     random = np.random.default_rng(4)
     rows = label_rows(random.integers(0, 2000, (5000, 3)), random)
@@ -64,6 +64,7 @@ def test_soft_labels_are_not_taken_for_counts(weighting):
         "none": 1,
         "percent": 100,
         "by class": 10 - 9 * rows.label,
+        "by count": random.geometric(0.5, len(rows)),
         "by row": random.lognormal(0, 1, len(rows)),
     }[weighting]
     positives = rows.assign(label=1, weight=weights * rates)

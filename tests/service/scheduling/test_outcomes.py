@@ -142,3 +142,9 @@ def test_log_has_the_rollback_of_a_promoted_date(nights, capsys):
     outcomes = nights.read_logged_outcomes(capsys)
     asyncio.run(roll_back(run))
     assert outcomes + nights.read_logged_outcomes(capsys) == ["promoted", "rolled_back"]
+
+
+def test_refused_repetition_replaces_a_model_that_awaits_approval(nights):
+    nights.train_day(2, require_approval=True)
+    nights.train_day(2, 0.5)
+    assert nights.list_outcomes() == ["refused"]

@@ -16,7 +16,7 @@ from scatterfit.data.holdout_split import (
 
 MIN_NEAR_COPY_SHARE = 0.05
 MIN_DISTINCT_TOTAL_COUNT = 8
-"""The two weights of a soft label have the same sum in all rows, or one sum for each class."""
+"""The two weights of a soft label have few distinct sums, or few distinct ratios."""
 
 
 def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | None:
@@ -60,7 +60,9 @@ def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
     starts = starts[_find_conflicts(fingerprints[order], rows.labels[order])[starts]]
     totals = weights[order[starts]] + weights[order[starts + 1]]
     is_mostly_paired = 2 * math.fsum(totals.tolist()) > math.fsum(weights.tolist())
-    return is_mostly_paired and len(np.unique(totals)) >= MIN_DISTINCT_TOTAL_COUNT
+    smaller_shares = np.minimum(weights[order[starts]], weights[order[starts + 1]]) / totals.clip(1)
+    distinct_count = min(len(np.unique(totals)), len(np.unique(smaller_shares)))
+    return is_mostly_paired and distinct_count >= MIN_DISTINCT_TOTAL_COUNT
 
 
 def _count_repeats(fingerprints: Fingerprints) -> int:
