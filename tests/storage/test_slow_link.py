@@ -15,7 +15,9 @@ from scatterfit.errors import StoreUnavailableError
 from scatterfit.storage import hedging
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
 from scatterfit.storage.s3 import S3Store
+from simulation.loop import Process, VirtualLoop
 
 CHUNK_BYTES = 2**16
 DATA = Random(0).randbytes(40 * CHUNK_BYTES + 1)
@@ -84,3 +86,25 @@ def test_upload_that_sends_bytes_outlasts_the_timeout_and_counts_as_progress():
 def test_upload_that_stops_sending_bytes_times_out():
     with connect_slow_store(4 * CHUNK_BYTES) as client, pytest.raises(StoreUnavailableError):
         asyncio.run(client.create(Location("main", "object"), DATA))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a request counts as failing until it completes"
+)
+def test_retry_that_sends_bytes_is_not_a_failing_request():
+    errors = []
+
+    class RecoveringStore(MemoryStore):
+        async def create(self, location, data):
+            if loop.now < 3:
+                raise StoreUnavailableError("500")
+            for _ in range(5):
+                await asyncio.sleep(1)
+                hedging.ON_TRANSFER_PROGRESS.get()()
+            errors.append(client.get_retried_error())
+
+    loop = VirtualLoop()
+    client = StoreClient(RecoveringStore(), Random(0))
+    task = Process(loop, "worker").start(client.create(Location("main", "object"), b"1"))
+    loop.run_until(task.done, 60)
+    assert errors == [None]

@@ -30,3 +30,15 @@ def test_rewritten_file_keeps_its_position_without_a_time_column():
         write_deltalake("table", pa.table({"row_id": row_ids}), mode="append")
     DeltaTable("table").delete("row_id = 'd'")
     assert read_row_ids("table") == ["a", "b", "c"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the serial numbers then look like random ones"
+)
+def test_many_rewritten_files_keep_their_positions():
+    row_ids = [10**6 + index for index in range(20)]
+    for start in range(0, 20, 2):
+        write_deltalake("table", pa.table({"row_id": row_ids[start : start + 2]}), mode="append")
+    for row_id in row_ids[:8:2]:
+        DeltaTable("table").delete(f"row_id = {row_id}")
+    assert read_row_ids("table") == row_ids[1:8:2] + row_ids[8:]

@@ -1,0 +1,12 @@
+# A slow download of deltas counts as a death
+
+**Found by:** a model that tested the fixes independently.
+
+**Symptom:** At 250 to 400 kB/s and a stall timeout of 20 s, the only worker was declared dead in 4 of 4
+runs.
+
+**Cause:** Deltas and sections are downloaded outside `mark_busy`, so no heartbeat is written meanwhile.
+
+**Fix:** None was tried, so this is open.
+
+**Test:** None yet.
