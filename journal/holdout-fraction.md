@@ -49,7 +49,7 @@ Wrong guesses:
   that are a function of the features. Twenty shuffled copies then gave 1.000. That rule now also requires at
   most 2,000 distinct rows.
 
-What remains is the last row of the table, where the parsed rows cannot tell copies from repeats.
+The last row of the table needs a third hash, which `bugs/holdout-fraction-leaks-shuffled-copies.md` describes.
 
 ## A separate holdout
 

@@ -1,17 +1,44 @@
-# Tuning overfits on copies of rows whose features are frequent
+# Tuning overfitted on copies of rows whose features are frequent
 
 **Found by:** a model that reproduced the known issues.
 
 **Symptom:** One file has 5,000 rows with 1,000 combinations of features. With defaults, 1, 2, 4 and 16 copies
-of it give a normalized entropy of 0.94, 0.94, 1.17 and 1.44 on new rows, without an error (measured). A larger
-input of 16 equal partitions [diverged](plan-accepts-unfinishable-partitions.md), which did not reproduce with
-up to 20,000 rows in each.
+of it gave a normalized entropy of 0.94, 0.94, 1.17 and 1.44 on new rows, without an error (measured).
 
-**Cause:** Equal features also occur with different labels, so `identify_copies` finds no copies. The trials
-then reward memorizing, and chose 3 crosses and 8 epochs for 16 copies.
+**Cause:** Equal features also occur with different labels, so `identify_copies` found no copies. The trials
+then rewarded memorizing, and chose 3 crosses and 8 epochs for 16 copies.
 
-**Status:** open. No fix was tried. Remove the copies. With `tune = false`, 16 copies on 4 shards gave 0.99.
+**Fix:** `data/copies.py` finds two patterns that independent rows do not have: a recurring sequence with 24
+unexpected labels, and a divisor of the counts of most distinct rows. Two designs without a detection were built
+too, and lose on ordinary logs. Normalized entropy on new generated rows, measured once each:
 
-**Test:**
+| Logs | Untuned | Before | Blocks by a hash of the features | Only new combinations are scored | Chosen |
+| --- | --- | --- | --- | --- | --- |
+| Independent, 1 field | 0.937 | 0.917 | **0.960** | **0.937** | 0.917 |
+| Independent, 2 fields with a cross | 0.937 | 0.880 | **0.972** | **0.937** | 0.880 |
+| Independent, 3 fields with a cross | 0.923 | 0.879 | 0.879 | **0.923** | 0.879 |
+| 16 copies of a file | 1.010 | **1.497** | 0.975 | 1.010 | 0.991 |
+| 16 shuffled copies | 1.013 | **1.519** | 0.976 | 1.013 | 0.976 |
+| 8 copies of a third of the rows | 1.043 | **1.517** | 0.985 | 1.043 | 0.985 |
+| 8 cumulative exports | 0.993 | **1.046** | 0.978 | 0.993 | 0.974 |
+| 4 copies, with a real cross | 0.927 | **1.001** | 0.901 | 0.927 | 0.901 |
+| 16 copies of 300,000 rows, sampled | 0.959 | **1.343** | | | 0.959 |
+| 1 to 8 copies of each row, shuffled | 0.996 | **1.569** | 0.971 | 0.996 | **1.569** |
+
+The models of Criteo, Frappe, MovieLens-1M and iPinYou keep their digests. The search takes about 0.3 s for each
+million rows that inspection has read (measured).
+
+**Status:** open for shuffled copies whose number varies, whose input is above 64 MiB, or that differ in a random
+field. A third attempt would have rejected settings that lose on held-out combinations. It cannot separate these
+two inputs with the same 2,744 combinations (summed log loss gain over a constant on a tenth of the rows):
+
+| Logs | Gain on later rows | On new combinations | Tuned | Tuned on blocks by hash |
+| --- | --- | --- | --- | --- |
+| Independent, and each combination has an effect of its own | 375 | -164 | 0.894 | 0.969 |
+| 8 shuffled copies of a third of the rows | 325 | -169 | 1.275 | 0.978 |
+
+Training also takes each copy as a row, so 160 copies act as 160 epochs, and give 1.08 with or without tuning.
+
+**Test:** `tests/data/test_copies.py` and
 `tests/models/test_default_quality.py::test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant`,
-expected to fail.
+whose case `uneven` is expected to fail.

@@ -25,12 +25,33 @@ def test_model_of_random_labels_is_not_worse_than_a_constant():
     assert measure_gain(train, holdout) > -0.002
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="tuning takes the copies for independent rows"
+UNEVEN_COPIES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="real effects of the combinations give such rows too"
 )
-def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant():
+
+
+@pytest.mark.parametrize(
+    "layout",
+    ["4 files", "16 files", "shuffled", "cumulative", pytest.param("uneven", marks=UNEVEN_COPIES)],
+)
+def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant(layout):
     train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)
-    assert measure_gain(pd.concat([train] * 4, ignore_index=True), holdout) > 0
+    random = np.random.default_rng(0)
+    indices = {
+        "4 files": np.tile(train.index, 4),
+        "16 files": np.tile(train.index, 16),
+        "shuffled": random.permutation(train.index.repeat(8)[300:]),
+        "cumulative": np.concatenate([train.index[:end] for end in range(500, 5001, 500)]),
+        "uneven": random.permutation(train.index.repeat(random.integers(1, 9, len(train)))),
+    }[layout]
+    assert measure_gain(train.iloc[indices].reset_index(drop=True), holdout) > 0.03
+
+
+def test_copies_in_partitions_that_are_a_feature_give_a_better_model_than_a_constant():
+    train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)
+    train = pd.concat([train.assign(region=index) for index in range(8)], ignore_index=True)
+    holdout["region"] = holdout.index % 8
+    assert measure_gain(train, holdout, categorical=[*NAMES, "region"]) > 0.03
 
 
 @pytest.mark.xfail(

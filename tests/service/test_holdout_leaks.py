@@ -69,10 +69,18 @@ def test_shuffled_copies_of_a_row_are_on_one_side(copy_count):
     assert result.metrics.auc == pytest.approx(0.5, abs=0.03)
 
 
+@pytest.mark.parametrize("copy_count", [2, 5, 20])
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_copies_of_rows_with_repeated_features_are_on_one_side(copy_count, is_shuffled):
+    table = generate_table(25_000, 5000).take(np.arange(25_000).repeat(copy_count))
+    write_tables(train=shuffle_rows(table) if is_shuffled else table)
+    assert 0.74 < scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
+
+
 @pytest.mark.xfail(strict=True, reason="independent rows of the same users look alike")
-def test_shuffled_copies_of_rows_with_repeated_features_are_on_one_side():
-    table = generate_table(25_000, 5000)
-    write_tables(train=shuffle_rows(pa.concat_tables([table] * 5)))
+def test_unequally_many_copies_of_rows_with_repeated_features_are_on_one_side():
+    indices = np.arange(25_000).repeat(np.random.default_rng(0).integers(1, 9, 25_000))
+    write_tables(train=shuffle_rows(generate_table(25_000, 5000).take(indices)))
     assert scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
 
 

@@ -104,6 +104,8 @@ class HoldoutKey(msgspec.Struct, frozen=True):
     """The `hash_key` of each hashed field."""
     has_context: bool
     """Whether the preceding rows are hashed too, because independent rows have equal features."""
+    copy_count: int = 1
+    """If above 1, the input is read whole, and this many occurrences of a row share a hash."""
 
 
 class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):

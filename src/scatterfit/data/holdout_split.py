@@ -2,7 +2,8 @@
 
 A hash of the row's features decides, so all copies of a row are on one side, whatever file they are
 in. Where independent rows have equal features, that would hold out whole values. The hash then
-includes the preceding rows. See journal/holdout-fraction.md.
+includes the preceding rows, or the number of the occurrence if all rows have equally many copies.
+See journal/holdout-fraction.md.
 """
 
 from collections.abc import Sequence
@@ -13,6 +14,8 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.copies import CopyHasher, count_copies
 from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import inline_kernel, kernel
@@ -36,20 +39,35 @@ MIN_ROWS_PER_VALUE = 8
 
 def choose_holdout_key(
     features: FeatureSpec,
-    sample: Sequence[RowBatch],
+    batches: Sequence[RowBatch],
     base: FeatureSpec | None,
     row_count: int = 0,
 ) -> HoldoutKey:
-    """Return the key of the warm start's `base` if its fields remain, or else one for `sample`.
+    """Return the key of the warm start's `base` if its fields remain, or else one for `batches`.
 
-    `row_count` is that of the whole input, if it is larger than the sample.
+    `row_count` is that of the whole input, if it is larger than that sample.
     """
+    sample = concatenate_batches(batches)
     hash_keys = tuple(field.hash_key for field in features.fields)
     if base and base.holdout_key and set(base.holdout_key.hash_keys) <= set(hash_keys):
-        return base.holdout_key
-    fingerprints = np.concatenate([compute_fingerprints(batch, features) for batch in sample])
-    labels = np.concatenate([batch.labels for batch in sample])
-    return HoldoutKey(hash_keys, has_independent_repeats(fingerprints, labels, row_count))
+        key = base.holdout_key
+        if key.copy_count == 1:
+            return key
+        fingerprints = compute_fingerprints(sample, features, key.hash_keys)
+    else:
+        fingerprints = compute_fingerprints(sample, features)
+        key = HoldoutKey(hash_keys, has_independent_repeats(fingerprints, sample.labels, row_count))
+    if row_count > sample.row_count:
+        return HoldoutKey(key.hash_keys, key.has_context)
+    return HoldoutKey(key.hash_keys, key.has_context, _choose_copy_count(sample, fingerprints))
+
+
+def _choose_copy_count(rows: RowBatch, fingerprints: Fingerprints) -> int:
+    """Return 1 unless the rows have copies, and independent repeats without those."""
+    if (copy_count := count_copies(rows, fingerprints)) == 1:
+        return 1
+    _, firsts = np.unique(CopyHasher(copy_count).hash_rows(rows, fingerprints), return_index=True)
+    return copy_count if has_independent_repeats(fingerprints[firsts], rows.labels[firsts]) else 1
 
 
 def has_independent_repeats(
@@ -87,15 +105,20 @@ class SplitHasher:
         self._key = features.holdout_key
         self._state = np.zeros(4, np.uint64)
         self._counters = np.zeros((CACHE_SET_COUNT, 2, 4), np.uint64)
+        self._copy_hasher = CopyHasher(self._key.copy_count)
 
     def reset_state(self) -> None:
         """Begin another sequence."""
         self._state.fill(0)
         self._counters.fill(0)
+        self._copy_hasher = CopyHasher(self._key.copy_count)
 
     def add_hashes(self, batch: RowBatch) -> RowBatch:
         """Return `batch` with `split_hashes`, which do not depend on the division into batches."""
         hashes = compute_fingerprints(batch, self._features, set(self._key.hash_keys))
+        if self._key.copy_count > 1:  # As for a frequent row, the sequence's start matters.
+            hashes = self._copy_hasher.hash_rows(batch, hashes) | np.uint64(1)
+            return replace(batch, split_hashes=hashes)
         _add_context(hashes, batch.labels > 0, self._key.has_context, self._state, self._counters)
         return replace(batch, split_hashes=hashes)
 

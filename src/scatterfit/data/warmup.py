@@ -35,7 +35,8 @@ def compile_other_kernels() -> None:
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
     rows, _ = parser.parse_text(b"\n", 1, is_final=True)
-    SplitHasher(replace(_COLUMNS.features, holdout_key=HoldoutKey((), False))).add_hashes(rows)
+    for key in (HoldoutKey((), False), HoldoutKey((), False, copy_count=2)):
+        SplitHasher(replace(_COLUMNS.features, holdout_key=key)).add_hashes(rows)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser).decode_text(b'{"a": {"b": 1}}', 1, True, 0)
     features = FeatureSpec(fields=_COLUMNS.features.fields, is_provisional=True)

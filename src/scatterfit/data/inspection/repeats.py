@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.copies import CopyHasher, count_copies, find_original_rows
 from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
 from scatterfit.data.holdout_split import (
     MAX_INDEPENDENT_REPEAT_SHARE,
@@ -27,13 +28,13 @@ def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | Non
     fingerprints = compute_fingerprints(rows, features)
     if has_independent_repeats(fingerprints, rows.labels):
         return None
-    repeat_count = _count_repeats(fingerprints)
+    repeat_count = count_repeats(fingerprints)
     result = fingerprints if repeat_count else None
     conflict_rate = count_expected_conflicts(rows.labels) / rows.row_count
     hash_keys = [field.hash_key for field in features.fields]
     for hash_key in hash_keys:
         fingerprints = compute_fingerprints(rows, features, set(hash_keys) - {hash_key})
-        count = _count_repeats(fingerprints)
+        count = count_repeats(fingerprints)
         if count < repeat_count + MIN_NEAR_COPY_SHARE * rows.row_count:
             continue
         order = np.argsort(fingerprints, kind="stable")
@@ -43,6 +44,18 @@ def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | Non
             result = fingerprints
             repeat_count = count
     return result
+
+
+def identify_copies_among_repeats(rows: RowBatch, features: FeatureSpec) -> Fingerprints:
+    """Return a number that the copies of a row share, but no independent row with its features.
+
+    `rows` are in file order.
+    """
+    originals = find_original_rows(rows, features).astype(np.uint64)
+    fingerprints = compute_fingerprints(rows, features)
+    if (copy_count := count_copies(rows, fingerprints)) == 1:
+        return originals
+    return max(originals, CopyHasher(copy_count).hash_rows(rows, fingerprints), key=count_repeats)
 
 
 def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
@@ -65,7 +78,8 @@ def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
     return is_mostly_paired and distinct_count >= MIN_DISTINCT_TOTAL_COUNT
 
 
-def _count_repeats(fingerprints: Fingerprints) -> int:
+def count_repeats(fingerprints: Fingerprints) -> int:
+    """Return the number of `fingerprints` that equal an earlier one."""
     return int(np.count_nonzero(np.diff(np.sort(fingerprints)) == 0))
 
 

@@ -5,14 +5,18 @@
 
 import numpy as np
 
-from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.fingerprints import Fingerprints
 from scatterfit.data.holdout_split import SplitHasher, select_held_out
 from scatterfit.data.inspection.files import Inspection
-from scatterfit.data.inspection.repeats import identify_copies
+from scatterfit.data.inspection.repeats import (
+    count_repeats,
+    identify_copies,
+    identify_copies_among_repeats,
+)
 from scatterfit.data.inspection.sample_scales import RowSample
 from scatterfit.data.mixing import order_rows
 
@@ -30,17 +34,23 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
     rows, samples = _extend_samples(train, inspection, row_count)
     if train.config.holdout_fraction and rows.split_hashes is None:
         rows = SplitHasher(features).add_hashes(rows)
+    identifiers = identify_copies_among_repeats(rows, features)
     if train.order.is_mixed:
         file_row_counts = [0] * len(train.files)
         for sample in samples:
             file_row_counts[sample.file_index] += sample.rows.row_count
-        rows = select_rows(rows, order_rows(rows, file_row_counts, train.order))
+        order = order_rows(rows, file_row_counts, train.order)
+        rows = select_rows(rows, order)
+        identifiers = identifiers[order]
     is_selected = generator.random_sample(rows.row_count) * rows.row_count < row_count
     if train.config.holdout_fraction:
         is_selected &= ~select_held_out(rows, train.config.holdout_fraction)
     if not is_selected.all():
         rows = select_rows(rows, np.flatnonzero(is_selected))
-    return _gather_copies(rows, features, generator)
+        identifiers = identifiers[is_selected]
+    if (fingerprints := identify_copies(rows, features)) is not None:
+        identifiers = max(fingerprints, identifiers, key=count_repeats)
+    return _gather_copies(rows, identifiers, generator)
 
 
 def _extend_samples(
@@ -57,13 +67,13 @@ def _extend_samples(
 
 
 def _gather_copies(
-    rows: RowBatch, features: FeatureSpec, generator: np.random.RandomState
+    rows: RowBatch, fingerprints: Fingerprints, generator: np.random.RandomState
 ) -> RowBatch:
-    """Move all copies of a row to the position of a random one.
+    """Move all rows with equal `fingerprints` to the position of a random one.
 
     Otherwise a learner would be rewarded on later rows for memorizing earlier ones.
     """
-    if (fingerprints := identify_copies(rows, features)) is None:
+    if not count_repeats(fingerprints):
         return rows
     order = generator.permutation(rows.row_count)
     _, firsts, groups = np.unique(fingerprints[order], return_index=True, return_inverse=True)
