@@ -11,8 +11,23 @@ later rows fall into the last bin.
 that bin, and is used if the holdout confirms it. Dropping the bins would lose a real feature whenever logs are
 sorted by it.
 
-**Status:** open for a cross with such a field, and without a later holdout whose labels are complete. Guessing
-from the row order [failed](clock-miscalibrates-model.md). The test has those holdouts as expected failures.
+Without a holdout, the row order alone [is no evidence](clock-miscalibrates-model.md). So the field must also be
+named like an event's time, and the logs must end within a cycle or in a continuing decline. Calibration on a later
+week, for 14 days with 700,000 rows on 8 shards (measured, one run each):
+
+| Logs | Before | If the last level occurred in the first half, or is immature | Chosen |
+| --- | --- | --- | --- |
+| Weekly cycle | 1.31 | 1.00 | 1.00 |
+| Daily cycle | 1.47 | 1.00 | 1.00 |
+| Late labels | 0.57 | 1.00 | 1.00 |
+| Rising, falling | 0.97, 1.07 | 0.97, 1.07 | 0.97, 1.07 |
+| A fall on day 4 | 1.04 | **1.19** | 1.04 |
+| A sale on days 8 to 11 | 1.00 | **1.22** | 1.00 |
+| A fall of 60% on the last day | 1.27 | **2.50** | 1.27 |
+
+**Status:** open for a cross with such a field, a shuffled order, a single week, a holdout with incomplete labels,
+and `holdout_fraction`, which the test has as an expected failure. Held-out rows lie within the logs, so one offset
+cannot calibrate both them and later rows. A second one would change the export's documented formula.
 
 **Test:**
 `tests/service/test_calibration.py::test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday`.

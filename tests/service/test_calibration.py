@@ -100,6 +100,22 @@ def test_shuffled_fit_sees_late_labels():
     assert scatterfit.train_reference(job).intercept.basis == "mature rows"
 
 
+@pytest.mark.parametrize("is_small", [False, True])
+def test_fit_sees_late_labels_in_a_directory_for_each_region(monkeypatch, tmp_path, is_small):
+    if not is_small:
+        monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
+    rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
+    for (region, day), part in rows.groupby([rows.index % 3, rows.index // 10_000]):
+        path = tmp_path / "logs" / "abc"[region] / f"{MONDAY + datetime.timedelta(int(day))}.csv"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        part.to_csv(path, index=False)
+    result = scatterfit.train_reference(create_job(tmp_path / "logs", []), tmp_path)
+    assert result.row_count == len(rows)
+    predictions = scatterfit.load_model(tmp_path).predict(rows)
+    assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.04)
+
+
 def generate_visits(row_count, seed):
     random = np.random.default_rng(seed)
     users = random.integers(0, 4000, row_count)
@@ -138,12 +154,11 @@ def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path,
     assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
 
 
-NO_LATER_ROWS = pytest.mark.xfail(strict=True, reason="only a later holdout identifies a clock")
+ONE_OFFSET = pytest.mark.xfail(strict=True, reason="held-out and later rows need different offsets")
 
 
 @pytest.mark.parametrize(
-    "holdout",
-    ["next day", *(pytest.param(name, marks=NO_LATER_ROWS) for name in ("none", "fraction"))],
+    "holdout", ["next day", "none", pytest.param("fraction", marks=ONE_OFFSET)]
 )
 def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path, holdout):
     def generate_timed_days(start, end):
@@ -159,6 +174,42 @@ def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path
     assert prediction == pytest.approx(later.probability.mean(), rel=0.03)
     if holdout == "fraction":
         assert result.metrics.calibration == pytest.approx(1, abs=0.05)
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+@pytest.mark.parametrize("case", ["trend", "old step", "recent fall", "past sale"])
+def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
+    days = np.linspace(0, 14, 50_000)
+    rates = {
+        "trend": 0.2 + 0.01 * days,
+        "old step": 0.3 - 0.12 * (days > 4),
+        "recent fall": 0.3 - 0.18 * (days > 13),
+        "past sale": 0.2 + 0.2 * (abs(days - 9.5) < 1.5),
+    }[case]
+    labels = np.random.default_rng(0).random(len(days)) < rates
+    offsets = set()
+    for name in ("event_time", "signup_time"):
+        rows = pd.DataFrame({"label": labels, name: 1.77e9 + 86_400 * days})
+        data = {"train": rows, "numeric": [name], "shuffle": shuffle}
+        offsets.add(scatterfit.train_reference({"data": data}).intercept.offset)
+    assert len(offsets) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("case", ["daily cycle", "late labels"])
+def test_weighted_downsampled_logs_with_a_timestamp_predict_later_rows(tmp_path, case, seed):
+    random = np.random.default_rng(seed)
+    rows = generate_day(700 + 7 * seed, 400_000).to_pandas()
+    days = np.linspace(0, 14, len(rows))
+    levels = 1 + 0.4 * np.cos(2 * np.pi * days) if case == "daily cycle" else -np.expm1(days - 14)
+    train = rows.assign(label=random.random(len(rows)) < levels * rows.probability)
+    train["ts"] = 1.77e9 + 86_400 * days
+    train["weight"] = (4 - 3 * train.label) * random.lognormal(0, 1, len(rows))
+    job = create_job(train[train.label | (random.random(len(rows)) < 1 / 4)], [])
+    job["data"] |= {"numeric": ["ts"], "weight": "weight"}
+    scatterfit.train_reference(job, tmp_path)
+    predictions = scatterfit.load_model(tmp_path).predict(rows.assign(ts=1.78e9))
+    assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.05)
 
 
 @pytest.mark.parametrize("case", ["hour", "trend", "step"])

@@ -40,6 +40,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     """The mean weight of a positive row over that of a negative one."""
     label_variance: float = 0.0
     """The weighted variance of the sampled labels, or 0 for task `binary`."""
+    is_warm_start: bool = False
+    """Whether the model has trained on the rows of an earlier run before these."""
 
     @property
     def total_field_count(self) -> int:

@@ -33,14 +33,15 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_mixed(self) -> bool:
         """Whether the order differs from file order."""
-        return any((self.interleaves_labels, self.shuffles_blocks, self.file_groups, self.ranges))
+        has_groups = self.interleaves_labels or self.file_groups or self.ranges
+        return bool(has_groups or self.shuffles_blocks or self.file_periods)
 
     def describe(self) -> str:
         """Return the order and its reason in one line."""
         text = "file order"
         if self.shuffles_blocks:
             text = "shuffled"
-        elif self.is_mixed:
+        elif self.interleaves_labels or self.file_groups or self.ranges:
             text = "labels interleaved" if self.interleaves_labels else "partitions interleaved"
         if self.file_periods:
             text += f" within each of {len(set(self.file_periods)):,} periods"

@@ -39,7 +39,12 @@ from scatterfit.models.fm.divergence import (
     find_first_checked_round,
     measure_sample_loss,
 )
-from scatterfit.models.intercept import SCORED_ROW, choose_clock_fit, fit_intercept
+from scatterfit.models.intercept import (
+    SCORED_ROW,
+    choose_clock_fit,
+    fit_intercept,
+    is_last_bin_transient,
+)
 from scatterfit.models.logit_sums import LogitTotals, sum_totals
 from scatterfit.models.metrics import derive_metrics, derive_reliability
 
@@ -137,7 +142,10 @@ class Evaluator:
             fit = self._fit_intercept(rows, holdout)
             clock_rows = self._order_scored_rows([shard.clock_rows for shard in shards])
             if fit and (clock_fit := self._fit_intercept(clock_rows, holdout)):
-                fit = choose_clock_fit(fit, clock_fit, holdout)
+                if holdout_row_count:
+                    fit = choose_clock_fit(fit, clock_fit, holdout)
+                elif is_last_bin_transient(rows, clock_rows, totals.positive_count):
+                    fit = clock_fit
             offset = fit.offset if fit else 0.0
             holdout = holdout.shift_logits(offset)
             segments = combine_segments(

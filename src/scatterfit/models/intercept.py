@@ -102,7 +102,7 @@ def choose_clock_fit(
     """Return `clock_fit` only if it explains the positives of a later holdout significantly better.
 
     `clock_fit` cancels the effect of a timestamp's last bin. That is right for a cycle or late
-    labels, and wrong for a lasting change, which the training rows alone do not distinguish.
+    labels, and wrong for a lasting change.
     """
 
     def compute_deviance(offset: float) -> float:
@@ -111,6 +111,26 @@ def choose_clock_fit(
 
     gain = compute_deviance(fit.offset) - compute_deviance(clock_fit.offset)
     return clock_fit if gain > DEVIATION_COUNT**2 else fit
+
+
+def is_last_bin_transient(
+    rows: NDArray[Any], clock_rows: NDArray[Any], positive_count: int
+) -> bool:
+    """Return whether the rows end in a timestamp's last bin, with late labels or within a cycle.
+
+    `clock_rows` are `rows` with the logits of that bin.
+    """
+    last_bin_rows = np.flatnonzero(rows["logit"] == clock_rows["logit"])
+    if not len(last_bin_rows) or 2 * last_bin_rows[len(last_bin_rows) // 10] < len(rows):
+        return False  # The training order is not that of the timestamp.
+    rate = _compute_click_rate(rows)
+    offset = solve_offset(clock_rows["logit"], rows["weight"], rate)
+    if not (cells := _sum_cells(clock_rows, positive_count, offset)):
+        return False
+    if _count_mature_cells(cells) < CELL_COUNT:  # Unlike a past step, late labels keep falling.
+        expected = cells.expected[-1] * (1 + _list_changes(cells)[-1])
+        return bool(cells.observed[-1] <= IMMATURE_RATIO * expected)
+    return _is_cyclic(cells, offset - solve_offset(rows["logit"], rows["weight"], rate))
 
 
 def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> float:
@@ -214,6 +234,18 @@ def _estimate_lasting_change(cells: _Cells, holdout: LogitTotals | None, offset:
     positive_count = int(holdout.counts[1].sum())
     holdout_share = positive_count / (positive_count + LAST_ROWS_POSITIVE_COUNT)
     return change + holdout_share * (_limit_change(holdout_change, limit) - change)
+
+
+def _is_cyclic(cells: _Cells, last_bin_effect: float) -> bool:
+    """Return whether the last level is usual, and the halves differ by less than that effect."""
+    changes = _list_changes(cells)
+    excess = _measure_novelty(changes[-1], changes) * _sum_windows(cells.expected)[-1]
+    noise = DEVIATION_COUNT * math.sqrt(_sum_windows(cells.observed + cells.excess_variances)[-1])
+    first_level, second_level = (
+        _sum_values(cells.observed[half]) / _sum_values(cells.expected[half])
+        for half in (slice(CELL_COUNT // 2), slice(CELL_COUNT // 2, None))
+    )
+    return bool(excess <= noise) and abs(second_level - first_level) < abs(last_bin_effect)
 
 
 def _measure_abrupt_change(cells: _Cells) -> float:

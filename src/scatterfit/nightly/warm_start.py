@@ -137,7 +137,9 @@ def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
         job = replace(job, training=replace(job.training, pilot_fraction=0.0))
     # A model's constant bias follows from this rate, and is not part of any slice.
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
-    summary = replace(inputs.train.summary, positive_rate=base_summary.positive_rate)
+    summary = replace(
+        inputs.train.summary, positive_rate=base_summary.positive_rate, is_warm_start=True
+    )
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 
 

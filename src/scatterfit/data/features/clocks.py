@@ -22,12 +22,7 @@ _LARGEST_VALUE = float(np.finfo(np.float32).max)
 def find_clock_names(
     features: FeatureSpec, rows: RowBatch, holdout_rows: RowBatch | None
 ) -> tuple[str, ...]:
-    """Return the timestamps whose last bin has a separate holdout, but not most training `rows`.
-
-    Row order is no evidence: in logs that are sorted by user, a sign-up time grows too.
-    """
-    if holdout_rows is None:
-        return ()
+    """Return the timestamps whose last bin has `holdout_rows`, if any, but not most `rows`."""
     names = []
     for index, field in enumerate(features.scalar_fields):
         if not (field.boundaries and features.get_value_rules(field.name).time_unit):
@@ -36,9 +31,11 @@ def find_clock_names(
         bins = _list_bins(field, rows.hashes[:, index])
         if np.count_nonzero(bins == last_bin) >= MAX_LAST_BIN_SHARE * len(bins):
             continue
-        later_bins = _list_bins(field, holdout_rows.hashes[:, index])
-        if np.count_nonzero(later_bins == last_bin) > MIN_LATER_SHARE * len(later_bins):
-            names.append(field.name)
+        if holdout_rows is not None:
+            later_bins = _list_bins(field, holdout_rows.hashes[:, index])
+            if np.count_nonzero(later_bins == last_bin) <= MIN_LATER_SHARE * len(later_bins):
+                continue
+        names.append(field.name)
     return tuple(names)
 
 

@@ -126,6 +126,9 @@ def _choose_order(
         reason="; ".join(filter(None, reasons)),
     )
     if not order.is_mixed:
+        if periods is not None and _has_recurring_periods(dataset.files, periods):
+            reason = "the dates of the paths recur"
+            order = replace(order, file_periods=tuple(periods.tolist()), reason=reason)
         return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
     if periods is not None and periods.any():
         order = replace(order, file_periods=tuple(periods.tolist()))
@@ -226,6 +229,12 @@ def _find_periods(
     if is_label_sorted and sampled_dates != negative_dates:
         return None
     return _rank_values(dates)
+
+
+def _has_recurring_periods(files: Sequence[InputFile], periods: NDArray[np.int64]) -> bool:
+    """Return whether file order returns to a date, as in paths such as `REGION/DATE.parquet`."""
+    sequence = [period for period, _ in groupby(periods[[file.size > 0 for file in files]])]
+    return len(sequence) > len(set(sequence))
 
 
 def _rank_values(values: Sequence[tuple[Any, ...]]) -> NDArray[np.int64]:

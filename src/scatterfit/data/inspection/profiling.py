@@ -11,6 +11,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
 from scatterfit.data.features.profiles import profile_fields
 from scatterfit.data.features.segments import choose_segments
+from scatterfit.data.inspection.paths import is_time_name
 
 MAX_PROFILE_ROW_COUNT = 16_384
 
@@ -22,13 +23,22 @@ def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) 
     if any(profile.distinct_count <= 1 for profile in profiles):
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
     segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
-    separate_rows = None if train.config.holdout_fraction else holdout_rows
-    clock_names = find_clock_names(features, rows, separate_rows)
+    clock_names = _choose_clock_names(train, rows, holdout_rows)
     features = replace(features, profiles=profiles, segments=segments, clock_names=clock_names)
     note_constant_fields(features, train.is_exact)
     if holdout_rows:
         ShiftDetector(features).note_shifts(subsample_rows(holdout_rows), "the holdout")
     return replace(train, config=replace(train.config, features=features))
+
+
+def _choose_clock_names(
+    train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None
+) -> tuple[str, ...]:
+    if train.config.holdout_fraction:  # Its metrics need the offset for times within the logs.
+        return ()
+    names = find_clock_names(get_features(train.config), rows, holdout_rows)
+    # Row order alone is no evidence: in logs that are sorted by user, a sign-up time grows too.
+    return tuple(filter(is_time_name, names)) if holdout_rows is None else names
 
 
 def subsample_rows(rows: RowBatch) -> RowBatch:
