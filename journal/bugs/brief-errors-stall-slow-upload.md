@@ -8,6 +8,7 @@ run.
 **Cause:** The request counts as failing until its retry completes, so the worker looks partitioned while
 it sends bytes.
 
-**Fix:** None was tried, so this is open. Progress of the retry should clear its error.
+**Fix:** A transfer that has lasted a second clears the error of its request. Only a request's first two such
+transfers count, or a store that rejects each body at its end would never stall the run.
 
-**Test:** `test_retry_that_sends_bytes_is_not_a_failing_request`, an expected failure
+**Test:** The last two tests of `tests/storage/test_slow_link.py`.

@@ -7,6 +7,7 @@ runs.
 
 **Cause:** Deltas and sections are downloaded outside `mark_busy`, so no heartbeat is written meanwhile.
 
-**Fix:** None was tried, so this is open.
+**Fix:** A poll marks the worker as busy once its response has moved bytes for a second, as does the read of a
+parent slice. Marking every poll would make a worker that only waits write heartbeats.
 
-**Test:** None yet.
+**Test:** `tests/simulation/test_slow_transfers.py`

@@ -88,9 +88,6 @@ def test_upload_that_stops_sending_bytes_times_out():
         asyncio.run(client.create(Location("main", "object"), DATA))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a request counts as failing until it completes"
-)
 def test_retry_that_sends_bytes_is_not_a_failing_request():
     errors = []
 
@@ -108,3 +105,21 @@ def test_retry_that_sends_bytes_is_not_a_failing_request():
     task = Process(loop, "worker").start(client.create(Location("main", "object"), b"1"))
     loop.run_until(task.done, 60)
     assert errors == [None]
+
+
+def test_request_whose_transfers_all_fail_stops_counting_as_progress():
+    results = []
+
+    class RejectingStore(MemoryStore):
+        async def create(self, location, data):
+            await asyncio.sleep(2)
+            hedging.ON_TRANSFER_PROGRESS.get()()
+            results.append(client.has_transferred_since(loop.now))
+            raise StoreUnavailableError("500")
+
+    loop = VirtualLoop()
+    client = StoreClient(RejectingStore(), Random(0), retry_timeout_seconds=7)
+    task = Process(loop, "worker").start(client.create(Location("main", "object"), b"1"))
+    loop.run_until(task.done, 60)
+    assert isinstance(task.exception(), StoreUnavailableError)
+    assert results == [True, True, False, False]

@@ -18,7 +18,7 @@ from scatterfit.errors import (
     StoreThrottledError,
     StoreUnavailableError,
 )
-from scatterfit.storage.hedging import Hedger
+from scatterfit.storage.hedging import Hedger, observe_slow_transfers
 from scatterfit.storage.interface import Body, Location, ObjectInfo, Store, list_body_parts
 
 Result = TypeVar("Result")
@@ -26,6 +26,8 @@ Result = TypeVar("Result")
 MAX_BACKOFF_SECONDS = 2.0
 MAX_CONFIRMATION_COUNT = 8
 BATCH_TIMEOUTS_SECONDS = (10, 30, 120)
+MAX_ADVANCING_TRANSFER_COUNT = 2
+"""A request's later transfers are no progress, since the store may reject each at its end."""
 
 
 class StoreClient:
@@ -45,6 +47,7 @@ class StoreClient:
         self.pending_request_count = 0
         """The requests that are in flight, or that wait for a retry."""
         self._retried_errors: dict[object, str] = {}
+        self._last_transfer_time = -math.inf
         self._downloads = Hedger(p95_latency_seconds=0.075, adaptation_rate=0.08)
         self._uploads = Hedger(p95_latency_seconds=0.095, adaptation_rate=0.4)
 
@@ -163,12 +166,21 @@ class StoreClient:
         backoff_seconds = 0.05
         attempt_count = 0
         token = object()
+        transferring_attempts: set[int] = set()
+
+        def record_transfer() -> None:
+            transferring_attempts.add(attempt_count)
+            if len(transferring_attempts) <= MAX_ADVANCING_TRANSFER_COUNT:
+                self._last_transfer_time = get_monotonic_time()
+                self._retried_errors.pop(token, None)
+
         self.pending_request_count += 1
         try:
             while True:
                 attempt_count += 1
                 try:
-                    return await request()
+                    with observe_slow_transfers(record_transfer):
+                        return await request()
                 except StoreUnavailableError as error:
                     self.usage.requests.throttled += isinstance(error, StoreThrottledError)
                     if backoff_seconds > 1:
@@ -191,8 +203,7 @@ class StoreClient:
 
     def has_transferred_since(self, start_time: float) -> bool:
         """Return whether a long request has moved bytes since then, and no request is failing."""
-        progress_time = max(self._downloads.last_progress_time, self._uploads.last_progress_time)
-        return progress_time >= start_time and not self._retried_errors
+        return self._last_transfer_time >= start_time and not self._retried_errors
 
     @contextmanager
     def _count_request(self, kind: Literal["get", "put"]) -> Iterator[None]:

@@ -3,7 +3,8 @@
 import asyncio
 import contextvars
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
@@ -21,6 +22,19 @@ ON_TRANSFER_PROGRESS: contextvars.ContextVar[Callable[[], None]] = contextvars.C
     "on_transfer_progress", default=lambda: None
 )
 """A store calls this while it transfers a body, which restarts the timeout of the request."""
+_slow_transfer_observers: contextvars.ContextVar[tuple[Callable[[], None], ...]] = (
+    contextvars.ContextVar("slow_transfer_observers", default=())
+)
+
+
+@contextmanager
+def observe_slow_transfers(observer: Callable[[], None]) -> Iterator[None]:
+    """Call `observer` when a request of the block moves bytes after `MIN_SLOW_TRANSFER_SECONDS`."""
+    token = _slow_transfer_observers.set((*_slow_transfer_observers.get(), observer))
+    try:
+        yield
+    finally:
+        _slow_transfer_observers.reset(token)
 
 
 class Hedger:
@@ -28,8 +42,6 @@ class Hedger:
 
     def __init__(self, p95_latency_seconds: float, adaptation_rate: float) -> None:
         """Each slow request lengthens the delay by `adaptation_rate`. 19 fast ones undo that."""
-        self.last_progress_time = -math.inf
-        """When a request that has lasted `MIN_SLOW_TRANSFER_SECONDS` last transferred bytes."""
         self._growth = 1 + adaptation_rate
         self._p95_latency_seconds = p95_latency_seconds
         self._delay_factor = 1.0
@@ -45,7 +57,8 @@ class Hedger:
             nonlocal progress_time
             progress_time = get_monotonic_time()
             if progress_time > start_time + MIN_SLOW_TRANSFER_SECONDS:
-                self.last_progress_time = progress_time
+                for observer in _slow_transfer_observers.get():
+                    observer()
 
         context = contextvars.copy_context()
         context.run(ON_TRANSFER_PROGRESS.set, record_progress)

@@ -3,11 +3,13 @@
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from functools import cache
 
 from scatterfit.core.billing import Usage
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.protocol.reports import Span
+from scatterfit.storage.hedging import observe_slow_transfers
 
 SAMPLE_COUNT = 8
 MAX_SPAN_COUNT = 5000
@@ -121,3 +123,10 @@ class Progress:
         finally:
             self.busy_count -= 1
             self.reset_idle_time()
+
+    @contextmanager
+    def mark_busy_on_slow_transfer(self) -> Iterator[None]:
+        """Mark a poll, which becomes work once its response turns out to be a long download."""
+        stack = ExitStack()
+        with stack, observe_slow_transfers(cache(lambda: stack.enter_context(self.mark_busy()))):
+            yield

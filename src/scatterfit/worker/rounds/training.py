@@ -130,7 +130,8 @@ class TrainingRound(Round):
             return state
         del state  # The download needs its memory.
         version = await open_version(self._worker.run, parent.round_index)
-        return await version.read_state(slice_index)
+        with self._worker.progress.mark_busy_on_slow_transfer():
+            return await version.read_state(slice_index)
 
     async def _bundle_deltas(self, task: Task) -> None:
         headers, deltas = await self._operations.read_inputs(task)

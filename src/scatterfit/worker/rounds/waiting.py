@@ -80,9 +80,13 @@ class Waiter:
         wait = Wait(self._random.sample(tasks, len(tasks)), overdue_time)
         results: dict[Task, Result] = {}
 
+        async def read_input(task: Task) -> Result | None:
+            with self._progress.mark_busy_on_slow_transfer():
+                return await read(task)
+
         async def poll_input(task: Task, is_probe: bool = False) -> None:
             nonlocal ready_time
-            while (result := await read(task)) is None:
+            while (result := await read_input(task)) is None:
                 self._progress.has_waited_for_others |= not self._is_own_task(task)
                 ready_time = get_monotonic_time()
                 poll_count = 1 if is_probe else len(wait.pending)
