@@ -7,9 +7,15 @@
 **Cause:** Each tick between two tasks reset the count of starved seconds, and a tick with a pending request
 does not count. Invoking the successor also needs CPU time, for which it competed with training.
 
-**Status:** open. A tick between tasks only lowers the count, and a worker that invokes its successor starts
-no further task. That fixes the simulated case. The real process still started no successor within 45 s,
-probably because its event loop is starved too, so that requests are pending at most ticks.
+**Fix:** A tick between tasks only lowers the count, and a worker that invokes its successor starts no further
+task. In the real process, requests were pending at almost every tick, because its event loop is starved too. A
+tick that ends over 50 ms late therefore counts whatever is pending. Measured at 2.5% of a core: the worker
+decides after 16 s, and its successor starts after 40 to 44 s.
 
-**Test:** `test_a_starved_worker_with_short_tasks_replaces_itself` and an expected failure in
+**Status:** open for a worker whose timers are on time while every GET takes 2 s (simulated). Two attempts
+failed: counting the ticks in which a batch is being trained missed the parsing, and ignoring the polls of
+background tasks reached 9.4 of the 10 s before the run ended.
+
+**Test:** `test_a_starved_worker_with_short_tasks_replaces_itself`,
+`test_a_worker_that_keeps_waking_up_late_replaces_itself` and an expected failure in
 `tests/simulation/test_observers.py`.

@@ -65,6 +65,20 @@ def test_a_starved_worker_with_short_tasks_replaces_itself():
     assert world.functions.started[0].end_time < 3 + 20 + 100 * INVOKER_IMPORT_SECONDS
 
 
+@pytest.mark.parametrize(("pause_count", "expected_count"), [(1, 0), (300, 1)])
+def test_a_worker_that_keeps_waking_up_late_replaces_itself(pause_count, expected_count):
+    period = 90 / pause_count
+    faults = [
+        Fault("pause", seconds=period - 0.002, at_seconds=3 + index * period)
+        for index in range(pause_count)
+    ]
+    faults.append(Fault("late_write", seconds=1, max_count=math.inf))
+    times = dict.fromkeys(("train_seconds", "merge_seconds", "apply_seconds"), 0.001)
+    workload = Workload(**times)
+    world = simulate_and_check(SCENARIO, *faults, workload=workload, shard_count=1, round_count=30)
+    assert list_exit_reasons(world).count("starved of CPU time") == expected_count
+
+
 @pytest.mark.xfail(strict=True, reason="`status` does not record a stall, so the watchdog restarts")
 def test_a_run_that_status_reported_as_stalled_stays_stalled():
     limits = LimitsConfig(stall_timeout_seconds=10)

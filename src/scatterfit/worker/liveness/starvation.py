@@ -4,7 +4,7 @@ import asyncio
 from typing import NoReturn
 
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
-from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.storage.client import MAX_BACKOFF_SECONDS, StoreClient
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
@@ -18,6 +18,8 @@ MAX_STARVED_SECONDS = 10.0
 IDLE_DECAY_FRACTION = 0.25
 """The short waits of a starved worker undo little, and the long ones of a healthy worker all."""
 TICK_SECONDS = 0.5
+MAX_TIMER_DELAY_SECONDS = 0.05
+"""A process that uses almost no CPU time wakes up later only if it is not being scheduled."""
 
 
 async def hand_over_when_starved(
@@ -30,21 +32,24 @@ async def hand_over_when_starved(
 ) -> NoReturn:
     """Start a successor and exit, since the successor may be queued behind this invocation.
 
-    Only a busy worker with no pending request needs the CPU. This counts ticks, so that a pause of
-    the process is not starvation.
+    A busy worker needs the CPU if it has no pending request, or if it wakes up late.
+    A tick counts as two at most, so that a pause of the process is not starvation.
     """
-    min_cpu_seconds = MIN_CPU_FRACTION * min(1.0, memory_mb / MEMORY_MB_PER_VCPU) * TICK_SECONDS
+    min_cpu_share = MIN_CPU_FRACTION * min(1.0, memory_mb / MEMORY_MB_PER_VCPU)
     starved_seconds = 0.0
     while starved_seconds < MAX_STARVED_SECONDS or not claim_manager.has_joined:
         start_cpu_seconds = runtime.get_cpu_seconds()
+        start_time = get_monotonic_time()
         await asyncio.sleep(TICK_SECONDS)
-        cpu_ratio = (runtime.get_cpu_seconds() - start_cpu_seconds) / min_cpu_seconds
+        seconds = min(get_monotonic_time() - start_time, 2 * TICK_SECONDS)
+        is_late = seconds > TICK_SECONDS + MAX_TIMER_DELAY_SECONDS
+        cpu_ratio = (runtime.get_cpu_seconds() - start_cpu_seconds) / (min_cpu_share * seconds)
         if cpu_ratio > 1:
-            starved_seconds = max(0.0, starved_seconds - cpu_ratio * TICK_SECONDS)
+            starved_seconds = max(0.0, starved_seconds - cpu_ratio * seconds)
         elif not progress.busy_count:
-            starved_seconds = max(0.0, starved_seconds - IDLE_DECAY_FRACTION * TICK_SECONDS)
-        elif not client.pending_request_count:
-            starved_seconds += TICK_SECONDS
+            starved_seconds = max(0.0, starved_seconds - IDLE_DECAY_FRACTION * seconds)
+        elif is_late or not client.pending_request_count:
+            starved_seconds += seconds
     async with TaskScope() as scope:
         scope.start(row_lock.acquire())  # Invoking needs CPU time, so no further task starts.
         await claim_manager.replace_starved_invocation()
