@@ -69,7 +69,7 @@ def test_a_starved_worker_with_short_tasks_replaces_itself():
 def test_a_worker_that_keeps_waking_up_late_replaces_itself(pause_count, expected_count):
     period = 90 / pause_count
     faults = [
-        Fault("pause", seconds=period - 0.002, at_seconds=3 + index * period)
+        Fault("pause", seconds=period - 0.002, at_seconds=15 + index * period)
         for index in range(pause_count)
     ]
     faults.append(Fault("late_write", seconds=1, max_count=math.inf))
