@@ -8,10 +8,10 @@ not respond".
 **Cause:** obstore has one asynchronous runtime for the process, and a fork lacks its threads. It cannot be
 started again.
 
-**Fix:** The call fails at once, and names the fork and the start method `spawn`. Making it work would take a
-second S3 client, so a fork remains unsupported.
+**Fix:** Such a process sends its requests with boto3, which already sends multipart uploads. That costs more CPU
+time, and over plain HTTP a second read of each listing and input range. obstore's blocking functions are no way
+out, since they use the same runtime. A store client that the parent has created, such as that of an open
+iterator, raises an error that names the fork.
 
-**Test:** `test_call_in_a_forked_process_names_the_fork` in `tests/service/test_client_outcomes.py`.
-
-For the open case, `test_forked_process_lists_the_runs` in `tests/service/test_client_outcomes.py` is expected
-to fail.
+**Test:** `test_forked_process_trains_the_model_of_its_parent` in `tests/service/test_client_outcomes.py`, and
+`tests/storage/test_conformance.py`.

@@ -134,31 +134,31 @@ def test_error_of_the_export_names_the_run(job, platform, monkeypatch):
     assert f"run {results[-1].run_id} has succeeded" in error.value.__notes__[0]
 
 
-def test_call_in_a_forked_process_names_the_fork(platform, monkeypatch):
-    scatterfit.list_runs(platform=platform)
+def test_store_client_of_the_parent_process_names_the_fork(platform, monkeypatch):
+    connection = Connection(platform)
     child_id = os.getpid() + 1
     monkeypatch.setattr(os, "getpid", lambda: child_id)
-    with pytest.raises(ScatterfitError, match=r"forked.*spawn"):
-        scatterfit.list_runs(platform=platform)
+    with pytest.raises(ScatterfitError, match="repeat the call in the forked process"):
+        asyncio.run(connection.open_run("run"))
 
 
 FORKING_PROGRAM = """
-import multiprocessing, scatterfit
+import multiprocessing, scatterfit, sys
 
-def count_runs():
-    return len(scatterfit.list_runs(platform="platform.toml"))
+def train_and_verify(output_directory):
+    result = scatterfit.train(sys.argv[1], output_directory, platform="platform.toml")
+    assert result.state == "succeeded", result
+    assert result.run_id in [run.run_id for run in scatterfit.list_runs(platform="platform.toml")]
+    return result.model_digest
 
-expected_count = count_runs()
+expected_digest = train_and_verify("parent")
 with multiprocessing.get_context("fork").Pool(1) as pool:
-    assert pool.apply(count_runs) == expected_count
+    assert pool.apply(train_and_verify, ["child"]) == expected_digest
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fork lacks the threads of obstore's runtime"
-)
-def test_forked_process_lists_the_runs(platform):
+def test_forked_process_trains_the_model_of_its_parent(job, platform):
     write_platform_file(Path("platform.toml"), platform)
-    command = [sys.executable, "-c", FORKING_PROGRAM]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    command = [sys.executable, "-c", FORKING_PROGRAM, job]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert process.returncode == 0, process.stderr

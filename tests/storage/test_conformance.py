@@ -14,6 +14,7 @@ from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import ObjectChangedError, ObjectExistsError, ObjectNotFoundError
+from scatterfit.storage.boto_store import BotoStore
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from scatterfit.storage.s3 import S3Store
@@ -23,16 +24,20 @@ BUCKET = "conformance"
 DATA = random.Random(0).randbytes(200_000)
 
 
-@pytest.fixture(scope="module", params=["memory", "emulator", "minio"])
+@pytest.fixture(
+    scope="module", params=["memory", "emulator", "minio", "emulator-boto", "minio-boto"]
+)
 def connect_store(request, tmp_path_factory):
     """Return a function that creates a client with a connection pool of its own."""
     directory = tmp_path_factory.mktemp(request.param)
+    is_boto = request.param.endswith("boto")
+    create_store = partial(BotoStore, connection_count=50) if is_boto else S3Store
     if request.param == "memory":
         store = MemoryStore()
         yield lambda: store
-    elif request.param == "minio":
+    elif request.param.startswith("minio"):
         with start_minio(directory, [BUCKET]) as (config, credentials):
-            yield partial(S3Store, config, credentials)
+            yield partial(create_store, config, credentials)
     else:
         credentials = generate_credentials()
         create_bucket(directory, BUCKET)
@@ -40,7 +45,7 @@ def connect_store(request, tmp_path_factory):
             directory, credentials, INSTANT_SETTINGS, process_count=3
         ) as server:
             config = StoreConfig(buckets=("other",), endpoint=server.endpoint)
-            yield partial(S3Store, config, credentials)
+            yield partial(create_store, config, credentials)
 
 
 @pytest.fixture

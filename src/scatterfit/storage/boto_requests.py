@@ -2,14 +2,20 @@
 
 import asyncio
 import functools
-from typing import Any
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from typing import Any, TypeVar
 
 from msgspec import structs
 
+from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
-from scatterfit.errors import ObjectNotFoundError, StoreError, StoreUnavailableError
 from scatterfit.storage.credentials import read_environment_credentials
-from scatterfit.storage.interface import Location, ObjectInfo
+from scatterfit.storage.interface import Location, ObjectInfo, RangeOutsideObjectError
+
+Result = TypeVar("Result")
 
 TRANSIENT_CODES = (
     "RequestTimeout",
@@ -19,32 +25,33 @@ TRANSIENT_CODES = (
     "XAmzContentSHA256Mismatch",
 )
 """The codes of status 400 for a request body that arrived late, truncated or altered."""
+_ERROR_TYPES: dict[int, type[errors.StoreError]] = {
+    404: errors.ObjectNotFoundError,
+    412: errors.ObjectChangedError,
+    416: RangeOutsideObjectError,
+}
 
 
 class BotoRequests:
     """Makes one attempt per call, and raises the errors of a `Store`."""
 
     def __init__(
-        self, config: StoreConfig, credentials: Credentials | None, connection_count: int
+        self,
+        config: StoreConfig,
+        credentials: Credentials | None,
+        connection_count: int,
+        user_agent: str | None = None,
     ) -> None:
         self._config = config
         self._credentials = credentials or read_environment_credentials()
         self._connection_count = connection_count
+        self._user_agent = user_agent
         self._get_boto_client = functools.cache(self._create_boto_client)
 
     async def send_request(self, operation: str, bucket: str, **parameters: Any) -> Any:
-        from botocore import exceptions
-
         method = getattr(self._get_boto_client(self._config.get_endpoint(bucket)), operation)
-        context = f"s3://{bucket}/{parameters.get('Key', '')}"
-        try:
-            return await asyncio.to_thread(method, Bucket=bucket, **parameters)
-        except exceptions.ClientError as error:
-            raise _classify_response(error.response)(f"{context}: {error}") from None
-        except (exceptions.HTTPClientError, exceptions.ConnectionError) as error:
-            raise StoreUnavailableError(f"{context}: {error}") from None
-        except exceptions.BotoCoreError as error:
-            raise StoreError(f"{context}: {error}") from None
+        location = Location(bucket, parameters.get("Key", ""))
+        return await call_in_thread(location, lambda: method(Bucket=bucket, **parameters))
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         """Return the objects under `prefix`, whatever their keys are, without directory markers."""
@@ -67,6 +74,7 @@ class BotoRequests:
 
         config = Config(
             retries={"total_max_attempts": 1},
+            user_agent_extra=self._user_agent,
             max_pool_connections=self._connection_count,
             proxies={} if is_loopback_endpoint(endpoint) else None,
             ignore_configured_endpoint_urls=True,
@@ -81,10 +89,47 @@ class BotoRequests:
         return session.client("s3", self._config.region, endpoint_url=endpoint, config=config)
 
 
-def _classify_response(response: dict[str, Any]) -> type[StoreError]:
+async def call_in_thread(location: Location, function: Callable[[], Result]) -> Result:
+    """Run a blocking request. It cannot be cancelled, so it must hold up no pool and no exit."""
+    future: Future[Result] = Future()
+
+    def resolve_future() -> None:
+        try:
+            with _translate_errors(f"s3://{location.bucket}/{location.key}"):
+                future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    future.set_running_or_notify_cancel()
+    threading.Thread(target=resolve_future, daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
+@contextmanager
+def _translate_errors(context: str) -> Iterator[None]:
+    from botocore import exceptions
+
+    transport_errors = (
+        exceptions.HTTPClientError,
+        exceptions.ConnectionError,
+        exceptions.IncompleteReadError,
+    )
+    try:
+        yield
+    except exceptions.ClientError as error:
+        raise _classify_response(error.response)(f"{context}: {error}") from None
+    except transport_errors as error:
+        raise errors.StoreUnavailableError(f"{context}: {error}") from None
+    except exceptions.BotoCoreError as error:
+        raise errors.StoreError(f"{context}: {error}") from None
+
+
+def _classify_response(response: dict[str, Any]) -> type[errors.StoreError]:
     status = response["ResponseMetadata"]["HTTPStatusCode"]
     code = response["Error"].get("Code")
-    if code == "NoSuchUpload":
-        return ObjectNotFoundError
+    if code == "NoSuchBucket":
+        return errors.BucketNotFoundError
+    if status in _ERROR_TYPES:
+        return _ERROR_TYPES[status]
     is_transient = status >= 500 or status in (408, 409, 429) or code in TRANSIENT_CODES
-    return StoreUnavailableError if is_transient else StoreError
+    return errors.StoreUnavailableError if is_transient else errors.StoreError

@@ -71,7 +71,7 @@ class StoreClient:
             return data
 
         size = expected_size if byte_range is None else len(byte_range)
-        return await self.retry(lambda: self._downloads.send(send_request, size))
+        return await self.retry(lambda: self._downloads.send(send_request, location, size))
 
     async def get_confirmed(
         self, location: Location, byte_range: range, *, if_match: str | None = None
@@ -113,7 +113,7 @@ class StoreClient:
 
         async def create_once() -> bool:
             try:
-                await self._uploads.send(send_request, size)
+                await self._uploads.send(send_request, location, size)
             except ObjectExistsError:
                 if await self._head_once(location) is None:
                     raise StoreUnavailableError(f"conflicting write of {location.key}") from None
@@ -129,7 +129,7 @@ class StoreClient:
             with self._count_request("put"):
                 await self.store.put(location, data)
 
-        await self.retry(lambda: self._uploads.send(send_request, len(data)))
+        await self.retry(lambda: self._uploads.send(send_request, location, len(data)))
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         """Return the objects under `prefix`, sorted by key. They are not altered in transit.
@@ -250,7 +250,7 @@ class StoreClient:
             except ObjectNotFoundError:
                 return None
 
-        return await self._downloads.send(send_request, 0)
+        return await self._downloads.send(send_request, location, 0)
 
 
 def _select_majority(listings: Iterable[list[ObjectInfo]]) -> list[ObjectInfo]:

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.errors import StoreUnavailableError
+from scatterfit.storage.interface import Location
 
 Result = TypeVar("Result")
 
@@ -48,7 +49,9 @@ class Hedger:
         self._hedge_budget = 1.0
         self._pending_sizes: list[int] = []
 
-    async def send(self, request: Callable[[], Coroutine[Any, Any, Result]], size: int) -> Result:
+    async def send(
+        self, request: Callable[[], Coroutine[Any, Any, Result]], location: Location, size: int
+    ) -> Result:
         """Return the first outcome of the idempotent `request`, which transfers `size` bytes."""
         start_time = get_monotonic_time()
         progress_time = -math.inf
@@ -85,7 +88,10 @@ class Hedger:
                 for attempt in attempts:
                     if attempt.done():
                         return attempt.result()
-            raise StoreUnavailableError(f"the store did not respond within {timeout:.0f} s")
+            raise StoreUnavailableError(
+                f"s3://{location.bucket}/{location.key}: "
+                f"the store did not respond within {timeout:.0f} s"
+            )
         finally:
             self._pending_sizes.remove(size)
             for attempt in attempts:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.errors import StoreError
 
 Body = Buffer | list[Buffer]
 """The bytes of an object, or its parts in order. They must not change during a request."""
@@ -16,6 +17,10 @@ def list_body_parts(body: Body) -> list[memoryview]:
     """Return views of the non-empty parts of `body`."""
     parts = body if isinstance(body, list) else [body]
     return [memoryview(part).cast("B") for part in parts if len(part)]
+
+
+class RangeOutsideObjectError(StoreError):
+    """The store answered 416, for which `Store.get` returns no bytes."""
 
 
 class Location(NamedTuple):

@@ -26,6 +26,7 @@ from scatterfit.storage.interface import (
     Body,
     Location,
     ObjectInfo,
+    RangeOutsideObjectError,
     list_body_parts,
 )
 from scatterfit.storage.send_queues import report_upload_progress
@@ -62,10 +63,6 @@ _ERROR_TYPES: dict[type[Exception], type[errors.StoreError]] = {
 }
 
 
-class _RangeOutsideObjectError(errors.StoreError):
-    """The store answered 416."""
-
-
 def _classify_error(error: Exception) -> type[errors.StoreError]:
     if "<Code>NoSuchBucket</Code>" in str(error):
         return errors.BucketNotFoundError
@@ -81,7 +78,7 @@ def _classify_error(error: Exception) -> type[errors.StoreError]:
     is_transient = any(f"<Code>{code}</Code>" in str(error) for code in TRANSIENT_CODES)
     if status is None or status >= 500 or status == 408 or is_transient:
         return errors.StoreUnavailableError
-    return _RangeOutsideObjectError if status == 416 else errors.StoreError
+    return RangeOutsideObjectError if status == 416 else errors.StoreError
 
 
 @contextlib.contextmanager
@@ -108,13 +105,21 @@ def _get_first_process_id() -> int:
     return os.getpid()
 
 
-def _check_process() -> None:
+def is_forked_after_use() -> bool:
     """obstore starts its threads once, and a fork inherits that state without the threads."""
-    if _get_first_process_id() != os.getpid():
+    return _get_first_process_id() != os.getpid()
+
+
+def _check_process() -> None:
+    if is_forked_after_use():
         raise errors.ScatterfitError(
-            "cannot reach the store from a process that was forked after its parent had used the "
-            'store: start it with multiprocessing.get_context("spawn"), or use a thread'
+            "a forked process cannot use its parent's store client, such as that of an iterator: "
+            "repeat the call in the forked process"
         )
+
+
+def format_user_agent(run_id: str | None) -> str:
+    return "scatterfit" if run_id is None else f"scatterfit-run/{run_id}"
 
 
 def _validate_key(key: str) -> str:
@@ -180,7 +185,7 @@ class S3Store:
     ) -> None:
         self._config = config
         self._credentials = credentials or read_environment_credentials()
-        self._user_agent = "scatterfit" if run_id is None else f"scatterfit-run/{run_id}"
+        self._user_agent = format_user_agent(run_id)
         self._clients: dict[str, obstore.store.S3Store] = {}
         self._boto_requests = BotoRequests(config, credentials, LISTING_CONCURRENCY)
         self._intact_buckets: set[str] = set()
@@ -201,7 +206,7 @@ class S3Store:
             options["range"] = (byte_range.start, byte_range.stop)
         if if_match is not None:
             options["if_match"] = if_match
-        with contextlib.suppress(_RangeOutsideObjectError), _translate_errors(location):
+        with contextlib.suppress(RangeOutsideObjectError), _translate_errors(location):
             client = self._get_client(location.bucket)
             result = await obstore.get_async(client, _validate_key(location.key), options=options)
             if self._config.is_plain_http(location.bucket):

@@ -9,9 +9,13 @@ from scatterfit.config.platform import PlatformConfig
 from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, TLS_SECONDS_PER_BYTE, Environment
 from scatterfit.platforms.interface import Platform
+from scatterfit.storage.boto_store import BotoStore
 from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Store
 from scatterfit.storage.multipart import Uploader
-from scatterfit.storage.s3 import S3Store
+from scatterfit.storage.s3 import S3Store, format_user_agent, is_forked_after_use
+
+FORKED_CONNECTION_COUNT = 32
 
 
 class AwsPlatform(Platform):
@@ -22,8 +26,12 @@ class AwsPlatform(Platform):
         self.buckets = config.store.buckets
         self.function = config.function
 
-    def create_store(self, run_id: str | None = None) -> S3Store:
-        return S3Store(self.config.store, self.config.credentials, run_id)
+    def create_store(self, run_id: str | None = None) -> Store:
+        config = self.config
+        if is_forked_after_use():
+            user_agent = format_user_agent(run_id)
+            return BotoStore(config.store, config.credentials, FORKED_CONNECTION_COUNT, user_agent)
+        return S3Store(config.store, config.credentials, run_id)
 
     def create_uploader(self, client: StoreClient) -> Uploader:
         return Uploader(client, self.config.store, self.config.credentials)
