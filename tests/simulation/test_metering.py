@@ -10,6 +10,7 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.platforms.interface import Platform
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
+from simulation.store import StoreConnection
 from simulation.world import simulate
 from tests.simulation.test_limits import LONG_RUN
 from tests.simulation.test_repair import SimulatedRun
@@ -36,6 +37,13 @@ def test_the_reported_bill_includes_killed_workers():
     assert "max_cost_usd" in run.follow().reason
     usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
     assert 0.8 <= compute_cost(usage).total / limits.max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize("fault_profile", ["outages", "full_disk"])
+def test_the_cost_limit_holds_in_outages_of_a_store_over_plain_http(monkeypatch, fault_profile):
+    monkeypatch.setattr(StoreConnection, "needs_confirmation", lambda *_: True)
+    scenarios = [create_cost_scenario("4 workers", fault_profile, seed, 30) for seed in range(6)]
+    assert all(0.8 <= ratio <= 1.2 for ratio in map(compute_cost_ratio, scenarios))
 
 
 @pytest.mark.xfail(strict=True, reason="the store cannot tell a frozen worker from a dead one")

@@ -59,6 +59,9 @@ async def _describe_failures(run: Run, control: Control) -> str:
     if messages := list_latest_messages(await read_failures(run), start_time):
         return "; ".join(messages)
     if not await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
-        return "no worker has started, as when the function fails or its concurrency quota is used"
+        return (
+            "no worker has started and stored its claim, as when the function fails, or waits "
+            "for a machine or for the concurrency quota"
+        )
     memory_mb = control.fleet.memory_mb
     return f"no worker recorded one, as after a kill for exceeding workers.memory_mb = {memory_mb}"

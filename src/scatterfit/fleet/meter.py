@@ -89,6 +89,7 @@ class UsageMeter:
         self._read_due_usd = self._write_due_usd
         self._update_seconds = 0.0
         """The time since this process was last up to date with its listings and entries."""
+        self._is_listing = False
         self._entry_count = 0
         self._stored_entry: UsageEntry | None = None
 
@@ -121,12 +122,14 @@ class UsageMeter:
 
         It counts ticks, not clock time, so that a pause of this process is not an outage.
         """
+        requests = self._client.usage.requests
         while True:
+            list_count = requests.list
             await asyncio.sleep(OUTAGE_TICK_SECONDS)
             self._update_seconds += OUTAGE_TICK_SECONDS
-            is_confirmed = self._client.store.needs_confirmation(self._keys.usage_prefix.bucket)
-            listing_count = 3 if is_confirmed else 1  # See `StoreClient.list_objects`.
-            if self._update_seconds <= listing_count * MIN_OUTAGE_SECONDS:
+            if self._is_listing and requests.list > list_count:
+                self._update_seconds = 0.0  # The store has answered, and now confirms the listing.
+            if self._update_seconds <= MIN_OUTAGE_SECONDS:
                 continue
             if self._get_cost_usd() - self._get_due_usd() > self._grace_usd:
                 cause = self._client.get_retried_error() or "the store does not respond"
@@ -159,7 +162,11 @@ class UsageMeter:
 
     async def _check_limit(self) -> bool:
         """Return whether the budget is spent. Otherwise adapt the allowance to what remains."""
-        entries = await list_usage_entries(self._client, self._keys)
+        self._is_listing = True
+        try:
+            entries = await list_usage_entries(self._client, self._keys)
+        finally:
+            self._is_listing = False
         others = [entry for entry in entries if entry.launcher_id != self._agent_id]
         cost_usd = self._get_cost_usd()
         remaining_usd = _compute_remaining_budget(self._budget_usd, others) - cost_usd

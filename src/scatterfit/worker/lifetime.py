@@ -35,7 +35,8 @@ async def hand_over_in_time(worker: WorkerContext) -> None:
 
 async def _store_lifetime_failure(worker: WorkerContext) -> None:
     """Record the cause of a stall timeout that may expire before the attempts are used up."""
-    if worker.progress.busy_count and not worker.progress.finished_task_count:
+    is_blocked = worker.run.client.get_retried_error() is not None  # A longer lifetime is no help.
+    if worker.progress.busy_count and not (worker.progress.finished_task_count or is_blocked):
         failure = create_lifetime_failure(worker.invocation.fleet.lifetime_seconds)
         await write_failure(worker.run.client, worker.run.keys, failure)
 

@@ -136,7 +136,11 @@ class _Worker:
         async with asyncio.timeout(STOP_TIMEOUT_SECONDS):
             run_id = self._invocation.run_id
             run = self._startup.run or await open_run(self._client, runtime.buckets, run_id)
-            supervisor = await self._open_supervisor(run)
+            async with TaskScope() as scope:
+                # The startup may have ended before it had found the round that the reason names.
+                commit_search = scope.start(run.find_latest_commit())
+                supervisor = await self._open_supervisor(run)
+                await asyncio.wait([commit_search], timeout=STOP_TIMEOUT_SECONDS / 4)
             control = supervisor.control
             if run.is_finished():
                 await conclude_run(run, control, runtime.launcher_id, runtime.get_wall_time())

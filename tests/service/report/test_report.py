@@ -23,6 +23,7 @@ from scatterfit.service.report.claim_intervals import list_claim_intervals
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.page import render_page
 from scatterfit.service.report.steps import Cause, compute_step_table, format_step_table
+from scatterfit.service.report.timelines import sort_rounds_by_duration
 from scatterfit.service.runs.status import RunResult, add_bill
 from tests.jobs import run_command, run_json_command, write_job
 
@@ -130,6 +131,14 @@ def test_causes_add_up_to_the_bill():
     assert sum(items.values()) == pytest.approx(compute_cost(history.usage).total)
     assert min(items.values()) >= 0
     assert items[UNREPORTED] > 0
+
+
+def test_round_next_to_a_lost_manifest_has_no_duration():
+    history = create_history(2)
+    del history.manifests[2]
+    round_indices = [index for _, index in sort_rounds_by_duration(history)]
+    assert round_indices == [1, *range(4, ROUND_COUNT + 1)]
+    assert f"The slowest round: round {ROUND_COUNT}, 4.00 s" in render_page(history)
 
 
 def test_running_workers_are_not_deaths():

@@ -86,6 +86,8 @@ class InvokeApi:
         invocation = _parse_invocation(function, body or b"{}")
         is_event = invocation_type == "Event"
         self._scheduler.observe_request(invocation.payload)
+        if not (is_event or self._pool.has_live_host()):
+            raise _ApiError(500, "ServiceException", "No worker machine is connected.")
         is_admitted = is_event or self._pool.has_capacity()
         if not (is_admitted and self._faults.submit_invocation(invocation, is_event)):
             reason = "ConcurrentInvocationLimitExceeded"

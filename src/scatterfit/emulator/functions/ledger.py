@@ -69,6 +69,7 @@ class FunctionUsage(msgspec.Struct, kw_only=True):
     """The faults injected into invocations, by kind."""
     host_utilizations: dict[str, float] = {}
     """On several machines: the fraction of a core that each live host's server has used."""
+    has_live_host: bool = True
 
 
 def compute_usage(records: list[InvocationRecord]) -> Usage:

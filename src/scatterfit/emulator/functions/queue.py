@@ -22,8 +22,18 @@ class InvocationQueue(ABC):
     def has_capacity(self) -> bool:
         """Return whether a new invocation would start at once."""
 
+    def has_live_host(self) -> bool:
+        """Return whether any machine can run an invocation."""
+        return True
+
     def submit_invocation(self, invocation: Invocation) -> None:
-        """Start `invocation`, or queue it until there is capacity."""
+        """Start `invocation`, or queue it until there is capacity.
+
+        A scheduled one is cancelled if an equal one is still queued.
+        """
+        if invocation.is_scheduled and any(i.payload == invocation.payload for i in self._queue):
+            invocation.result.cancel()
+            return
         self._queue.append(invocation)
         self._start_queued_invocations()
 
@@ -38,6 +48,7 @@ class InvocationQueue(ABC):
             server_cpu_seconds=self.get_cpu_seconds(),
             uptime_seconds=self.get_uptime_seconds(),
             host_utilizations=self.get_host_utilizations(),
+            has_live_host=self.has_live_host(),
         )
 
     def get_cpu_seconds(self) -> float:

@@ -34,7 +34,10 @@ class Dispatcher(InvocationQueue):
 
     def has_capacity(self) -> bool:
         running_count = sum(host.count_invocations() for host in self._hosts)
-        return running_count < self._concurrency_quota and bool(self._list_live_hosts())
+        return running_count < self._concurrency_quota and self.has_live_host()
+
+    def has_live_host(self) -> bool:
+        return bool(self._list_live_hosts())
 
     def get_host_utilizations(self) -> dict[str, float]:
         return {host.report.host: host.report.utilization for host in self._list_live_hosts()}

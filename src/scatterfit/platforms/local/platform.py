@@ -20,13 +20,20 @@ from scatterfit.errors import BucketNotFoundError, EmulatorError
 from scatterfit.planner.environment import Environment
 from scatterfit.platforms.aws.platform import AwsPlatform
 from scatterfit.platforms.interface import FleetReport
-from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
+from scatterfit.protocol.failures import (
+    QUOTA_FAILURE,
+    Failure,
+    TimedFailure,
+    create_invocation_failure,
+)
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import read_unreported_usage
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+
+NO_HOST_FAILURE = Failure("quota", "invocations wait because no worker machine is connected")
 
 
 class EmulatedPlatform(AwsPlatform):
@@ -76,7 +83,8 @@ class EmulatedPlatform(AwsPlatform):
             if record.end_time and (error := record.error_message)
         ]
         if usage.queued_count:
-            failures.append(TimedFailure(time.time(), QUOTA_FAILURE))
+            failure = QUOTA_FAILURE if usage.has_live_host else NO_HOST_FAILURE
+            failures.append(TimedFailure(time.time(), failure))
         launch_epochs = frozenset(record.launch_epoch for record in usage.invocations)
         return FleetReport(
             usage.running_count + usage.queued_count,

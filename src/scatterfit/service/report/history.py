@@ -13,6 +13,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import read_billed_status
 from scatterfit.service.runs.claims import read_claims
+from scatterfit.service.runs.manifests import read_manifests
 from scatterfit.service.runs.status import RunResult
 
 
@@ -27,7 +28,7 @@ class RunHistory:
     """Whether `usage` includes process start-up and the invocations without a report."""
     controls: list[Control]
     manifests: list[Manifest]
-    """Indexed by round."""
+    """Ordered by round. One with no intact copy is omitted."""
     claims: list[tuple[int, Claim]]
     """Each claim with its launch epoch."""
     reports: list[InvocationReport]
@@ -43,13 +44,12 @@ async def read_history(connection: Connection, run: Run) -> RunHistory:
     status = await read_billed_status(connection, run)
     epochs = range((await find_latest_control(run)).epoch + 1)
     controls = await map_concurrently(lambda epoch: read_control(run, epoch), epochs)
-    commits = await map_concurrently(run.get_commit, range(run.get_open_round_index()))
     return RunHistory(
         job=run.spec.job,
         submit_time=run.spec.submit_time,
         status=status,
         controls=[control for control in controls if control is not None],
-        manifests=[commit.manifest for commit in commits],
+        manifests=(await read_manifests(run)).manifests,
         claims=claims,
         reports=await read_reports(run),
         usage=await connection.platform.read_usage(run),

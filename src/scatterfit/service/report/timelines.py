@@ -37,7 +37,7 @@ def draw_worker_timeline(
         gap = (end - start) / 400 if claim.kind == "handover" else 0.0  # Separates successors.
         times = start_time - origin + gap, end_time - origin
         chart.add_bar(*times, claim.worker_index, claim.kind, title)
-    for manifest in history.manifests[1:]:
+    for manifest in (item for item in history.manifests if item.round_index > 0):
         points = [(manifest.commit_time - origin, y) for y in (-0.5, lane_count - 0.5)]
         chart.add_line(points, "commit", f"commit of round {manifest.round_index}")
     for claim, _, end_time, failure in claim_intervals:
@@ -50,14 +50,16 @@ def draw_worker_timeline(
 
 def sort_rounds_by_duration(history: RunHistory) -> list[tuple[float, int]]:
     """Return the seconds and the index of each committed training round."""
-    manifests = history.manifests[: history.status.round_count + 1]
-    pairs = itertools.pairwise(manifests)
-    return sorted((new.commit_time - old.commit_time, new.round_index) for old, new in pairs)
+    return sorted(
+        (new.commit_time - old.commit_time, new.round_index)
+        for old, new in itertools.pairwise(history.manifests)
+        if old.round_index + 1 == new.round_index <= history.status.round_count
+    )
 
 
 def draw_round_timeline(history: RunHistory, round_index: int) -> list[Element]:
     """Draw the round's steps for all workers, or for evenly spaced ones of a large fleet."""
-    origin = history.manifests[round_index - 1].commit_time
+    origin = next(m.commit_time for m in history.manifests if m.round_index == round_index - 1)
     worker_count = max(control.launched_count for control in history.controls)
     stride = math.ceil(worker_count / MAX_ROUND_LANE_COUNT)
     bars = [

@@ -1,22 +1,27 @@
 """The events of a run in order of time, from its records in the store."""
 
-from collections.abc import Iterator
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.nightly.verdicts import read_promotion
+from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest
+from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS
 from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.claims import StoredClaims, read_claims
+from scatterfit.service.runs.claims import read_claims
+from scatterfit.service.runs.manifests import read_manifests
+from scatterfit.service.runs.status import has_original_times
+from scatterfit.storage.interface import Location
 
 
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     time: float
-    """Seconds since the Unix epoch, on the clock of the record's writer."""
+    """Seconds since the Unix epoch, on the writer's clock, or the store's if the two differ."""
     kind: Literal["control", "commit", "claim", "exit", "promotion"]
     message: str
     worker_index: int | None = None
@@ -29,16 +34,40 @@ async def read_logs(run: Run) -> list[LogEntry]:
     epochs = range((await find_latest_control(run)).epoch + 1)
     controls = await map_concurrently(lambda epoch: read_control(run, epoch), epochs)
     await run.find_latest_commit()
-    commits = await map_concurrently(run.get_commit, range(run.get_open_round_index()))
-    entries = [
-        *map(_describe_control, filter(None, controls)),
-        *(_describe_commit(commit.manifest) for commit in commits),
-        *_describe_claims(await read_claims(run)),
-        *map(_describe_exit, await read_reports(run)),
+    manifests, manifest_errors = await read_manifests(run)
+    claims, claim_errors = await read_claims(run)
+    reports = await read_reports(run)
+    keys = run.keys
+    records: list[tuple[LogEntry, Sequence[Location]]] = [
+        *((_describe_control(c), keys.get_control_copies(c.epoch)) for c in controls if c),
+        *((_describe_commit(m), run.get_manifest_copies(m.round_index)) for m in manifests),
+        *((_describe_claim(c), [keys.get_claim(e, c.worker_index, c.attempt)]) for e, c in claims),
+        *((_describe_exit(report), [keys.get_report(report.invocation_id)]) for report in reports),
     ]
     if promotion := await read_promotion(run):
-        entries.append(LogEntry(promotion.time, "promotion", promotion.format_outcome()))
+        records.append((LogEntry(promotion.time, "promotion", promotion.format_outcome()), []))
+    write_times = await _list_write_times(run)
+    entries = [_correct_time(entry, locations, write_times) for entry, locations in records]
+    entries += (LogEntry(time, "commit", message) for time, message in manifest_errors)
+    entries += (LogEntry(time, "claim", message) for time, message in claim_errors)
     return sorted(entries, key=lambda entry: entry.time)
+
+
+async def _list_write_times(run: Run) -> dict[str, float]:
+    """Return the store's time of each record by key, if those times are usable."""
+    if not await has_original_times(run):
+        return {}
+    listing = await run.client.list_objects(Location(run.keys.spec.bucket, run.keys.prefix))
+    return {info.key: info.modified_time for info in listing}
+
+
+def _correct_time(
+    entry: LogEntry, copies: Sequence[Location], write_times: dict[str, float]
+) -> LogEntry:
+    """Replace the time of a writer whose clock is wrong. A repair may have written a later copy."""
+    time = min((write_times[key] for _, key in copies if key in write_times), default=entry.time)
+    is_wrong = abs(time - entry.time) > MAX_CLOCK_ERROR_SECONDS
+    return msgspec.structs.replace(entry, time=time) if is_wrong else entry
 
 
 def _describe_control(control: Control) -> LogEntry:
@@ -66,9 +95,6 @@ def _describe_exit(report: InvocationReport) -> LogEntry:
     return LogEntry(time, "exit", message, report.worker_index, report.invocation_id, report.error)
 
 
-def _describe_claims(stored: StoredClaims) -> Iterator[LogEntry]:
-    for _, claim in stored.claims:
-        message = f"{claim.kind} in round {claim.round_index}, attempt {claim.attempt}"
-        yield LogEntry(claim.time, "claim", message, claim.worker_index, claim.invocation_id)
-    for time, message in stored.errors:
-        yield LogEntry(time, "claim", message)
+def _describe_claim(claim: Claim) -> LogEntry:
+    message = f"{claim.kind} in round {claim.round_index}, attempt {claim.attempt}"
+    return LogEntry(claim.time, "claim", message, claim.worker_index, claim.invocation_id)

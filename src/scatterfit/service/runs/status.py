@@ -163,13 +163,16 @@ def describe_damaged_run(run_id: str, reason: str) -> RunResult:
     )
 
 
+async def has_original_times(run: Run) -> bool:
+    """Return False if the store's times are those of a restore, or its own clock is wrong."""
+    submit_time = await read_write_time(run, run.keys.spec, run.spec.submit_time)
+    return abs(submit_time - run.spec.submit_time) <= MAX_SPEC_DELAY_SECONDS
+
+
 async def correct_wall_seconds(run: Run, result: RunResult) -> RunResult:
     """Keep the clock of the worker that committed the result from distorting `wall_seconds`."""
-    if result.state != "succeeded" or run.latest is None:
+    if result.state != "succeeded" or run.latest is None or not await has_original_times(run):
         return result
-    submit_time = await read_write_time(run, run.keys.spec, run.spec.submit_time)
-    if abs(submit_time - run.spec.submit_time) > MAX_SPEC_DELAY_SECONDS:
-        return result  # The store's times are those of a restore, or its own clock is wrong.
     end_time = await read_write_time(run, run.keys.result, run.latest.manifest.commit_time)
     return msgspec.structs.replace(result, wall_seconds=round(end_time - run.spec.submit_time, 3))
 
