@@ -4,6 +4,7 @@ import asyncio
 import os
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,29 @@ def test_store_outage_is_reported_without_another_request(job, platform, monkeyp
     monkeypatch.setattr(training, "follow_run", follow_until_outage)
     assert scatterfit.train(job, platform=platform).state == "stalled"
     assert not late_requests
+
+
+def test_overdue_store_outage_waits_for_neither_workers_nor_the_bill(job, platform, monkeypatch):
+    follow_run = training.follow_run
+    has_returned = threading.Event()
+    report_urls = []
+    timeouts = []
+
+    def hang_report(url, *_):
+        report_urls.append(url)
+        timeouts.append(not has_returned.wait(30))
+        raise EmulatorError("timed out")
+
+    async def follow_until_outage(launcher, run, *arguments):
+        result = await follow_run(launcher, run, *arguments)
+        run.client.retry_timeout_seconds = -30
+        monkeypatch.setattr(emulator_client, "fetch_report", hang_report)
+        return replace(result, state="stalled", is_version_lower_bound=True)
+
+    monkeypatch.setattr(training, "follow_run", follow_until_outage)
+    result = scatterfit.train(job, platform=platform)
+    has_returned.set()
+    assert (result.state, len(report_urls), any(timeouts)) == ("stalled", 1, False)
 
 
 @pytest.mark.parametrize(("state", "has_result"), [("failed", False), ("cancelled", True)])

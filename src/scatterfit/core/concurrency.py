@@ -126,6 +126,27 @@ class ThreadBridge:
         return await coroutine
 
 
+def start_daemon_thread(
+    function: Callable[..., Result], *arguments: object
+) -> concurrent.futures.Future[Result]:
+    """Start a blocking request. Unlike in an executor, one that hangs delays no exit."""
+    future: concurrent.futures.Future[Result] = concurrent.futures.Future()
+
+    def resolve_future() -> None:
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    future.set_running_or_notify_cancel()
+    threading.Thread(target=resolve_future, daemon=True).start()
+    return future
+
+
+async def run_in_daemon_thread(function: Callable[..., Result], *arguments: object) -> Result:
+    return await asyncio.wrap_future(start_daemon_thread(function, *arguments))
+
+
 def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
     """Like `asyncio.run`, but also where a loop is already running, as in a notebook."""
     try:

@@ -1,18 +1,16 @@
 """Reads the bill of a run from the emulators."""
 
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from scatterfit.config.platform import Credentials, PlatformConfig
 from scatterfit.core.billing import Usage, sum_usage
+from scatterfit.core.concurrency import start_daemon_thread
 from scatterfit.emulator.admin import fetch_report
 from scatterfit.emulator.functions.ledger import USAGE_PATH, FunctionUsage, InvocationRecord
 from scatterfit.emulator.store import fetch_store_report
 from scatterfit.errors import EmulatorError
-
-REPORT_CONCURRENCY = 32
 
 
 class RunUsage(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,8 +41,8 @@ def get_run_usage(platform: PlatformConfig, run_id: str) -> RunUsage:
     endpoints = {store.get_endpoint(bucket) for bucket in store.buckets}
     endpoints |= set(store.bucket_endpoints.values())  # Logs can be in other buckets.
     urls = [url for url in endpoints if url is not None and functions.has_emulated_store]
-    with ThreadPoolExecutor(REPORT_CONCURRENCY) as executor:
-        reports = list(executor.map(lambda url: fetch_store_report(url, credentials, run_id), urls))
+    futures = [start_daemon_thread(fetch_store_report, url, credentials, run_id) for url in urls]
+    reports = [future.result() for future in futures]
     return RunUsage(
         usage=sum_usage([functions.usage, *(report.usage for report in reports)]),
         is_store_metered=functions.has_emulated_store,

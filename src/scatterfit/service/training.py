@@ -1,6 +1,7 @@
 """The Python API that runs jobs. It imports no kernel, so that those load in the background."""
 
 import asyncio
+import math
 import os
 import time
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import Job, JobSource, describe_settings
 from scatterfit.config.platform import check_function_exists
-from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
+from scatterfit.core.concurrency import TaskScope, ThreadBridge, get_monotonic_time, run_coroutine
 from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.invoker import LambdaLauncher
@@ -63,6 +64,8 @@ from scatterfit.service.runs.status import (
 )
 
 OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
+OUTAGE_EXIT_MARGIN_SECONDS = 22.0
+"""How long after the stall timeout a client awaits its workers. The stall is due after 30 s."""
 """The bill may come from the store, whose outage must not delay the report of a stall."""
 
 OutputDirectory = str | os.PathLike[str] | None
@@ -229,17 +232,27 @@ async def finish_run(
 
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
+    version_times = {0: get_monotonic_time()}
+
+    def report_progress(status: RunResult) -> None:
+        version_times.setdefault(status.version, get_monotonic_time())
+        on_progress(status)
+
     async with TaskScope() as scope:
         if output_directory is not None:
             preload = scope.start(preload_final_version(run, connection.client))
-        result = await follow_run(launcher, run, on_progress, watcher)
+        result = await follow_run(launcher, run, report_progress, watcher)
+        stall_time = max(version_times.values()) + run.client.retry_timeout_seconds
+        deadline = (
+            stall_time + OUTAGE_EXIT_MARGIN_SECONDS if result.is_version_lower_bound else math.inf
+        )
         run.client = connection.client
         if result.state == "stalled" and not result.is_version_lower_bound:
             with suppress(StoreError):
                 fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
                 result = await add_platform_failures(run, result, fleet)
         on_progress(result)
-        exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
+        exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id, deadline))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
             with _add_run_note(run, "its gate"):

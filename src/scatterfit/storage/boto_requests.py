@@ -1,10 +1,7 @@
 """S3 requests that obstore cannot send. boto3 is imported at the first one."""
 
-import asyncio
 import functools
-import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
@@ -12,6 +9,7 @@ from msgspec import structs
 
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
+from scatterfit.core.concurrency import run_in_daemon_thread
 from scatterfit.storage.credentials import read_environment_credentials
 from scatterfit.storage.interface import Location, ObjectInfo, RangeOutsideObjectError
 
@@ -90,19 +88,9 @@ class BotoRequests:
 
 
 async def call_in_thread(location: Location, function: Callable[[], Result]) -> Result:
-    """Run a blocking request. It cannot be cancelled, so it must hold up no pool and no exit."""
-    future: Future[Result] = Future()
-
-    def resolve_future() -> None:
-        try:
-            with _translate_errors(f"s3://{location.bucket}/{location.key}"):
-                future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
-    future.set_running_or_notify_cancel()
-    threading.Thread(target=resolve_future, daemon=True).start()
-    return await asyncio.wrap_future(future)
+    """Run a blocking request for `location`, and raise the errors of a `Store`."""
+    with _translate_errors(f"s3://{location.bucket}/{location.key}"):
+        return await run_in_daemon_thread(function)
 
 
 @contextmanager

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from random import Random
 from typing import Literal, TypeVar
 
@@ -15,6 +15,7 @@ from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.errors import (
     ObjectExistsError,
     ObjectNotFoundError,
+    StoreError,
     StoreThrottledError,
     StoreUnavailableError,
 )
@@ -149,7 +150,9 @@ class StoreClient:
             keys_by_bucket.setdefault(bucket, []).append(key)
 
         async def delete_keys(bucket: str, keys: list[str]) -> None:
-            await self._retry_batch(lambda: self.store.delete(bucket, keys))
+            await self._retry_batch(
+                lambda: self.store.delete(bucket, keys), Location(bucket, keys[0])
+            )
             self.usage.requests.delete += 1 + len(keys) // 1000
 
         await gather(delete_keys(bucket, keys) for bucket, keys in keys_by_bucket.items())
@@ -216,17 +219,30 @@ class StoreClient:
             setattr(requests, kind, getattr(requests, kind) - 1)
             raise
 
-    async def _retry_batch(self, request: Callable[[], Awaitable[Result]]) -> Result:
+    async def _retry_batch(
+        self, request: Callable[[], Awaitable[Result]], probed_location: Location
+    ) -> Result:
         """Like `retry`, for a request of unknown length. One that hangs is sent again.
 
         The earlier attempts continue, because a listing of many pages may be nearly complete.
+        They fail if a HEAD of `probed_location`, whose duration is known, gets no response either.
         """
+
+        async def probe_and_repeat() -> Result:
+            async def send_probe() -> None:
+                with suppress(StoreError), self._count_request("get"):
+                    await self.store.head(probed_location)
+
+            await self._downloads.send(send_probe, probed_location, 0)
+            return await request()
 
         async def send_request() -> Result:
             attempts: list[asyncio.Future[Result]] = []
             try:
                 for timeout in (*BATCH_TIMEOUTS_SECONDS, None):
-                    attempts.append(asyncio.ensure_future(request()))
+                    attempts.append(
+                        asyncio.ensure_future(probe_and_repeat() if attempts else request())
+                    )
                     await asyncio.wait(attempts, timeout=timeout, return_when="FIRST_COMPLETED")
                     if any(attempt.done() for attempt in attempts):
                         break
@@ -238,7 +254,8 @@ class StoreClient:
         return await self.retry(send_request)
 
     async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
-        objects = await self._retry_batch(lambda: self.store.list_objects(prefix))
+        directory = Location(prefix.bucket, prefix.key.removesuffix("/"))
+        objects = await self._retry_batch(lambda: self.store.list_objects(prefix), directory)
         self.usage.requests.list += 1 + len(objects) // 1000
         return objects
 

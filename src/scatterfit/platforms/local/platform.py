@@ -1,6 +1,5 @@
 """A running emulator, which has the APIs of AWS and also meters each run."""
 
-import asyncio
 import dataclasses
 import math
 import time
@@ -13,7 +12,7 @@ from msgspec.structs import replace
 from scatterfit.config.emulator import EmulatorConfig, list_bucket_names
 from scatterfit.config.platform import is_loopback_endpoint
 from scatterfit.core.billing import Usage, sum_usage
-from scatterfit.core.concurrency import get_core_count
+from scatterfit.core.concurrency import get_core_count, run_in_daemon_thread
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
 from scatterfit.emulator.functions.ledger import FunctionUsage, InvocationRecord, compute_usage
 from scatterfit.errors import BucketNotFoundError, EmulatorError
@@ -56,7 +55,7 @@ class EmulatedPlatform(AwsPlatform):
 
     async def read_usage(self, run: Run) -> Usage:
         """Return the metered usage. The requests to an external store come from the reports."""
-        metered = await asyncio.to_thread(get_run_usage, self.config, run.spec.run_id)
+        metered = await run_in_daemon_thread(get_run_usage, self.config, run.spec.run_id)
         if metered.is_store_metered:
             return metered.usage
         return await add_reported_usage(run, metered.invocations)
@@ -74,7 +73,7 @@ class EmulatedPlatform(AwsPlatform):
 
     async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
         try:
-            usage = await asyncio.to_thread(self._fetch_function_usage, run_id)
+            usage = await run_in_daemon_thread(self._fetch_function_usage, run_id)
         except EmulatorError:  # The state of a run follows from the store alone.
             return None
         failures = [

@@ -1,6 +1,7 @@
 """Uses what the platform knows about the workers of a run."""
 
 import asyncio
+import math
 import time
 
 from msgspec.structs import replace
@@ -17,9 +18,9 @@ EXIT_TIMEOUT_SECONDS = 30.0
 UNMETERED_EXIT_SECONDS = 2.0
 
 
-async def wait_for_workers(platform: Platform, run_id: str) -> None:
+async def wait_for_workers(platform: Platform, run_id: str, deadline: float = math.inf) -> None:
     """Wait for the invocations of a run that has ended, so that its bill is complete."""
-    deadline = get_monotonic_time() + EXIT_TIMEOUT_SECONDS
+    deadline = min(deadline, get_monotonic_time() + EXIT_TIMEOUT_SECONDS)
     while get_monotonic_time() < deadline:
         fleet = await platform.fetch_fleet_report(run_id)
         if fleet is None:
