@@ -117,8 +117,9 @@ class SimulatedStore:
             await asyncio.sleep(0)
         agent.check_alive()
         if method in WRITES:
-            data = b"".join(list_body_parts(argument))
-            await agent.uplink.transfer(self.get_simulated_size(data, 0, len(data)))
+            # The checksum precedes the body, so a store accepts no later state of the buffers.
+            argument = b"".join(list_body_parts(argument))
+            await agent.uplink.transfer(self.get_simulated_size(argument, 0, len(argument)))
         quantiles = READ_QUANTILES_MS if method in READS else WRITE_QUANTILES_MS
         profile = self._world.scenario.latency_profile
         one_way_seconds = interpolate_quantile(quantiles[profile], self._random.random()) / 2000
@@ -143,8 +144,6 @@ class SimulatedStore:
             self._loop.schedule(remaining_seconds, self._serve_request, call, response, delay)
             return
         result: object = None
-        if method in WRITES:  # An abandoned upload may read its buffers as late as this.
-            argument = b"".join(list_body_parts(argument))
         status = self._get_refusal(method, location, fault)
         if status is None:
             if fault and fault.kind == "not_found":

@@ -72,6 +72,12 @@ def test_history_that_once_broke_promise_5(seed, monkeypatch):
         pytest.param(1003565, id="the fleet is queued behind the watchdog"),
         pytest.param(842301, id="the spec and its spare are corrupt"),
         pytest.param(2030619, id="replacements lengthen the queue behind a quota"),
+        pytest.param(3006815, id="a starved first attempt consumes rows and stores nothing"),
+        pytest.param(5000665, id="the final sweep cannot reach a bucket"),
+        pytest.param(5001182, id="a partitioned worker wakes after a resumed run"),
+        pytest.param(5002447, id="a partitioned worker wakes after the run"),
+        pytest.param(5001212, id="a deleted claim hides a partitioned worker"),
+        pytest.param(5002028, id="an abandoned upload finds its slice deleted"),
     ],
 )
 def test_history_that_once_broke_a_promise(seed):
@@ -96,14 +102,3 @@ def test_the_checker_imports_nothing_from_the_product():
     modules = run_script("import sys, simulation.checker; print(*sys.modules)")
     assert "simulation.checker.commits" in modules
     assert not [name for name in modules if name.startswith("scatterfit")]
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/open-simulated-histories.md; timing moves a history"
-)
-@pytest.mark.parametrize("seed", [5000665, 5001182, 5001212, 5002028, 5002447])
-def test_history_with_a_known_violation(seed):
-    scenario = create_chaos_scenario(seed)
-    if scenario.real_job is not None:
-        pytest.importorskip("torch")
-    assert check_history(simulate(scenario).history) == []

@@ -10,7 +10,7 @@ from scatterfit.config.job import LimitsConfig
 from simulation.faults import Fault
 from simulation.scenario import HeldBucket, Scenario, Workload
 from simulation.world import simulate
-from tests.simulation.test_scripted_faults import simulate_and_check
+from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
 from tests.simulation.test_slow_workers import count_evictions
 
 SCENARIO = Scenario(
@@ -66,3 +66,26 @@ def test_an_eviction_does_not_delay_the_stall_of_an_unwritable_output(
     last_record = [write for write in writes if "/control/" in write.key][-1]
     assert b'"stalled"' in last_record.body
     assert last_record.time - output_time < stall_timeout_seconds + 30
+
+
+def test_a_worker_exits_although_its_final_sweep_cannot_reach_a_bucket():
+    fault = Fault("partition", "result.json", bucket="bucket-1")
+    world = simulate_and_check(Scenario(is_client_attached=False), fault)
+    result = list_writes(world, "result.json")[0]
+    (worker,) = (r for r in world.functions.started if r.name == result.agent)
+    assert worker.report.exit_reason == "the run is complete"
+    assert worker.end_time < result.time + 40
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_partitioned_worker_is_evicted_although_an_earlier_claim_is_deleted(seed):
+    """The pause leads to a takeover and a reclaim, which the gap hides from a new worker."""
+    faults = (
+        Fault("pause", "0001/0/contribution-0000", seconds=8),
+        Fault("kill", "liveness/0/0/claim-1.json", timing="after"),
+        Fault("drop", "1", ("invoke",), skip_count=1),
+        Fault("deleted_object", "liveness/0/0/claim-1.json", at_seconds=15),
+        Fault("partition", "liveness/0/0/claim-2.json", bucket="logs-0"),
+    )
+    world = simulate_and_check(SCENARIO, *faults, seed=seed, shard_count=2, workload=Workload())
+    assert count_evictions(world) > 0

@@ -67,7 +67,14 @@ def test_an_upload_outlives_the_merge_that_overwrites_its_buffers(prune_times, s
     world = simulate_and_check(ONE_LEVEL, fault, reader_count=1, prune_times=prune_times)
     hedge, late_write = list_writes(world, "0001/0/slice-0002")
     assert (hedge.agent, hedge.status, late_write.status) == (late_write.agent, 200, status)
-    assert late_write.body != hedge.body
+    assert late_write.body == (hedge.body if status == 200 else None)
+
+
+def test_a_late_upload_restores_a_deleted_slice_with_its_committed_bytes():
+    key = "0001/0/slice-0002"
+    faults = Fault("late_write", key, seconds=60), Fault("deleted_object", key, at_seconds=30)
+    hedge, late_write = list_writes(simulate_and_check(ONE_LEVEL, *faults), key)
+    assert (late_write.status, late_write.body) == (200, hedge.body)
 
 
 @pytest.mark.parametrize("scenario", [ONE_LEVEL, TWO_LEVELS], ids=["one level", "two levels"])

@@ -1,7 +1,7 @@
 """Bits that are inverted between the client and the store."""
 
 import asyncio
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from random import Random
 
 import pytest
@@ -17,9 +17,9 @@ from scatterfit.protocol.inputs import read_input_range
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
-from scatterfit.storage.s3 import S3Store
+from scatterfit.storage.s3 import MAX_JOINED_BYTES, S3Store
 from tests.minio import start_minio
-from tests.proxy import flip_bit, start_proxy
+from tests.proxy import ProxyHandler, flip_bit, start_proxy
 
 LOCATION = Location("main", "object")
 DATA = Random(0).randbytes(100_000)
@@ -64,6 +64,27 @@ def test_minio_rejects_an_altered_upload_and_the_client_repeats_it(minio, method
         client = create_client(proxy.endpoint, credentials)
         asyncio.run(getattr(client, method)(location, DATA))
         assert bytes(asyncio.run(client.get(location))) == DATA
+
+
+@pytest.mark.parametrize("size", [MAX_JOINED_BYTES, 8 * MAX_JOINED_BYTES])
+def test_an_upload_never_stores_what_its_buffer_holds_after_the_start(minio, size, monkeypatch):
+    """A merge overwrites the buffers of an abandoned upload. A small body has been copied."""
+    config, credentials = minio
+    location = Location("main", f"reused-{size}")
+    buffer = bytearray(size)
+    is_copied = size <= MAX_JOINED_BYTES
+
+    def overwrite_buffer_and_forward(handler):
+        buffer[-1] = 1
+        handler.forward_request()
+
+    monkeypatch.setattr(ProxyHandler, "do_PUT", overwrite_buffer_and_forward)
+    outcome = nullcontext() if is_copied else pytest.raises(StoreUnavailableError, match="hecksum")
+    with start_proxy(config.endpoint) as proxy, outcome:
+        store = create_client(proxy.endpoint, credentials).store
+        asyncio.run(store.create(location, [memoryview(buffer)]))
+    stored = asyncio.run(create_client(config.endpoint, credentials).get(location))
+    assert stored == (bytes(size) if is_copied else None)
 
 
 def test_emulator_rejects_an_altered_upload(connect_emulator):

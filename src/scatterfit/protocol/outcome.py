@@ -4,11 +4,16 @@ The write of a result can arrive at any time, so it cannot be ordered against a 
 control log decides instead: `succeeded` and `cancelled` compete for the same epoch.
 """
 
+import asyncio
+from contextlib import suppress
+
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
+
+SWEEP_TIMEOUT_SECONDS = 30.0
 
 
 def has_succeeded(run: Run, control: Control) -> bool:
@@ -51,7 +56,12 @@ async def record_success(run: Run, control: Control, author: str, time: float) -
 
 
 async def conclude_run(run: Run, control: Control, author: str, time: float) -> None:
-    """Accept the committed result and delete the intermediate objects, unless cancelled."""
+    """Accept the committed result and delete the intermediate objects, unless cancelled.
+
+    The caller is billed while it waits, so it leaves a slow deletion to the watchdog.
+    """
     control = await record_success(run, control, author, time)
     if has_succeeded(run, control):
-        await sweep_finished_run(run, control)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(SWEEP_TIMEOUT_SECONDS):
+                await sweep_finished_run(run, control)

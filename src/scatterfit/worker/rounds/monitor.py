@@ -198,7 +198,9 @@ class TakeoverMonitor:
         heartbeat_time = await self._date_record(heartbeat, heartbeat_location)
         timeout_seconds = get_heartbeat_timeout(heartbeat.interval_seconds)
         is_current = get_monotonic_time() < heartbeat_time + timeout_seconds
-        is_from_holder = heartbeat.claim_attempt == claim.attempt
+        # A deleted claim hides the later ones, so the holder's may be newer than `claim`.
+        attempt = heartbeat.claim_attempt
+        is_from_holder = attempt is not None and attempt >= claim.attempt
         return claim, holder._replace(
             heartbeat_time=heartbeat_time,
             utilization=heartbeat.utilization if is_current and is_from_holder else None,
