@@ -26,6 +26,30 @@ RECORD_KEYS = (
     "liveness/*",
     "reports/*",
 )
+BLOCKED_WRITE_PROBABILITY = 0.12
+ORPHANED_OUTPUT_PROBABILITY = 0.1
+WRITTEN_KEYS = (
+    "contribution-*",
+    "partial-sum-*",
+    "slice-*",
+    "slice-0000",
+    "bundle-*",
+    "evaluation-*",
+    "set-aside/*",
+    "manifests/*",
+    "result.json",
+    "replays/*",
+    "control/*",
+    "backups/*",
+    "claim-*",
+    "heartbeat.json",
+    "usage/*",
+    "failures/*",
+    "reports/*",
+    "clock",
+    "read/*",
+    "*",
+)
 OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
@@ -61,7 +85,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
             random.uniform(1, ACTIVE_SECONDS) for _ in range(2) if random.random() < probability
         )
 
-    return replace(
+    scenario = replace(
         scenario,
         faults=tuple(faults),
         fault_end_seconds=random.choice([20, 60]),
@@ -72,6 +96,44 @@ def create_chaos_scenario(seed: int) -> Scenario:
         cancel_times=draw_times(0.05),
         resume_times=draw_times(0.05),
         may_stall=is_severe,
+    )
+    scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
+    return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
+
+
+def _add_orphaned_outputs(scenario: Scenario, random: Random) -> Scenario:
+    """Combine the late outputs of dead workers with damage at rest, which is a severe fault."""
+    if scenario.has_trace_model or random.random() >= ORPHANED_OUTPUT_PROBABILITY:
+        return scenario
+    faults = [
+        Fault("orphaned_write", key, seconds=random.uniform(0, 20), probability=0.2, max_count=2)
+        for key in ("versions/*", "rounds/0*", "replays/*")
+    ]
+    faults += [fault for fault in _list_damage(random, scenario) if random.random() < 0.5]
+    return replace(scenario, faults=(*scenario.faults, *faults), may_stall=True)
+
+
+def _add_blocked_writes(scenario: Scenario, random: Random) -> Scenario:
+    """Let one kind of write fail or hang until long after the stall is due."""
+    if random.random() >= BLOCKED_WRITE_PROBABILITY:
+        return scenario
+    timeout_seconds = scenario.limits.stall_timeout_seconds
+    end_seconds = scenario.fault_end_seconds + timeout_seconds + 120
+    blocked = Fault(
+        random.choice(["internal_error", "drop"]),
+        random.choice(WRITTEN_KEYS),
+        WRITES,
+        max_count=math.inf,
+        active_seconds=(random.uniform(1, ACTIVE_SECONDS / 3), end_seconds),
+    )
+    others = (replace(f, active_seconds=(0, scenario.fault_end_seconds)) for f in scenario.faults)
+    short_lifetime = random.randint(10, int(timeout_seconds) - 1)
+    return replace(
+        scenario,
+        faults=(blocked, *others),
+        fault_end_seconds=end_seconds,
+        lifetime_seconds=random.choice([scenario.lifetime_seconds, short_lifetime]),
+        may_stall=True,
     )
 
 

@@ -53,6 +53,8 @@ class Fault:
     skip_count: int = 0
     """The number of matching requests before the first fault."""
     max_count: float = 1
+    active_seconds: tuple[float, float] = (0.0, math.inf)
+    """Only the requests between these two times can match."""
     max_delay_seconds: float = 0.0
     """A process fault begins at a uniform random time up to this long after its trigger."""
     at_seconds: float | None = None
@@ -96,6 +98,8 @@ class FaultInjector:
         if self._world.loop.now > self._world.scenario.fault_end_seconds:
             return None
         for index, fault in self._rules[method]:
+            if not fault.active_seconds[0] <= self._world.loop.now <= fault.active_seconds[1]:
+                continue
             if fault.probability < 1 and self._random.random() >= fault.probability:
                 continue
             if fault.kind in WORKER_FAULTS and not agent.is_function:

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import re
 from collections import Counter
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from scatterfit.core.billing import RequestCounts, Usage, compute_cost
+from scatterfit.protocol.topology import Task
+from simulation.checker.formats import decode_record
 from simulation.history import Request
 
 if TYPE_CHECKING:
@@ -17,6 +19,7 @@ MAX_COST_RATIO = 1.2
 MAX_STALL_DELAY_SECONDS = 30.0
 MAX_RESTART_GRACE_SECONDS = 10.0
 PROGRESS_KEY = re.compile(r"/(rounds|versions|manifests|replays)/|/result\.json")
+COMMIT_KEY = re.compile(r"/manifests/(\d+)")
 
 
 class LimitMonitor:
@@ -25,13 +28,13 @@ class LimitMonitor:
         """The submitter and its followers. As on the emulator, other commands and the scheduled
         watchdog are not part of a run's bill."""
         self.progress_time = 0.0
-        """The time of the last stored output, commit or resume."""
+        """The time of the last stored output, commit, resume, or row of a first attempt."""
         self._running_reads: list[tuple[float, float]] = []
         """When a client saw the run as running, and the seconds without progress by then."""
         self._world = world
-        workload = world.scenario.workload
-        self._task_seconds = workload.train_seconds
-        """The work inside a task is progress too, and the store does not see it."""
+        self._attempt_counts: Counter[Task] = Counter()
+        self._latest_version = 0
+        self._retry_time = 0.0
         self._restart_time = 0.0
         self._request_counts: Counter[str] = Counter()
 
@@ -46,16 +49,38 @@ class LimitMonitor:
             self._request_counts[request.method] += 1
         if request.body is None:
             return
-        is_launch = "/control/" in request.key and b'"state":"running"' in request.body
-        if is_launch and b'"all workers died"' in request.body:
-            if b'"restart_count":1,' in request.body:
-                self._restart_time = request.time
-        elif is_launch or PROGRESS_KEY.search(request.key):
+        if match := COMMIT_KEY.search(request.key):
+            self._latest_version = max(self._latest_version, int(match[1]))
+        if PROGRESS_KEY.search(request.key):
             self.progress_time = request.time
-            # During the task that stored this output, the run was running again.
-            start_time = request.time - (0.0 if is_launch else self._task_seconds)
-            while self._running_reads and self._running_reads[-1][0] > start_time:
-                self._running_reads.pop()
+        elif "/control/" in request.key:
+            self._observe_control(decode_record(request.body).fields, request.time)
+
+    def count_attempt(self, task: Task) -> int:
+        """Count an attempt of `task` that has received rows, and return its index."""
+        self._attempt_counts[task] += 1
+        return self._attempt_counts[task] - 1
+
+    def observe_rows(self, task: Task, attempt_index: int, start_time: float) -> None:
+        """Note that an attempt has been consuming a batch of rows since `start_time`."""
+        if task.round_index > self._latest_version + 1 or attempt_index > 1:
+            return
+        now = self._world.loop.now
+        if attempt_index == 0:
+            self.progress_time = now
+        else:  # The first retry only stops the clock.
+            self.progress_time += now - max(start_time, self.progress_time, self._retry_time)
+            self._retry_time = now
+        self._running_reads = [read for read in self._running_reads if read[0] < start_time]
+
+    def _observe_control(self, fields: dict[str, Any], time: float) -> None:
+        if fields["launch_epoch"] != fields["epoch"]:
+            return
+        if not fields.get("restart_count"):  # A submission, a resume or a repair.
+            self.progress_time = time
+            self._attempt_counts.clear()
+        elif fields["restart_count"] == 1:
+            self._restart_time = time
 
     def observe_running_state(self, time: float) -> None:
         """Note that a client had not reported a stall by `time`."""
@@ -91,7 +116,7 @@ class LimitMonitor:
         ratio = self.compute_bill() / scenario.limits.max_cost_usd
         if ratio > MAX_COST_RATIO or (ratio < MIN_COST_RATIO and self.is_stopped_for_cost()):
             violations.append(f"the run ended at {ratio:.2f} times max_cost_usd")
-        timeout_seconds = scenario.limits.stall_timeout_seconds + self._task_seconds
+        timeout_seconds = scenario.limits.stall_timeout_seconds
         if self.max_running_idle_seconds > timeout_seconds + MAX_STALL_DELAY_SECONDS:
             violations.append(f"still running {self.max_running_idle_seconds:.0f} s after progress")
         return violations

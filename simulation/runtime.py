@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, cast
+from contextlib import AbstractContextManager
+from contextvars import ContextVar
+from typing import TYPE_CHECKING, Any, cast
+from unittest.mock import patch
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
@@ -13,8 +16,10 @@ from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import Task
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Store
+from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.runtime import Item, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
 from simulation.loop import Process
@@ -29,6 +34,18 @@ if TYPE_CHECKING:
 INVOKER_IMPORT_SECONDS = 0.2
 REAL_BATCH_FRACTION = 0.1
 """The part of `Workload.train_seconds` that each batch of a real job takes."""
+_ROW_TASK: ContextVar[Task] = ContextVar("row_task")
+
+
+def track_row_tasks() -> AbstractContextManager[object]:
+    """Tell `run_on_rows` its task, which the `Runtime` interface does not pass."""
+    consume_rows = TaskOperations.consume_rows
+
+    async def consume_tracked_rows(operations: TaskOperations, task: Task, *arguments: Any) -> Any:
+        _ROW_TASK.set(task)
+        return await consume_rows(operations, task, *arguments)
+
+    return patch.object(TaskOperations, "consume_rows", consume_tracked_rows)
 
 
 class SimulatedRuntime(Process):
@@ -134,10 +151,16 @@ class SimulatedRuntime(Process):
         self, function: Callable[[Iterable[Item]], Result], batches: AsyncIterator[Item]
     ) -> Result:
         workload = self.world.scenario.workload
-        received = []
+        limits = self.world.limits
+        task = _ROW_TASK.get()
+        received: list[Item] = []
         async with self._serial_lock:
             async for batch in batches:
                 fraction = batch.round_fraction if isinstance(batch, Batch) else REAL_BATCH_FRACTION
+                if not received:
+                    attempt_index = limits.count_attempt(task)
+                limits.observe_rows(task, attempt_index, start_time := self.loop.now)
                 await self.processor.consume(workload.train_seconds * fraction)
+                limits.observe_rows(task, attempt_index, start_time)
                 received.append(batch)
             return await self.run_blocking(lambda: function(iter(received)))

@@ -20,6 +20,7 @@ from simulation.limits import LimitMonitor
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
 from simulation.real_job import RealJob
+from simulation.runtime import track_row_tasks
 from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, get_object_kind
 
@@ -153,6 +154,7 @@ def simulate(scenario: Scenario) -> World:
                 stack.enter_context(patch.object(module, name, getattr(module, name) // scale))
         for path, value in scenario.constants.items():
             stack.enter_context(patch(path, value))
+        stack.enter_context(track_row_tasks())
         world = World(scenario)
         world.run_to_end()
     return world

@@ -40,6 +40,8 @@ class Ledger:
         """When a control record first accepted the result."""
         self.first_replay_generations: dict[int, int] = {}
         """By round index. From this generation on, a committed round may be computed again."""
+        self.replay_generations: set[int] = set()
+        """The generations in which a replay has started."""
         self.replayed_versions: set[tuple[int, int]] = set()
         """The version and the generation of each replay record."""
         self.prune_times: dict[int, float] = {}

@@ -11,7 +11,11 @@ def check_replay_start(ledger: Ledger, replay: dict[str, Any], time: float) -> N
     first_index = replay["first_round_index"]
     last_index = replay["last_round_index"]
     name = f"a replay of rounds {first_index} to {last_index}"
-    ledger.require(_is_damaged(ledger, last_index, time), 2, f"{name} started with no damage")
+    if replay["generation"] not in ledger.replay_generations:  # Later records repeat the field.
+        ledger.replay_generations.add(replay["generation"])
+        is_needed = _lacks_manifest(ledger, last_index, time)
+        is_needed |= _lacks_slice(ledger, last_index, time)
+        ledger.require(is_needed, 2, f"{name} started with no damage that was left to repair")
     lacks_parent = any(
         _is_damaged(ledger, index, time) or index in ledger.prune_times
         for index in range(first_index, last_index)
@@ -24,11 +28,30 @@ def check_replay_start(ledger: Ledger, replay: dict[str, Any], time: float) -> N
 
 def _is_damaged(ledger: Ledger, round_index: int, time: float) -> bool:
     """Return whether a round has lost a slice, or both copies of its manifest."""
+    has_lost_slice = ledger.is_damaged(f"versions/{round_index:04}/", time)
+    return has_lost_slice or _lacks_manifest(ledger, round_index, time)
+
+
+def _lacks_manifest(ledger: Ledger, round_index: int, time: float) -> bool:
     is_result = round_index > ledger.round_count
     manifest = "result.json" if is_result else f"manifests/{round_index:04}"
     copies = (manifest, f"backups/commit-{round_index:04}")
-    has_lost_manifest = all(ledger.is_damaged(key, time) for key in copies)
-    return has_lost_manifest or ledger.is_damaged(f"versions/{round_index:04}/", time)
+    return all(ledger.is_damaged(key, time) for key in copies)
+
+
+def _lacks_slice(ledger: Ledger, version: int, time: float) -> bool:
+    """Return whether a slice is damaged in its committed generation and in each replayed one."""
+    if version not in ledger.commits:
+        return False
+    generations = {ledger.commits[version].manifest.fields.get("generation", 0)}
+    if not ledger.is_damaged(f"replays/{version:04}/", time):
+        generations |= {item[1] for item in ledger.replayed_versions if item[0] == version}
+    return any(
+        all(
+            ledger.is_damaged(get_output_key(version, g, "slice", index), time) for g in generations
+        )
+        for index in ledger.shards
+    )
 
 
 def check_replay_commit(ledger: Ledger, fields: dict[str, Any]) -> None:
