@@ -32,7 +32,9 @@ async def wait_for_stall(
 
     A round that is shorter than the stall timeout and `refresh_seconds` causes no request. A caller
     that sets `refresh_seconds` gets `TimeoutError` if the store is unavailable when a stall is due.
+    For that caller, a result that no control record accepts in time is a stall too.
     """
+    is_observer = refresh_seconds < math.inf
     open_round = None
     while True:
         control = get_control()
@@ -49,7 +51,7 @@ async def wait_for_stall(
             # A refresh looks ahead, so that the search goes on until it finds recent progress.
             target_seconds = open_seconds + (0 if is_due else timeout_seconds - refresh_seconds)
             limit_seconds = max(0.0, due_seconds - open_seconds) + CHECK_TIMEOUT_SECONDS
-            async with asyncio.timeout(limit_seconds if refresh_seconds < math.inf else None):
+            async with asyncio.timeout(limit_seconds if is_observer else None):
                 await run.find_latest_commit()
                 if run.get_open_round_index() != current[0]:
                     continue
@@ -57,7 +59,7 @@ async def wait_for_stall(
                 target_time = start_time + target_seconds
                 stall_time = await read_stall_time(run, control, target_time, margin_seconds)
             due_seconds = max(due_seconds, stall_time - start_time)
-            if due_seconds <= open_seconds and not run.is_finished():
+            if due_seconds <= open_seconds and (is_observer or not run.is_finished()):
                 return control
             check_seconds = min(due_seconds, open_seconds + refresh_seconds)
         await asyncio.sleep(TICK_SECONDS)

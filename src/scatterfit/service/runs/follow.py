@@ -26,7 +26,7 @@ from scatterfit.protocol.control import (
     create_first_control,
     find_latest_control,
 )
-from scatterfit.protocol.outcome import has_succeeded
+from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.status import (
@@ -164,8 +164,11 @@ async def _record_stalls(
                 run, get_control, OBSERVER_MARGIN_SECONDS, refresh_seconds, age_seconds
             )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
-                reason = await describe_stall(run, control, describe_timeout(control))
                 now = launcher.get_wall_time()
+                if run.is_finished():
+                    await record_success(run, control, launcher.launcher_id, now)
+                    return
+                reason = await describe_stall(run, control, describe_timeout(control))
                 control = await append_control(
                     run, control, launcher.launcher_id, now, state="stalled", reason=reason
                 )
