@@ -28,6 +28,13 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     """The number of claims in `round_index` that followed a failure, this one included."""
     is_eviction: bool = False
     """Whether this is a takeover from a slow holder, which reclaims only if it finishes first."""
+    follows_failed_retry: bool = False
+    """Whether this is a handover from a successor that finished no task in its whole lifetime."""
+
+    @property
+    def is_retry(self) -> bool:
+        """Whether another invocation may have begun this index's tasks of `round_index`."""
+        return self.attempt > 0 and self.kind != "reclaim"
 
 
 class Utilization(NamedTuple):

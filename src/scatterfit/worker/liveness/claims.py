@@ -213,6 +213,7 @@ class ClaimManager:
             round_index=self._run.get_unconfirmed_round_index(),
             round_attempt_count=1 if is_first_attempt else self.get_attempt_count(previous) + 1,
             is_eviction=is_eviction,
+            follows_failed_retry=kind == "handover" and self._has_failed_as_retry(previous),
         )
         start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)
@@ -221,6 +222,13 @@ class ClaimManager:
             self.held[worker_index] = claim
             self._superseded_indices.discard(worker_index)
         return has_won
+
+    def _has_failed_as_retry(self, predecessor: Claim | None) -> bool:
+        invocation = self._invocation
+        if invocation.has_predecessor_progressed or invocation.is_predecessor_starved:
+            return False
+        is_successor = predecessor is not None and predecessor.kind in ("handover", "replacement")
+        return is_successor and self.get_attempt_count(predecessor) > 0
 
     def _create_invocation(self) -> Invocation:
         return Invocation(

@@ -88,12 +88,10 @@ class HeartbeatWriter:
         attempt_count = max(
             map(claim_manager.get_attempt_count, claim_manager.held.values()), default=0
         )
+        claims = [item for item in claim_manager.held.values() if item.round_index >= round_index]
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
-        is_successor = any(
-            (claim.kind == "handover" or claim.is_eviction) and claim.round_index == round_index
-            for claim in claim_manager.held.values()
-        )
-        is_retry = attempt_count > 1 or restart_count > 0 or is_successor
+        is_failing |= any(claim.follows_failed_retry for claim in claims)
+        is_retry = restart_count > 0 or any(claim.is_retry for claim in claims)
         # Training ahead of a commit is of no use for as long as that manifest cannot be written.
         is_ahead = self._run.get_open_round_index() > round_index
         is_advancing = not (is_failing or is_ahead) and (progress.has_started_task or not is_retry)
