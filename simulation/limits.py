@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import TYPE_CHECKING, Any
 
 from scatterfit.core.billing import RequestCounts, Usage, compute_cost
-from scatterfit.protocol.topology import Task
-from simulation.checker.formats import decode_record
+from scatterfit.protocol.topology import Step, Task
+from simulation.checker.formats import OUTPUT_KEY, decode_record
 from simulation.history import Request
 
 if TYPE_CHECKING:
@@ -28,11 +28,12 @@ class LimitMonitor:
         """The submitter and its followers. As on the emulator, other commands and the scheduled
         watchdog are not part of a run's bill."""
         self.progress_time = 0.0
-        """The time of the last stored output, commit, resume, or row of a first attempt."""
+        """The time of the last stored output, commit, resume, or work of a first attempt."""
         self._running_reads: list[tuple[float, float]] = []
         """When a client saw the run as running, and the seconds without progress by then."""
         self._world = world
-        self._attempt_counts: Counter[Task] = Counter()
+        self._attempt_agents: dict[Task, list[str]] = defaultdict(list)
+        self._uploaded_tasks: set[Task] = set()
         self._latest_version = 0
         self._retry_time = 0.0
         self._restart_time = 0.0
@@ -56,10 +57,19 @@ class LimitMonitor:
         elif "/control/" in request.key:
             self._observe_control(decode_record(request.body).fields, request.time)
 
-    def count_attempt(self, task: Task) -> int:
+    def count_attempt(self, task: Task, agent: str) -> int:
         """Count an attempt of `task` that has received rows, and return its index."""
-        self._attempt_counts[task] += 1
-        return self._attempt_counts[task] - 1
+        self._attempt_agents[task].append(agent)
+        return len(self._attempt_agents[task]) - 1
+
+    def observe_upload(self, key: str, agent: str) -> None:
+        """A first attempt transfers its output once, even if the store never accepts it."""
+        if match := OUTPUT_KEY.search(key):
+            task = Task(int(match[1]), Step(match[2]), int(key.rpartition("-")[2]))
+            is_first = self._attempt_agents[task][:1] in ([], [agent])
+            if is_first and task not in self._uploaded_tasks:
+                self._uploaded_tasks.add(task)
+                self.progress_time = self._world.loop.now
 
     def observe_rows(self, task: Task, attempt_index: int, start_time: float) -> None:
         """Note that an attempt has been consuming a batch of rows since `start_time`."""
@@ -78,7 +88,8 @@ class LimitMonitor:
             return
         if not fields.get("restart_count"):  # A submission, a resume or a repair.
             self.progress_time = time
-            self._attempt_counts.clear()
+            self._attempt_agents.clear()
+            self._uploaded_tasks.clear()
         elif fields["restart_count"] == 1:
             self._restart_time = time
 

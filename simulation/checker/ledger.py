@@ -42,8 +42,8 @@ class Ledger:
         """By round index. From this generation on, a committed round may be computed again."""
         self.replay_generations: set[int] = set()
         """The generations in which a replay has started."""
-        self.replayed_versions: set[tuple[int, int]] = set()
-        """The version and the generation of each replay record."""
+        self.replayed_versions: dict[tuple[int, int], float] = {}
+        """The time of each replay record, by its version and its generation."""
         self.prune_times: dict[int, float] = {}
 
     @property

@@ -6,15 +6,17 @@ from simulation.checker.formats import decode_output, get_output_key
 from simulation.checker.ledger import Ledger
 
 
-def check_replay_start(ledger: Ledger, replay: dict[str, Any], time: float) -> None:
-    """`replay` is the field of a control record."""
+def check_replay_start(
+    ledger: Ledger, replay: dict[str, Any], time: float, read_time: float
+) -> None:
+    """`replay` is the field of a control record, whose author knew the repairs by `read_time`."""
     first_index = replay["first_round_index"]
     last_index = replay["last_round_index"]
     name = f"a replay of rounds {first_index} to {last_index}"
     if replay["generation"] not in ledger.replay_generations:  # Later records repeat the field.
         ledger.replay_generations.add(replay["generation"])
         is_needed = _lacks_manifest(ledger, last_index, time)
-        is_needed |= _lacks_slice(ledger, last_index, time)
+        is_needed |= _lacks_slice(ledger, last_index, time, read_time)
         ledger.require(is_needed, 2, f"{name} started with no damage that was left to repair")
     lacks_parent = any(
         _is_damaged(ledger, index, time) or index in ledger.prune_times
@@ -39,13 +41,18 @@ def _lacks_manifest(ledger: Ledger, round_index: int, time: float) -> bool:
     return all(ledger.is_damaged(key, time) for key in copies)
 
 
-def _lacks_slice(ledger: Ledger, version: int, time: float) -> bool:
+def _lacks_slice(ledger: Ledger, version: int, time: float, read_time: float) -> bool:
     """Return whether a slice is damaged in its committed generation and in each replayed one."""
     if version not in ledger.commits:
         return False
     generations = {ledger.commits[version].manifest.fields.get("generation", 0)}
     if not ledger.is_damaged(f"replays/{version:04}/", time):
-        generations |= {item[1] for item in ledger.replayed_versions if item[0] == version}
+        visible_time = read_time - ledger.history.visibility_delay_seconds
+        generations |= {
+            generation
+            for (index, generation), commit_time in ledger.replayed_versions.items()
+            if index == version and commit_time < visible_time
+        }
     return any(
         all(
             ledger.is_damaged(get_output_key(version, g, "slice", index), time) for g in generations
@@ -54,14 +61,14 @@ def _lacks_slice(ledger: Ledger, version: int, time: float) -> bool:
     )
 
 
-def check_replay_commit(ledger: Ledger, fields: dict[str, Any]) -> None:
+def check_replay_commit(ledger: Ledger, fields: dict[str, Any], time: float) -> None:
     """A replay record must name stored slices with exactly the committed parameters."""
     version = fields["round_index"]
     name = f"the replay of round {version}"
     if not ledger.require(version in ledger.commits, 2, f"{name} precedes its commit"):
         return
     generation = fields.get("generation", 0)
-    ledger.replayed_versions.add((version, generation))
+    ledger.replayed_versions[version, generation] = time
     for index, parameters in enumerate(ledger.commits[version].parameters):
         data = ledger.objects.get(get_output_key(version, generation, "slice", index))
         is_same = data is not None and decode_output(data).payloads[1] == parameters

@@ -49,9 +49,9 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
         version = int(key.removeprefix("manifests/").removesuffix(".json"))
         check_commit(ledger, version, body, request.time)
     elif key.startswith("control/"):
-        _check_control(ledger, decode_record(body).fields, request.time)
+        _check_control(ledger, decode_record(body).fields, request.time, first_request_time)
     elif key.startswith("replays/") and key.endswith(".json"):
-        check_replay_commit(ledger, decode_record(body).fields)
+        check_replay_commit(ledger, decode_record(body).fields, request.time)
     elif key.startswith("pruned/"):
         version = int(key.removeprefix("pruned/"))
         ledger.prune_times[version] = request.time
@@ -70,9 +70,13 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
     ledger.objects[key] = body
 
 
-def _check_control(ledger: Ledger, fields: dict[str, Any], time: float) -> None:
+def _check_control(
+    ledger: Ledger, fields: dict[str, Any], time: float, first_request_time: float
+) -> None:
     if fields.get("replay"):
-        check_replay_start(ledger, fields["replay"], time)
+        # A `resume` may have found the damage before a concurrent one repaired it.
+        read_time = first_request_time if fields["reason"] == "resumed" else time
+        check_replay_start(ledger, fields["replay"], time, read_time)
     if fields["state"] == "succeeded":
         previous_state = _get_last_state(ledger)
         message = f"the run succeeded in the state {previous_state}"
