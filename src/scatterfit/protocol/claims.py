@@ -31,11 +31,6 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     follows_failed_retry: bool = False
     """Whether this is a handover from a successor that finished no task in its whole lifetime."""
 
-    @property
-    def is_retry(self) -> bool:
-        """Whether another invocation may have begun this index's tasks of `round_index`."""
-        return self.attempt > 0 and self.kind != "reclaim"
-
 
 class Utilization(NamedTuple):
     cpu: float = 0.0

@@ -169,6 +169,14 @@ class ClaimManager:
             return 0
         return previous.round_attempt_count
 
+    def is_retry(self, claim: Claim, work_start_time: float) -> bool:
+        """Return whether an earlier holder of the index may have begun the same work.
+
+        Work that was under way before a reclaim is still its first attempt.
+        """
+        has_started_later = work_start_time > self._claim_times[claim.worker_index]
+        return claim.attempt > 0 and (claim.kind != "reclaim" or has_started_later)
+
     async def refresh_index(self, worker_index: int) -> bool:
         """Return whether this invocation still has the last claim of `worker_index`.
 
@@ -181,6 +189,7 @@ class ClaimManager:
             if not is_spurious_takeover or is_evicted or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
+            await self._run.find_latest_commit()  # The claim states the open round.
             await self._create_claim(worker_index, latest, "reclaim")
             latest = await self.claims.find_latest(worker_index)
         return True
