@@ -43,9 +43,6 @@ class _TimedHeartbeat(NamedTuple):
             return -math.inf
         end_time = self.send_time + timeout_seconds
         if self.heartbeat.is_retry:
-            # Retries that are blocked as soon as they start must not add up to a long delay.
-            if 2 * self.heartbeat.idle_seconds > self.heartbeat.claim_age_seconds:
-                return -math.inf
             end_time = min(end_time, self.get_alive_time())
         return end_time - self.heartbeat.idle_seconds
 

@@ -81,6 +81,27 @@ class HeartbeatWriter:
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         # A worker that was replaced during a pause exits, and postpones no stall of its successors.
         await self._supervisor.refresh()
+        is_retry, is_advancing = self._classify_attempt()
+        idle_seconds = self._progress.get_seconds_since_advance() if is_advancing else None
+        # Retries that are blocked as soon as they start must not add up to a long delay.
+        if is_retry and 2 * (idle_seconds or 0) > self._progress.get_busy_seconds():
+            idle_seconds = None
+        is_blocked = self._run.client.get_retried_error() is not None
+        seconds_since_outage = get_monotonic_time() - self._run.client.last_outage_time
+        is_limited_by_store = is_blocked or seconds_since_outage < WINDOW_SECONDS
+        heartbeat = Heartbeat(
+            self._runtime.get_wall_time(),
+            interval_seconds,
+            idle_seconds=idle_seconds,
+            is_retry=is_retry,
+            is_computing=is_advancing and not is_blocked,
+            utilization=None if is_limited_by_store else self._utilization.measure_recent(),
+            is_partitioned=self._supervisor.is_partitioned(),
+        )
+        await self._claim_manager.write_heartbeats(heartbeat)
+
+    def _classify_attempt(self) -> tuple[bool, bool]:
+        """Return whether the current work is a retry, and whether it may postpone a stall."""
         claim_manager = self._claim_manager
         progress = self._progress
         round_index = self._run.get_unconfirmed_round_index()
@@ -91,20 +112,10 @@ class HeartbeatWriter:
         claims = [item for item in claim_manager.held.values() if item.round_index >= round_index]
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
         is_failing |= any(claim.follows_failed_retry for claim in claims)
-        is_retry = restart_count > 0 or any(claim_manager.is_retry(claim, progress.busy_start_time) for claim in claims)
+        is_retry = restart_count > 0 or any(
+            claim_manager.is_retry(claim, progress.busy_start_time) for claim in claims
+        )
         # Training ahead of a commit is of no use for as long as that manifest cannot be written.
         is_ahead = self._run.get_open_round_index() > round_index
         is_advancing = not (is_failing or is_ahead) and (progress.has_started_task or not is_retry)
-        is_blocked = self._run.client.get_retried_error() is not None
-        seconds_since_outage = get_monotonic_time() - self._run.client.last_outage_time
-        is_limited_by_store = is_blocked or seconds_since_outage < WINDOW_SECONDS
-        heartbeat = Heartbeat(
-            self._runtime.get_wall_time(),
-            interval_seconds,
-            idle_seconds=progress.get_seconds_since_advance() if is_advancing else None,
-            is_retry=is_retry,
-            is_computing=is_advancing and not is_blocked,
-            utilization=None if is_limited_by_store else self._utilization.measure_recent(),
-            is_partitioned=self._supervisor.is_partitioned(),
-        )
-        await claim_manager.write_heartbeats(heartbeat)
+        return is_retry, is_advancing

@@ -8,7 +8,7 @@ from scatterfit.errors import DamagedVersionError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
-from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
+from scatterfit.fleet.stalls import describe_timeout, read_round_age, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
@@ -25,6 +25,7 @@ MAX_PARTITION_SECONDS = 35.0
 """A bucket that is slow for all workers, for up to 30 s, must not end any of them."""
 MIN_PROGRESS_BYTES = 100_000
 MAX_REPLAY_ATTEMPT_COUNT = 10
+ROUND_AGE_DELAY_SECONDS = 3.0
 TICK_SECONDS = 0.5
 
 
@@ -89,9 +90,27 @@ class Supervisor:
         """End the run as stalled once the store shows no progress for the stall timeout."""
         # The store's times are rounded down to seconds.
         margin_seconds = self.control.get_heartbeat_interval() + 1
+        age_seconds = await self._read_inherited_round_age()
         while True:
-            await wait_for_stall(self._run, lambda: self.control, margin_seconds)
+            await wait_for_stall(
+                self._run, lambda: self.control, margin_seconds, round_age_seconds=age_seconds
+            )
             await self.stall_run(describe_timeout(self.control))
+            age_seconds = 0.0
+
+    async def _read_inherited_round_age(self) -> float:
+        """Return for how long this launch has served the open round, which may exceed a lifetime.
+
+        A round that ends soon after this invocation has joined causes no request.
+        """
+        if not self._invocation.elapsed_seconds:
+            return 0.0
+        round_index = self._run.get_open_round_index()
+        await asyncio.sleep(ROUND_AGE_DELAY_SECONDS)
+        if self._run.get_open_round_index() != round_index:
+            return 0.0
+        age_seconds = await read_round_age(self._run, self.control)
+        return min(age_seconds, get_monotonic_time() - self.launch_time)
 
     def is_partitioned(self) -> bool:
         """Return whether a request has blocked a task for so long that another host should try."""
