@@ -16,7 +16,7 @@ from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import Task
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Store
 from scatterfit.worker.rounds.tasks import TaskOperations
@@ -34,7 +34,8 @@ if TYPE_CHECKING:
 INVOKER_IMPORT_SECONDS = 0.2
 REAL_BATCH_FRACTION = 0.1
 """The part of `Workload.train_seconds` that each batch of a real job takes."""
-_ROW_TASK: ContextVar[Task] = ContextVar("row_task")
+_UNKNOWN_TASK = Task(0, Step.MANIFEST, 0)
+_ROW_TASK: ContextVar[Task] = ContextVar("row_task", default=_UNKNOWN_TASK)
 
 
 def track_row_tasks() -> AbstractContextManager[object]:

@@ -42,8 +42,22 @@ def check_seed(seed):
     assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
+@pytest.fixture
+def basic_draws(monkeypatch):
+    """Leave out the two draws that have tests of their own."""
+    monkeypatch.setattr("simulation.chaos.BLOCKED_WRITE_PROBABILITY", 0)
+    monkeypatch.setattr("simulation.chaos.ORPHANED_OUTPUT_PROBABILITY", 0)
+
+
 @pytest.mark.parametrize("seed", range(200))
-def test_random_faults_violate_no_promise(seed):
+def test_random_faults_violate_no_promise(seed, basic_draws):
+    check_seed(seed)
+
+
+@pytest.mark.parametrize("seed", range(200, 220))
+@pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT"])
+def test_blocked_writes_and_orphaned_outputs_violate_no_promise(draw, seed, monkeypatch):
+    monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 1)
     check_seed(seed)
 
 
@@ -57,7 +71,7 @@ def test_random_faults_violate_no_promise(seed):
         pytest.param(8407, id="the spec is deleted during the submission"),
     ],
 )
-def test_history_that_once_broke_promise_5(seed, monkeypatch):
+def test_history_that_once_broke_promise_5(seed, monkeypatch, basic_draws):
     monkeypatch.setattr("simulation.chaos._draw_slow_workers", lambda _: [])  # Not in the original.
     check_seed(seed)
 
@@ -80,7 +94,7 @@ def test_history_that_once_broke_promise_5(seed, monkeypatch):
         pytest.param(5002028, id="an abandoned upload finds its slice deleted"),
     ],
 )
-def test_history_that_once_broke_a_promise(seed):
+def test_history_that_once_broke_a_promise(seed, basic_draws):
     check_seed(seed)
 
 

@@ -39,7 +39,7 @@ async def wait_for_stall(
     while True:
         control = get_control()
         timeout_seconds = control.limits.stall_timeout_seconds + margin_seconds
-        if open_round != (current := (run.get_open_round_index(), control.start_epoch)):
+        if open_round != (current := (run.get_unconfirmed_round_index(), control.start_epoch)):
             open_round = current
             first_seen_time = get_monotonic_time() - round_age_seconds
             round_age_seconds = 0.0
@@ -53,7 +53,7 @@ async def wait_for_stall(
             limit_seconds = max(0.0, due_seconds - open_seconds) + CHECK_TIMEOUT_SECONDS
             async with asyncio.timeout(limit_seconds if is_observer else None):
                 await run.find_latest_commit()
-                if run.get_open_round_index() != current[0]:
+                if run.get_unconfirmed_round_index() != current[0]:
                     continue
                 start_time = await read_round_start_time(run, control)
                 target_time = start_time + target_seconds
@@ -67,17 +67,21 @@ async def wait_for_stall(
 
 async def read_round_age(run: Run, control: Control) -> float:
     """Return a lower bound on the seconds since the open round began. This costs a write."""
-    first_index = run.get_open_round_index()
+    first_index = run.get_unconfirmed_round_index()
     first_time = get_monotonic_time()
     with suppress(TimeoutError, StoreError):
         async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
             now = await read_store_time(run)
             await run.find_latest_commit()
-            round_index = run.get_open_round_index()
+            round_index = run.get_unconfirmed_round_index()
             start_time = await read_round_start_time(run, control)
-            if run.get_open_round_index() == round_index:
+            if run.get_unconfirmed_round_index() == round_index:
                 return max(0.0, now - start_time)
-    return get_monotonic_time() - first_time if run.get_open_round_index() == first_index else 0.0
+    return (
+        get_monotonic_time() - first_time
+        if run.get_unconfirmed_round_index() == first_index
+        else 0.0
+    )
 
 
 def describe_timeout(control: Control) -> str:

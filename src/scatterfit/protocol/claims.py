@@ -58,6 +58,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The writer's recent use of its CPU and link. None if unknown, or if the store limited it."""
     is_partitioned: bool = False
     """Whether a failing request has kept the writer's task from advancing for a long time."""
+    first_attempt: "Heartbeat | None" = None
+    """What a retry's heartbeat replaced. The stall timeout still counts from that progress."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:
@@ -112,6 +114,9 @@ class ClaimLog:
             return None
 
     async def write_heartbeat(self, worker_index: int, heartbeat: Heartbeat) -> None:
+        if heartbeat.is_retry and (previous := await self.read_heartbeat(worker_index)):
+            first_attempt = previous.first_attempt if previous.is_retry else previous
+            heartbeat = msgspec.structs.replace(heartbeat, first_attempt=first_attempt)
         location = self._run.keys.get_heartbeat(self._launch_epoch, worker_index)
         await self._run.client.put(location, encode_record(heartbeat))
 

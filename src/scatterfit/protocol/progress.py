@@ -81,7 +81,8 @@ async def read_object_age(run: Run, location: Location) -> float:
 async def read_round_start_time(run: Run, control: Control) -> float:
     """Return the time of the latest commit, submission or resume. A restart does not count."""
     stated_times = {run.keys.get_control_copies(control.start_epoch): control.time}
-    if (commit := run.latest) is not None:
+    if round_index := run.get_unconfirmed_round_index():
+        commit = await run.get_commit(round_index - 1)
         stated_times[run.get_manifest_copies(commit.round_index)] = commit.manifest.commit_time
 
     async def read_info(copies: RecordCopies) -> ObjectInfo | None:
@@ -95,7 +96,7 @@ async def read_round_start_time(run: Run, control: Control) -> float:
 
 async def read_output_time(run: Run) -> float:
     """Return the time of the latest stored output of the open round, or minus infinity."""
-    round_index = run.get_open_round_index()
+    round_index = run.get_unconfirmed_round_index()
     directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
     prefixes = (prefix for name in directories for prefix in run.keys.list_striped_prefixes(name))
     listings = await map_concurrently(run.client.list_objects, prefixes)
@@ -132,7 +133,7 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
         stall_time = max(stall_time, min(max(alive_times), grace_end_time))
     # Retries count last, so that the grace of a computation does not add to theirs.
     stall_time = max([stall_time, *(item.get_stall_time(timeout_seconds) for item in heartbeats)])
-    if stall_time <= now and control.get_restart_count(run.get_open_round_index()) == 1:
+    if stall_time <= now and control.get_restart_count(run.get_unconfirmed_round_index()) == 1:
         launch = await run.client.head(run.keys.get_control(control.launch_epoch))
         launch_time = now if launch is None else launch.modified_time
         stall_time = max(stall_time, launch_time + RETRY_GRACE_SECONDS)
@@ -157,18 +158,17 @@ async def _read_heartbeats(run: Run, min_time: float) -> list[_TimedHeartbeat]:
     listing = await run.client.list_objects(prefix)
     modified_times = {info.key: info.modified_time for info in listing}
 
-    async def read_heartbeat(info: ObjectInfo) -> _TimedHeartbeat | None:
+    async def read_heartbeat(info: ObjectInfo) -> list[_TimedHeartbeat]:
         try:
             heartbeat = await read_record(run.client, Location(prefix.bucket, info.key), Heartbeat)
         except CorruptObjectError:
-            return None
-        if heartbeat is None:
-            return None
-        return _TimedHeartbeat(_get_send_time(info, heartbeat, modified_times), heartbeat)
+            return []
+        items = filter(None, [heartbeat, heartbeat and heartbeat.first_attempt])
+        return [_TimedHeartbeat(_get_send_time(info, item, modified_times), item) for item in items]
 
     infos = [
         info
         for info in listing
         if info.key.endswith("/heartbeat.json") and info.modified_time > min_time
     ]
-    return [item for item in await map_concurrently(read_heartbeat, infos) if item is not None]
+    return [item for items in await map_concurrently(read_heartbeat, infos) for item in items]

@@ -105,9 +105,9 @@ class Supervisor:
         """
         if not self._invocation.elapsed_seconds:
             return 0.0
-        round_index = self._run.get_open_round_index()
+        round_index = self._run.get_unconfirmed_round_index()
         await asyncio.sleep(ROUND_AGE_DELAY_SECONDS)
-        if self._run.get_open_round_index() != round_index:
+        if self._run.get_unconfirmed_round_index() != round_index:
             return 0.0
         age_seconds = await read_round_age(self._run, self.control)
         return min(age_seconds, get_monotonic_time() - self.launch_time)

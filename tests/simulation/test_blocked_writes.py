@@ -1,0 +1,99 @@
+"""A write that stays blocked ends in a stall on time, whoever repeats its task."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from scatterfit.config.job import LimitsConfig
+from simulation.faults import WRITES, Fault
+from simulation.scenario import Scenario, Workload
+from simulation.world import simulate
+from tests.simulation.test_scripted_faults import list_writes
+
+TIMEOUT_SECONDS = 120
+SCENARIO = Scenario(
+    shard_count=2,
+    round_count=3,
+    limits=LimitsConfig(stall_timeout_seconds=TIMEOUT_SECONDS, max_attempt_count=100),
+    fault_end_seconds=math.inf,
+    is_client_attached=False,
+    max_resume_count=0,
+    timeout_seconds=600,
+)
+
+
+def block_writes(key, kind="internal_error", **fields):
+    return Fault(kind, key, WRITES, max_count=math.inf, **fields)
+
+
+def simulate_stall(*faults, **changes):
+    world = simulate(replace(SCENARIO, faults=faults, **changes))
+    assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])
+    return world
+
+
+@pytest.mark.parametrize("kind", ["internal_error", "drop"])
+@pytest.mark.parametrize(
+    "key",
+    [
+        *(f"0002/0/{step}-0001" for step in ("contribution", "partial-sum", "slice")),
+        "0002/0/bundle-*",
+        "manifests/0002.json",
+        "evaluation-0001",
+        "result.json",
+    ],
+)
+def test_short_lived_workers_record_the_stall(key, kind):
+    changes = {"shard_count": 4, "max_one_level_shard_count": 1, "lifetime_seconds": 40}
+    world = simulate_stall(block_writes(key, kind), **changes)
+    (record,) = (write for write in list_writes(world, "control/0001") if write.body)
+    assert b'"stalled"' in record.body
+    assert record.time < world.limits.progress_time + TIMEOUT_SECONDS + 30
+
+
+def test_a_queued_worker_that_replaces_an_earlier_takeover_is_a_retry():
+    simulate_stall(block_writes("result.json"), concurrency_quota=1)
+
+
+def test_the_work_after_a_reclaim_is_a_retry():
+    pause = Fault("pause", "0001/0/contribution-0001", seconds=36)
+    simulate_stall(block_writes("0003/0/contribution-0001"), pause, concurrency_quota=2)
+
+
+def test_only_the_first_retry_of_a_task_that_outlasts_the_lifetime_postpones_the_stall():
+    workload = Workload(input_bytes=100 * 128, train_seconds=150)
+    world = simulate_stall(shard_count=1, workload=workload, lifetime_seconds=140)
+    assert "workers.lifetime_seconds" in world.history.final_reason
+    assert list_writes(world, "control/0001")[0].time < 2 * 140 + 30
+
+
+def test_the_timeout_counts_from_a_first_attempt_whose_heartbeat_a_retry_has_replaced():
+    workload = Workload(input_bytes=100 * 128, train_seconds=300)
+    fault = Fault("throttle", "input", ("get",), max_count=math.inf, active_seconds=(100, math.inf))
+    world = simulate_stall(fault, shard_count=1, workload=workload, lifetime_seconds=200)
+    assert world.history.status_reads[-1].start_time > 190 + TIMEOUT_SECONDS
+
+
+def test_an_attached_client_reports_a_result_that_cannot_be_accepted():
+    """Its watchdog is observing the slow commit, and so tries to accept the result only later."""
+    faults = block_writes("control/0001.json"), block_writes("result.json", active_seconds=(0, 12))
+    world = simulate_stall(*faults, is_client_attached=True)
+    assert world.limits.max_running_idle_seconds < TIMEOUT_SECONDS + 22
+    assert "control/0001.json: status 500" in world.history.final_reason
+
+
+def test_rows_of_a_first_attempt_are_progress_although_it_stores_nothing():
+    workload = Workload(input_bytes=100 * 128, train_seconds=100)
+    world = simulate_stall(block_writes("contribution-*"), shard_count=1, workload=workload)
+    assert world.history.status_reads[-1].start_time > 100 + TIMEOUT_SECONDS
+
+
+def test_the_checker_adds_no_task_time_to_the_bound(monkeypatch):
+    monkeypatch.setattr("scatterfit.service.runs.follow.OBSERVER_MARGIN_SECONDS", 34)
+    monkeypatch.setattr("scatterfit.fleet.watchdog.OBSERVER_MARGIN_SECONDS", 34)
+    monkeypatch.setattr("scatterfit.fleet.watchdog.MAX_RESTART_COUNT", 100)
+    fault = Fault("drop", methods=("invoke",), max_count=math.inf)
+    changes = {"workload": Workload(train_seconds=100), "is_client_attached": True}
+    world = simulate(replace(SCENARIO, faults=(fault,), **changes))
+    assert "still running" in world.history.limit_violations[0]
