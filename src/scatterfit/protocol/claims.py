@@ -28,6 +28,8 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     """The number of claims in `round_index` that followed a failure, this one included."""
     is_eviction: bool = False
     """Whether this is a takeover from a slow holder, which reclaims only if it finishes first."""
+    remaining_seconds: float | None = None
+    """Of the claimant's lifetime."""
     follows_failed_retry: bool = False
     """Whether this is a handover from a successor that finished no task in its whole lifetime."""
 

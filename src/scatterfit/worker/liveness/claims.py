@@ -222,6 +222,7 @@ class ClaimManager:
             round_index=self._run.get_unconfirmed_round_index(),
             round_attempt_count=1 if is_first_attempt else self.get_attempt_count(previous) + 1,
             is_eviction=is_eviction,
+            remaining_seconds=self._runtime.get_remaining_seconds(),
             follows_failed_retry=kind == "handover" and self._has_failed_as_retry(previous),
         )
         start_time = get_monotonic_time()

@@ -61,6 +61,8 @@ class Holder(NamedTuple):
     utilization: Utilization | None = None
     """From a current heartbeat of the holder itself, as is `is_partitioned`."""
     is_partitioned: bool = False
+    has_ended: bool = False
+    """Whether its lifetime is over. Without a claim, that counts from the launch."""
 
 
 def get_heartbeat_timeout(interval_seconds: float) -> float:
@@ -88,6 +90,8 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
     has expired and the observers with a higher priority have had their turn. If `holder` is None
     because it is not read yet, the result is a lower bound.
     """
+    if holder is not None and holder.has_ended:
+        return -math.inf
     row_seconds = observer.row_phase_seconds
     task_seconds = 0.1 + 0.15 * observer.merge_phase_seconds
     if task.reads_rows:

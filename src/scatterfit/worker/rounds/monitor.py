@@ -49,6 +49,7 @@ class TakeoverMonitor:
         self._start_time = get_monotonic_time()
         self._is_late_joiner = not worker.claim_manager.has_joined
         self._first_seen_times: dict[Task | Claim | Heartbeat, float] = {}
+        self._end_times: dict[int, float] = {}
 
     async def watch_waits(self) -> None:
         """Look for the cause of each overdue wait, until the round ends."""
@@ -113,7 +114,7 @@ class TakeoverMonitor:
             takeover_time = compute_takeover_time(missing_task, self._describe_observer(), holder)
             return takeover_time + jitter_seconds - get_monotonic_time()
 
-        holder = None
+        claim, holder = await self._read_ended_holder(index)
         while (remaining_seconds := get_remaining_seconds(holder)) > 0 or holder is None:
             if remaining_seconds > MAX_SLEEP_SECONDS:
                 return False
@@ -134,6 +135,25 @@ class TakeoverMonitor:
         if not is_slow:
             await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
         return False
+
+    async def _read_ended_holder(self, worker_index: int) -> tuple[Claim | None, Holder | None]:
+        """Like `_read_holder` if a lifetime has passed with no successor, as behind a quota."""
+        worker = self._worker
+        control = worker.supervisor.control
+        lifetime_seconds = control.fleet.lifetime_seconds
+        is_first_lifetime = worker.runtime.get_wall_time() < control.launch_time + lifetime_seconds
+        if is_first_lifetime or get_monotonic_time() < self._end_times.get(worker_index, -math.inf):
+            return None, None
+        claim, holder = await self._read_holder(worker_index)
+        if claim is None:
+            launch = worker.run.keys.get_control(control.launch_epoch)
+            end_time = await self._read_write_time(launch, control.launch_time) + lifetime_seconds
+        else:
+            end_time = holder.claim_time + (claim.remaining_seconds or lifetime_seconds)
+        self._end_times[worker_index] = end_time
+        if end_time > get_monotonic_time():
+            return None, None
+        return claim, holder._replace(has_ended=True)
 
     async def _has_advanced_since(self, claim: Claim | None) -> bool:
         """Behind a quota, short lifetimes use up the attempts of a round that keeps advancing."""
