@@ -84,8 +84,9 @@ def test_an_attached_client_reports_a_result_that_cannot_be_accepted():
 
 
 def test_rows_of_a_first_attempt_are_progress_although_it_stores_nothing():
-    workload = Workload(input_bytes=100 * 128, train_seconds=100)
-    world = simulate_stall(block_writes("contribution-*"), shard_count=1, workload=workload)
+    workload = Workload(input_bytes=100 * 128, train_seconds=10)
+    faults = Fault("slow_cpu", methods=("start",)), block_writes("contribution-*")
+    world = simulate_stall(*faults, shard_count=1, workload=workload)
     assert world.history.status_reads[-1].start_time > 100 + TIMEOUT_SECONDS
 
 

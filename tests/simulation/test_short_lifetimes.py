@@ -1,0 +1,30 @@
+"""Workers whose lifetimes are about as short as the timeouts of a takeover."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from simulation.checker import check_history
+from simulation.faults import Fault
+from simulation.scenario import Scenario, Workload
+from simulation.world import simulate
+from tests.simulation.test_scripted_faults import simulate_and_check
+
+SCENARIO = Scenario(concurrency_quota=1, lifetime_seconds=10, round_count=2)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nobody_waits_for_a_holder_whose_lifetime_is_over(seed):
+    world = simulate_and_check(SCENARIO, seed=seed, shard_count=9)
+    assert world.commit_snapshots[-1].time < 4 * SCENARIO.lifetime_seconds
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_successors_do_not_restart_the_timeout_of_a_claim_whose_clock_was_ahead(seed):
+    workload = Workload(train_seconds=3, import_seconds=2)
+    scenario = Scenario(shard_count=2, round_count=1, lifetime_seconds=10, workload=workload)
+    skew = Fault("clock_skew", "*", ("start",), 500, probability=0.5, max_count=math.inf)
+    kill = Fault("kill", "contribution-0000")
+    world = simulate(replace(scenario, faults=(kill, skew), seed=seed, fault_end_seconds=8))
+    assert check_history(world.history) == []
