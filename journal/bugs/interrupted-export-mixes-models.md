@@ -6,10 +6,12 @@
 
 **Cause:** The files are replaced one after the other.
 
-**Fix:** The main thread defers SIGHUP, SIGINT and SIGTERM until both are written. SIGKILL can still separate them,
-because no system call replaces two files at once. Only `model.safetensors` is ever loaded.
+**Fix:** Both files are written under temporary names first, so a full disk keeps the earlier export whole. The export
+then deletes `model.json`, and renames both. SIGKILL can thus leave `model.json` absent, but never stale, and the main
+thread defers SIGHUP, SIGINT and SIGTERM. The cost is that a concurrent reader can miss `model.json`. That took 52 ms
+for a file of 200 MB (measured), nearly all to free the old file, so a descriptor keeps that until both are renamed.
 
-**Test:** `tests/models/test_export_integrity.py::test_signal_during_an_export_is_delivered_after_both_files`.
+Symbolic links through one directory link would switch both names at once. That was not built: a copy of
+`model.safetensors` with `cp -a` would be a dangling link, and mounted buckets have no links.
 
-For the open case, `test_killed_export_leaves_the_description_of_its_model` in
-`tests/models/test_export_integrity.py` is expected to fail.
+**Test:** `tests/models/test_export_integrity.py`.

@@ -8,6 +8,18 @@ same bytes has changed.
 **Cause:** The copy of a frame is deleted when its run succeeds. A log with an `s3://` URL is identified by its
 ETag, which a restore can change.
 
-**Status:** open. No fix was tried: no process reads a whole log, so there is no digest to compare. Train again.
+**Fix:** Each case has its own evidence that the bytes are the original ones.
 
-**Test:** `tests/service/runs/test_repair_inputs.py`, expected to fail.
+- The sweep keeps the copy of a frame, and only `prune` deletes it. That costs the storage of one Parquet file.
+- The replay of a run that has succeeded and has all its manifests reads a log of the same size under any ETag.
+  Other rows give another digest than the committed one, and the repair fails.
+- For an unfinished run, `resume` computes the original ETag from the restored bytes: their MD5, or that of their
+  parts' MD5s for each usual part size with the recorded part count. A marker tells the workers and the gate. That
+  costs one HEAD per log in each `resume`, and a read of each log that has another ETag.
+
+**Still open:** an unfinished run whose original ETag is opaque, as with SSE-KMS or the emulator. After one of two
+rounds, the log `AB` that was restored and the log `AC` of the same size have the same listing, and reproduce all
+that the run has stored, since nobody has read `B`. The first must resume, and the second must stall. A digest at
+submission would make the client download every log.
+
+**Test:** `tests/service/runs/test_repair_inputs.py`, `tests/service/preparation/test_restored_logs.py`.

@@ -1,13 +1,15 @@
+import errno
 import os
 import signal
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 import scatterfit
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models import export
 from tests.jobs import COMMAND
 
@@ -47,10 +49,10 @@ def test_load_returns_one_model_if_an_export_replaces_the_file(tmp_path, monkeyp
 
 def test_signal_during_an_export_is_delivered_after_both_files(tmp_path, monkeypatch):
     write_export(tmp_path)
-    replace_file = export._replace_file
+    replace_file = os.replace
     monkeypatch.setattr(
-        export,
-        "_replace_file",
+        os,
+        "replace",
         lambda *arguments: (replace_file(*arguments), signal.raise_signal(signal.SIGTERM)),
     )
     handler = signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
@@ -80,22 +82,33 @@ def test_unbuffered_predict_reports_a_partial_write(tmp_path):
 
 KILLED_EXPORT = """
 import os, pathlib, signal, sys
-from scatterfit.models import export
 from tests.models.test_export_integrity import write_export
 
-replace_file = export._replace_file
-export._replace_file = lambda *items: (replace_file(*items), os.kill(os.getpid(), signal.SIGKILL))
+def replace_and_kill(source, destination, replace_file=os.replace):
+    replace_file(source, destination)
+    if pathlib.Path(destination).name == sys.argv[2]:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+os.replace = replace_and_kill
 write_export(pathlib.Path(sys.argv[1]), seed=1)
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no system call replaces two files at once"
-)
-def test_killed_export_leaves_the_description_of_its_model(tmp_path, pytestconfig):
+@pytest.mark.parametrize("file_name", ["model.safetensors", "model.json"])
+def test_killed_export_leaves_no_description_of_another_model(tmp_path, pytestconfig, file_name):
     write_export(tmp_path)
-    command = [sys.executable, "-c", KILLED_EXPORT, tmp_path]
-    if subprocess.run(command, cwd=pytestconfig.rootpath).returncode != -signal.SIGKILL:
-        pytest.fail("the export was not killed")
+    command = [sys.executable, "-c", KILLED_EXPORT, tmp_path, file_name]
+    assert subprocess.run(command, cwd=pytestconfig.rootpath).returncode == -signal.SIGKILL
     digest = scatterfit.load_model(tmp_path).description.model_digest
+    assert all(digest in path.read_text() for path in tmp_path.glob("model.json"))
+    assert write_export(tmp_path, seed=2) in (tmp_path / "model.json").read_text()
+
+
+def test_disk_that_fills_at_the_second_file_keeps_the_earlier_export(tmp_path, monkeypatch):
+    digest = write_export(tmp_path)
+    monkeypatch.setattr(os, "fsync", Mock(side_effect=[None, OSError(errno.ENOSPC, "disk full")]))
+    with pytest.raises(InvalidJobError, match="disk full"):
+        write_export(tmp_path, seed=1)
+    assert scatterfit.load_model(tmp_path).description.model_digest == digest
     assert digest in (tmp_path / "model.json").read_text()
+    assert list(tmp_path.glob(".model.*")) == []

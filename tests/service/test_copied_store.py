@@ -16,6 +16,7 @@ from scatterfit.emulator.store.seeding import create_bucket
 from scatterfit.errors import InvalidJobError
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
+from tests.minio import create_s3_client
 from tests.released.sample_store import EMULATOR, create_job, write_sample_store
 from tests.service.damage import damage_objects, list_locations
 
@@ -165,9 +166,6 @@ def test_store_that_replaces_a_later_bucket_keeps_its_runs(tmp_path, released_st
         assert scatterfit.verify(run_id, platform=replace(platform, store=store)).problems == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the first bucket's name identifies a store"
-)
 def test_store_with_only_its_second_bucket_renamed_is_valid(tmp_path, released_store):
     run_id, _ = read_runs(released_store)["finished"]
     with open_copy(released_store, tmp_path, "scatterfit"):
@@ -177,3 +175,33 @@ def test_store_with_only_its_second_bucket_renamed_is_valid(tmp_path, released_s
     with open_local_emulator(tmp_path / "new", EMULATOR) as platform:
         store = replace(platform.store, buckets=("scatterfit-0", "copy-1"))
         assert scatterfit.verify(run_id, platform=replace(platform, store=store)).problems == []
+        platform = replace(platform, store=store)
+        assert [result.error for result in scatterfit.prune_all(platform=platform)] == [None] * 3
+        night = scatterfit.train(create_job(tmp_path, 2), platform=platform)
+        assert (night.promotion.model_number, night.promotion.is_compared) == (2, True)
+
+
+def test_copy_of_a_later_bucket_is_pruned_instead_of_its_original(tmp_path, released_store):
+    with (
+        open_copy(released_store, tmp_path, "scatterfit") as original,
+        open_copy(released_store, tmp_path),
+    ):
+
+        def select_buckets(*buckets):
+            return replace(original, store=replace(original.store, buckets=buckets))
+
+        expected_count = len(list_locations(select_buckets("scatterfit-1"), ""))
+        scatterfit.prune_all(platform=select_buckets("scatterfit-0", "copy-1"))
+        assert len(list_locations(select_buckets("scatterfit-1"), "")) == expected_count
+        assert len(list_locations(select_buckets("copy-1"), "")) < expected_count
+
+
+def test_directory_markers_do_not_keep_a_deleted_run_listed(tmp_path, released_store):
+    run_id, *expected_run_ids = (id_ for id_, _ in read_runs(released_store).values())
+    with open_copy(released_store, tmp_path) as platform:
+        damage_objects(platform, f"runs/{run_id}/", "delete")
+        client = create_s3_client(platform.store.endpoint, platform.credentials)
+        for directory in ("", "manifests/", "versions/", "versions/0001/"):
+            client.put_object(Bucket="copy-0", Key=f"runs/{run_id}/{directory}", Body=b"")
+        scatterfit.prune_all(platform=platform)
+        assert [run.run_id for run in scatterfit.list_runs(platform=platform)] == expected_run_ids

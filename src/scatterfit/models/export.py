@@ -9,7 +9,7 @@ import signal
 import threading
 import uuid
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -154,8 +154,7 @@ def export_model(
     try:
         Path(directory).mkdir(parents=True, exist_ok=True)
         with _defer_termination():
-            _replace_file(Path(directory, TENSOR_FILE_NAME), content)
-            _replace_file(Path(directory, DESCRIPTION_FILE_NAME), text)
+            _replace_export(Path(directory), content, text)
     except OSError as error:
         raise InvalidJobError(f"cannot export to {directory}: {error}") from error
 
@@ -249,13 +248,30 @@ def _defer_termination() -> Iterator[None]:
             signal.raise_signal(received_number)
 
 
-def _replace_file(path: Path, content: bytes) -> None:
+def _replace_export(directory: Path, tensor_content: bytes, description_text: bytes) -> None:
+    """No system call replaces two files, so the description is absent in between, and not stale."""
+    tensor_path = directory / TENSOR_FILE_NAME
+    description_path = directory / DESCRIPTION_FILE_NAME
+    with (
+        _stage_file(tensor_path, tensor_content) as staged_tensors,
+        _stage_file(description_path, description_text) as staged_description,
+        ExitStack() as stack,
+    ):
+        with suppress(FileNotFoundError):  # Otherwise the rename waits until the old file is freed.
+            stack.callback(os.close, os.open(tensor_path, os.O_PATH))
+        description_path.unlink(missing_ok=True)
+        staged_tensors.replace(tensor_path)
+        staged_description.replace(description_path)
+
+
+@contextmanager
+def _stage_file(path: Path, content: bytes) -> Iterator[Path]:
     temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
     try:
         with temporary_path.open("xb") as file:
             file.write(content)
             file.flush()
             os.fsync(file.fileno())
-        temporary_path.replace(path)
+        yield temporary_path
     finally:
         temporary_path.unlink(missing_ok=True)

@@ -12,6 +12,7 @@ from itertools import filterfalse
 
 from scatterfit.core.concurrency import gather
 from scatterfit.protocol.control import Control, find_latest_control
+from scatterfit.protocol.keys import FRAME_COPY_PREFIX
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import is_replay_open
@@ -60,8 +61,13 @@ async def list_round_objects(run: Run, control: Control) -> list[Location]:
     return list(filterfalse(is_later, await list_directory(run, "rounds")))
 
 
-async def sweep_finished_run(run: Run, control: Control | None = None) -> None:
-    """Delete all that a run that has succeeded no longer needs, unless it is being repaired."""
+async def sweep_finished_run(
+    run: Run, control: Control | None = None, keeps_frames: bool = True
+) -> None:
+    """Delete all that a run that has succeeded no longer needs, unless it is being repaired.
+
+    A later repair needs the copies of data frames, because no client can upload those again.
+    """
     if not run.is_finished():
         raise ValueError(f"run {run.spec.run_id} has no committed result")
     control = control or await find_latest_control(run)
@@ -71,7 +77,13 @@ async def sweep_finished_run(run: Run, control: Control | None = None) -> None:
     if has_gate and not any(await gather(map(run.client.head, run.keys.promotion_copies))):
         return  # The gate reads the holdout, and the active marker lets the watchdog retry it.
     listings = await gather([list_round_objects(run, control), list_directory(run, "inputs")])
-    await run.client.delete(location for listing in listings for location in listing)
+    frame_prefix = run.keys.get_uploaded_input(FRAME_COPY_PREFIX).key
+    await run.client.delete(
+        location
+        for listing in listings
+        for location in listing
+        if not (keeps_frames and location.key.startswith(frame_prefix))
+    )
     await remove_active_markers(run, control)
 
 

@@ -16,6 +16,7 @@ from scatterfit.errors import (
     ObjectChangedError,
     StoreUnavailableError,
 )
+from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -70,7 +71,7 @@ async def find_intact_etag(client: StoreClient, file: InputFile) -> str | None:
         return info.etag
     current_file = msgspec.structs.replace(file, etag=info.etag)
     digest = xxhash.xxh3_64()
-    for start, end in _list_digest_ranges(file):
+    for start, end in list_ranges(0, file.size, DIGEST_RANGE_SIZE):
         digest.update(await read_input_range(client, current_file, start, end))
     if digest.hexdigest() != file.digest:
         return None
@@ -80,19 +81,31 @@ async def find_intact_etag(client: StoreClient, file: InputFile) -> str | None:
 
 def compute_file_digest(source: FileSource, file: InputFile) -> str:
     digest = xxhash.xxh3_64()
-    for start, end in _list_digest_ranges(file):
+    for start, end in list_ranges(0, file.size, DIGEST_RANGE_SIZE):
         digest.update(source.read_file(file, start, end))
     return digest.hexdigest()
 
 
-def _list_digest_ranges(file: InputFile) -> list[tuple[int, int]]:
-    return list(pairwise([*range(0, file.size, DIGEST_RANGE_SIZE), file.size]))
+def list_ranges(start: int, end: int, range_size: int) -> list[tuple[int, int]]:
+    return list(pairwise([*range(start, end, range_size), end]))
 
 
 class StoreFileSource:
-    """A `FileSource` whose calls, made from threads, run on the event loop of `bridge`."""
+    """A `FileSource` whose calls, made from threads, run on the event loop of `bridge`.
 
-    def __init__(self, client: StoreClient, bridge: ThreadBridge) -> None:
+    A log may have another ETag if the run of `keys` has its marker, or if the caller
+    `checks_result` against that of the original bytes.
+    """
+
+    def __init__(
+        self,
+        client: StoreClient,
+        bridge: ThreadBridge,
+        keys: KeyLayout | None = None,
+        checks_result: bool = False,
+    ) -> None:
+        self._keys = keys
+        self._checks_result = checks_result
         self._client = client
         self._bridge = bridge
         self.downloaded_bytes = 0
@@ -107,10 +120,21 @@ class StoreFileSource:
         try:
             data = await read_input_range(self._client, current_file, start, end)
         except InputUnavailableError:
-            async with self._digest_lock:
-                if not (etag := file.digest and await find_intact_etag(self._client, file)):
-                    raise
+            if not (etag := await self._find_accepted_etag(file)):
+                raise
             self._rewritten_files[file] = msgspec.structs.replace(file, etag=etag)
             data = await read_input_range(self._client, self._rewritten_files[file], start, end)
         self.downloaded_bytes += len(data)
         return data
+
+    async def _find_accepted_etag(self, file: InputFile) -> str | None:
+        if file.digest:
+            async with self._digest_lock:
+                return await find_intact_etag(self._client, file)
+        if self._keys is None:
+            return None
+        info = await self._client.head(Location(file.bucket, file.path))
+        if info is None or info.size != file.size:
+            return None
+        marker = self._keys.get_log_marker(file.name, info.etag)
+        return info.etag if self._checks_result or await self._client.head(marker) else None

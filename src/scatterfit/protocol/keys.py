@@ -5,6 +5,8 @@ import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import xxhash
+
 from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.storage.interface import Location
@@ -13,6 +15,8 @@ RUN_INDEX_PREFIX = "index/"
 ACTIVE_RUN_PREFIX = "active/"
 RUN_ROOT = "runs/"
 MODEL_ROOT = "models/"
+FRAME_COPY_PREFIX = "frame-"
+"""Begins the name of an uploaded input that has no local file to upload again."""
 RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*-[0-9]{8}-[0-9]{6}-[0-9a-f]{8}"
 """The ids that submissions create. A bucket may also have a user's objects under these prefixes."""
 
@@ -128,6 +132,10 @@ class KeyLayout:
     def get_uploaded_input(self, name: str) -> Location:
         """Return the key of the run's copy of a local input file."""
         return self._get_striped(f"inputs/{name}")
+
+    def get_log_marker(self, name: str, etag: str) -> Location:
+        """Return the key which shows that the log `name` has its original bytes under `etag`."""
+        return self._get_record(f"inputs/etag-{xxhash.xxh3_128_hexdigest((name + etag).encode())}")
 
     def list_striped_prefixes(self, directory: str) -> list[Location]:
         return [Location(bucket, f"{self.prefix}{directory}/") for bucket in self.buckets]

@@ -24,6 +24,8 @@ class Replay(msgspec.Struct, frozen=True, kw_only=True):
     """The replays in a row, this one included, of which none was followed by a new version."""
     follows_success: bool = False
     """Whether the run had succeeded before. It then stays so, however the replay ends."""
+    has_all_manifests: bool = False
+    """Whether each round of the whole run has an intact manifest to check its result against."""
 
     @property
     def round_indices(self) -> range:
@@ -36,6 +38,7 @@ class ReplayRun(Run):
     def __init__(self, run: Run, replay: Replay) -> None:
         super().__init__(run.client, run.spec, run.spec_digest)
         self.is_worker = run.is_worker
+        self.checks_results = replay.has_all_manifests
         self._original = Run(run.client, run.spec, run.spec_digest)
         self._replay = replay
 
@@ -91,8 +94,8 @@ async def confirm_recomputed_manifest(run: Run, manifest: Manifest) -> None:
     if stored is None or create_commit(stored.record, stored.checksum).digest != manifest.digest:
         raise ReplayMismatchError(
             f"round {round_index} was computed again to repair a damaged version, and its result "
-            "differs from the committed one: restore the damaged object, or resume on the CPU "
-            "type that trained the run"
+            "differs from the committed one: restore the damaged object or the original logs, or "
+            "resume on the CPU type that trained the run"
         )
 
 
@@ -141,5 +144,9 @@ async def plan_next_replay(
             attempt_count=previous.attempt_count + 1,
         )
     elif previous is not None:
-        replay = replace(replay, follows_success=previous.follows_success)
+        replay = replace(
+            replay,
+            follows_success=previous.follows_success,
+            has_all_manifests=previous.has_all_manifests,
+        )
     return await plan_replay(run, replay)

@@ -55,6 +55,8 @@ class Run:
         """The newest commit that this object has seen or assumed. It never moves backwards."""
         self.is_worker = False
         """Whether searches save the requests that only find a deleted record sooner."""
+        self.checks_results = False
+        """Whether a round commits only with a digest that is already known: see replay.py."""
         self.polled_copy_indices = cycle((0, 1))
         """Which copy of the next control record each poll requests."""
         self._commits: dict[int, Commit] = {}
@@ -201,13 +203,15 @@ async def list_index_markers(client: StoreClient, bucket: str) -> list[ObjectInf
 async def read_run(
     client: StoreClient, buckets: Sequence[str], run_id: str, root: str = RUN_ROOT
 ) -> Run | None:
-    copies = KeyLayout(run_id, buckets, root=root).spec_copies
+    keys = KeyLayout(run_id, buckets, root=root)
+    copies = keys.spec_copies
     # A spec has a single writer, so its copies cannot differ.
     stored = await read_intact_copy(client, copies.primary, RunSpec)
     stored = stored or await read_either_copy(client, copies, RunSpec)
     if stored is None:
         return None
-    return Run(client, relocate_spec(stored.record, buckets), stored.checksum, root)
+    spec = await relocate_spec(client, stored.record, buckets, keys.prefix)
+    return Run(client, spec, stored.checksum, root)
 
 
 async def open_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run:

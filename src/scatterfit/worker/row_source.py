@@ -15,7 +15,6 @@ from scatterfit.data.reader import RowReader
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
-from scatterfit.storage.client import StoreClient
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
@@ -26,8 +25,8 @@ MAX_JOINED_COUNT = 8
 class _GatedFileSource(StoreFileSource):
     """Downloads at once, but returns the bytes only after `gate` is set."""
 
-    def __init__(self, client: StoreClient, bridge: ThreadBridge, gate: asyncio.Event) -> None:
-        super().__init__(client, bridge)
+    def __init__(self, run: Run, bridge: ThreadBridge, gate: asyncio.Event) -> None:
+        super().__init__(run.client, bridge, run.keys, run.checks_results)
         self._gate = gate
 
     async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:
@@ -52,7 +51,7 @@ class StoreRowSource:
         self._inputs = inputs
         self._executor = executor
         self._has_kernels = has_kernels
-        self._files = _GatedFileSource(run.client, bridge, has_kernels)
+        self._files = _GatedFileSource(run, bridge, has_kernels)
         self._last_shard_index: int | None = None
 
     @property

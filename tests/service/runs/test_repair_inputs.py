@@ -6,12 +6,18 @@ import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import RepairError
-from scatterfit.service.connection import Connection
+from scatterfit.service.connection import Connection, open_connection
+from scatterfit.service.preparation.submission import start_run
+from scatterfit.service.runs.lifecycle import cancel_run
+from scatterfit.service.training import prepare_spec
 from scatterfit.storage.interface import Location
+from tests.minio import create_s3_client, start_minio
 from tests.released.sample_store import EMULATOR, create_job
-from tests.service.damage import damage_objects
+from tests.service.damage import damage_objects, list_locations
+from tests.service.idle_runs import RecordingLauncher
 
 
 @pytest.fixture
@@ -21,15 +27,12 @@ def platform(tmp_path):
 
 
 def assert_repair(result, platform):
-    damage_objects(platform, f"runs/{result.run_id}/versions/0002/", "corrupt")
+    damage_objects(platform, f"runs/{result.run_id}/versions/0002/", "delete")
     assert scatterfit.resume(result.run_id, platform=platform).model_digest == result.model_digest
     assert scatterfit.verify(result.run_id, platform=platform).is_valid
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RepairError, reason="a log in the store is identified by its ETag"
-)
-def test_log_with_the_same_bytes_and_another_etag_repairs_a_run(tmp_path, platform):
+def test_log_with_another_etag_repairs_a_run_only_with_the_same_bytes(tmp_path, platform):
     job = create_job(tmp_path, 1, registry=None)
     content = job["data"]["train"].read_bytes()
     location = Location("scatterfit-0", "logs/1.csv")
@@ -38,12 +41,48 @@ def test_log_with_the_same_bytes_and_another_etag_repairs_a_run(tmp_path, platfo
     result = scatterfit.train(job, platform=platform)
     asyncio.run(Connection(platform).client.put(location, content))
     assert_repair(result, platform)
+    asyncio.run(Connection(platform).client.put(location, content.replace(b"1,a3", b"0,a3")))
+    with pytest.raises(RepairError, match="differs from the committed one"):
+        assert_repair(result, platform)
+    asyncio.run(Connection(platform).client.put(location, content))
+    assert_repair(result, platform)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RepairError, reason="the only copy is deleted when the run succeeds"
-)
-def test_run_on_a_frame_is_repaired(tmp_path, platform):
+def test_run_on_a_frame_is_repaired_until_it_is_pruned(tmp_path, platform):
     job = create_job(tmp_path, 1, registry=None)
     job["data"]["train"] = pd.read_csv(job["data"]["train"])
-    assert_repair(scatterfit.train(job, platform=platform), platform)
+    result = scatterfit.train(job, platform=platform)
+    assert len(list_locations(platform, f"runs/{result.run_id}/inputs/")) == 1
+    assert_repair(result, platform)
+    scatterfit.prune(result.run_id, platform=platform)
+    assert list_locations(platform, f"runs/{result.run_id}/inputs/") == []
+
+
+@pytest.mark.parametrize("role", ["train", "holdout"])
+def test_cancelled_run_resumes_on_a_log_that_was_restored_in_other_parts(tmp_path, role):
+    job = create_job(tmp_path, 1)
+    content = job["data"][role].read_bytes()
+    job["data"][role] = "s3://scatterfit/1.csv"
+    key = {"Bucket": "scatterfit", "Key": "1.csv"}
+    with start_minio(tmp_path / "minio") as (store, credentials):
+        platform = PlatformConfig(store=store, credentials=credentials)
+        client = create_s3_client(store.endpoint, credentials)
+        upload = key | {"UploadId": client.create_multipart_upload(**key)["UploadId"]}
+        etag = client.upload_part(**upload, PartNumber=1, Body=content)["ETag"]
+        parts = {"Parts": [{"ETag": etag, "PartNumber": 1}]}
+        client.complete_multipart_upload(**upload, MultipartUpload=parts)
+        expected_digest = scatterfit.train(job, platform=platform).model_digest
+        run_id = asyncio.run(start_cancelled_run(platform, job))
+        client.put_object(**key, Body=content[:-2] + b"9\n")
+        assert "1.csv: the file changed" in scatterfit.resume(run_id, platform=platform).reason
+        client.put_object(**key, Body=content)
+        result = scatterfit.resume(run_id, platform=platform)
+        assert (result.model_digest, result.promotion.is_compared) == (expected_digest, True)
+
+
+async def start_cancelled_run(platform, job):
+    with open_connection(platform) as connection:
+        spec = await prepare_spec(connection, scatterfit.load_job(job))
+        launcher = RecordingLauncher()
+        await cancel_run(launcher, await start_run(launcher, connection.client, spec))
+    return spec.run_id

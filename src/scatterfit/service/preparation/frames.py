@@ -13,6 +13,7 @@ from scatterfit.core.input_files import InputFile
 
 FRAME_PREFIX = "frame://"
 """Precedes the path of a frame's file. `load_job` refuses it in a user's job."""
+FRAME_NAME_PREFIX = "the data frame "
 
 _INPUT_KEYS = ("train", "holdout")
 
@@ -52,7 +53,7 @@ def describe_frame_file(pattern: str) -> InputFile:
 
 
 def _get_frame_name(path: str) -> str:
-    return f"the data frame {Path(path).name}"
+    return FRAME_NAME_PREFIX + Path(path).name
 
 
 def _index_frames(data: dict[str, Any]) -> dict[str, Any]:

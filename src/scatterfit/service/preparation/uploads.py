@@ -22,11 +22,13 @@ from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
 from scatterfit.platforms.interface import FileUploader
 from scatterfit.protocol.inputs import Inputs, compute_file_digest, find_intact_etag
-from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.keys import FRAME_COPY_PREFIX, KeyLayout
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.service.connection import Connection
+from scatterfit.service.preparation.frames import FRAME_NAME_PREFIX
+from scatterfit.service.preparation.restored_logs import confirm_restored_logs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.multipart import IncompleteUpload
@@ -80,7 +82,8 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
 
 
 async def restore_inputs(connection: Connection, run: Run) -> None:
-    """Upload the local files of `run` again whose copies are deleted or damaged."""
+    """Accept restored logs, and upload the local files again whose copies are damaged or gone."""
+    await confirm_restored_logs(run)
     client = run.client
     uploader = connection.platform.create_uploader(client)
     storage = LocalStorage()
@@ -125,7 +128,8 @@ async def _upload_datasets(
         name, file = item
         if not _is_local(file):
             return file
-        location = keys.get_uploaded_input(name)
+        prefix = FRAME_COPY_PREFIX if file.name.startswith(FRAME_NAME_PREFIX) else ""
+        location = keys.get_uploaded_input(prefix + name)
         digest = await asyncio.to_thread(compute_file_digest, storage, file)
         await uploader.upload_object(location, file.size, partial(storage.read_file, file))
         info = await wait_until_visible(client, lambda: client.head(location), location.key)

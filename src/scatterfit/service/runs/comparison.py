@@ -53,7 +53,7 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         feature_sets.append((config, get_row_options(other_job.model)))
     split = describe_incumbent_split(incumbent.spec, holdout.files)
     with ThreadBridge() as bridge:
-        source = StoreFileSource(candidate.client, bridge)
+        source = StoreFileSource(candidate.client, bridge, candidate.keys)
         samples = await asyncio.to_thread(sample_same_rows, holdout, feature_sets, source, split)
     new = await _evaluate_run(candidate, samples[0])
     old = await _evaluate_run(incumbent, samples[-1])

@@ -47,10 +47,12 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     # Listed first, so that the lease of each of these uploads is among the objects.
     uploads = await list_incomplete_uploads(uploader, buckets)
     objects_by_run = await _list_objects_by_run(client, buckets)
-    # A marker follows its spec, so one without any object belongs to a run that was deleted.
+    # A marker follows its spec, so one without any data belongs to a run that was deleted.
+    # Such a run may have left empty objects, such as directory markers.
     await client.delete(
         Location(connection.buckets[0], RUN_INDEX_PREFIX + run_id)
-        for run_id in indexed_run_ids - set(objects_by_run)
+        for run_id in indexed_run_ids
+        if not any(info.size for info in objects_by_run.get(run_id, {}).values())
     )
     uploads_by_run = defaultdict(list)
     for upload in uploads:

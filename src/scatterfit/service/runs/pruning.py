@@ -108,7 +108,7 @@ async def _delete_intermediate_objects(
     launcher: WorkerLauncher, run: Run, control: Control
 ) -> None:
     if has_succeeded(run, control):
-        await sweep_finished_run(run, control)
+        await sweep_finished_run(run, control, keeps_frames=False)
     else:
         await run.client.delete(await _list_garbage(launcher, run, control))
         if control.state != "running":
