@@ -10,9 +10,7 @@ API. The link port, which also kills and pauses workers, accepted any connection
 **Fix:** The link port sends a challenge, which the store signs with the root credentials. Lambda's
 runtime client can send no secret: a path in `AWS_LAMBDA_RUNTIME_API` would break its report of
 initialization errors. So the Runtime API asks the kernel for the owner of the client's socket, and
-answers 403 to other users. On a kernel without socket diagnostics, it cannot check.
+answers 403 to other users. On a kernel without socket diagnostics, it reads the owner from
+`/proc/net/tcp`, which is slower.
 
 **Test:** `tests/emulator/test_access.py`.
-
-For the open case, `test_other_user_is_detected_without_socket_diagnostics` in `tests/emulator/test_access.py`
-is expected to fail.

@@ -6,11 +6,9 @@
 
 **Cause:** Only the files of the base's own run counted as trained on.
 
-**Fix:** The base's promoted ancestors count too, as long as each shares a further file.
+**Fix:** The base's promoted ancestors count too, as long as each shares a further file or row. With filters, each
+ancestor takes one sample, in which rows that a later run's filter also keeps do not count again. A night of one new day
+shares no row with its base, and so still takes one sample. A window that has no sampled row of its base ends the search
+too, although it may have those of older nights.
 
-**Status:** open for nights that select their rows from the same files by a filter. A file's rows are compared only with
-the filter of the last run that has it, since each further filter would need another sample. A test that is expected to
-fail shows this.
-
-**Test:**
-`tests/service/preparation/test_repeated_rows.py::test_range_that_earlier_nights_have_trained_on_starts_from_scratch`.
+**Test:** `tests/service/preparation/test_repeated_rows.py`.

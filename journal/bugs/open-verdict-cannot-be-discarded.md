@@ -7,7 +7,7 @@ given up.
 
 **Cause:** No command writes a final refusal.
 
-**Status:** open. No fix was tried, and there is no command to test. [Promoting another
-run](open-verdict-replaces-manual-promotion.md) of that date or a later one prevents it.
+**Fix:** `prune --abandon` writes a refusal as the run's next verdict. That key is write-once, so it either precedes a
+concurrent gate's verdict or reports that nothing was abandoned.
 
-**Test:** none.
+**Test:** `tests/nightly/test_transient_errors.py::test_abandoned_run_is_promoted_only_if_its_gate_has_decided_first`

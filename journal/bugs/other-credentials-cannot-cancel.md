@@ -11,7 +11,7 @@ failed with "serves another store".
 The other commands read the emulator's report with the key that its control socket gives to the
 directory's owner.
 
-**Test:** `tests/platforms/test_external_store.py::test_other_credentials_cancel_a_live_run`.
+If the directory's function emulator runs with another key, those three commands start a second one
+in `functions/key-HASH/`. Sharing the first one would give the workers the wrong key.
 
-For the open case, `test_other_credentials_resume_a_live_run` in `tests/platforms/test_external_store.py` is
-expected to fail.
+**Test:** The tests `test_other_credentials_*` in `tests/platforms/test_external_store.py`.

@@ -11,12 +11,10 @@ not tell a loss from its first start.
 **Fix:** Twice a second, a store machine adds a revision if its buckets have changed, and stores the
 latest revision of every other store machine. Before it serves, and in each exchange, it exits if
 another machine knows a revision that it lacks. A revision has a random id of the server's start,
-because a plain counter of a restored copy could overtake the lost one. Waiting for all peers before
-serving was rejected, since one dead machine would then keep every restarted one down. So a machine
-whose peers are all down serves until the first returns. A single store machine, and a copy that
-lacks only the last second of writes, cannot be checked.
+because a plain counter of a restored copy could overtake the lost one. A machine answers S3 requests
+with 503 until every peer has answered once, since any of them may be the only witness of a write. It
+serves its revisions meanwhile, so the machines start in any order. The cost is that a dead store
+machine keeps every restarted one unavailable. A single store machine, and a copy that lacks only the
+last second of writes, have no witness: they look exactly like a current directory.
 
 **Test:** `tests/emulator/machines/test_revision_check.py`.
-
-For the open case, `test_old_directory_is_not_served_while_the_peer_is_down` in
-`tests/emulator/machines/test_revision_check.py` is expected to fail.

@@ -67,16 +67,14 @@ def test_runtime_api_refuses_another_user(tmp_path):
         assert client.call_function()["pid"] == response["pid"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the kernel names no owner, so every client is accepted",
-)
 def test_other_user_is_detected_without_socket_diagnostics(monkeypatch):
     monkeypatch.setattr(socket_owner, "has_socket_diagnostics", lambda: False)
-    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    if not socket_owner.has_socket_table():
+        pytest.skip("/proc/net/tcp does not name the owners of sockets")
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_connection(listener.getsockname()) as client,
     ):
+        assert is_own_connection(client.getsockname(), client.getpeername())
+        monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
         assert not is_own_connection(client.getsockname(), client.getpeername())

@@ -20,6 +20,7 @@ from scatterfit.nightly.registry import DamagedEntry
 from scatterfit.nightly.verdicts import open_registry, read_promotion
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.service.runs.pruning import prune_run
 from scatterfit.service.runs.reader import read_version
 from scatterfit.service.runs.status import read_status
 from scatterfit.storage.memory import MemoryStore
@@ -31,6 +32,7 @@ from tests.nightly.test_promotion import (
     roll_back,
 )
 from tests.service.damage import DAMAGE_ACTIONS, damage_object
+from tests.service.idle_runs import RecordingLauncher
 
 
 class HidingStore(MemoryStore):
@@ -256,3 +258,27 @@ def test_newer_of_two_open_verdicts_is_served():
         return [await promote_run(run, compare_stored_metrics, 0.0) for run in runs]
 
     assert [outcome.model_number for outcome in asyncio.run(fail_and_repeat())] == [2, 3]
+
+
+@pytest.mark.parametrize("abandon_step", ["before", "during", "after"])
+def test_abandoned_run_is_promoted_only_if_its_gate_has_decided_first(abandon_step):
+    async def abandon_and_promote():
+        run = await create_second_night(MemoryStore())
+
+        async def abandon_at(step):
+            if step == abandon_step:
+                await prune_run(RecordingLauncher(), run, abandon=True)
+
+        async def compare_runs(*runs):
+            await abandon_at("during")
+            return await compare_stored_metrics(*runs)
+
+        await promote_run(run, create_failing_comparison(WorkerImageError), 0.0)
+        await abandon_at("before")
+        outcome = await promote_run(run, compare_runs, 0.0)
+        await abandon_at("after")
+        assert outcome == await read_promotion(run) and not await has_holdout(run)
+        return outcome.failures, await open_registry(run).find_last_number()
+
+    expected = ((), 2) if abandon_step == "after" else (("the run was abandoned",), 1)
+    assert asyncio.run(abandon_and_promote()) == expected

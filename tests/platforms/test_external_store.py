@@ -16,7 +16,6 @@ from scatterfit.emulator.auth import WorkerIdentity, generate_credentials, issue
 from scatterfit.emulator.daemon import write_platform_file
 from scatterfit.emulator.launcher import open_running_emulator
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
-from scatterfit.errors import ScatterfitError
 from tests.emulator.process_helpers import is_process_alive, wait_until
 from tests.jobs import COMMAND, write_job
 
@@ -25,8 +24,13 @@ LONG_TRAINING = {"shard_count": 1, "round_count": 1000, "tune": False}
 
 @pytest.fixture
 def platform(tmp_path):
+    with start_store(tmp_path / "store") as platform:
+        yield platform
+
+
+@contextmanager
+def start_store(directory):
     credentials = generate_credentials()
-    directory = tmp_path / "store"
     create_bucket(directory, "main")
     settings = replace(INSTANT_SETTINGS, latency_profile="standard")  # A long run stays live.
     with start_store_server(directory, credentials, settings, process_count=1) as server:
@@ -35,10 +39,12 @@ def platform(tmp_path):
 
 
 def stop_functions():
-    with ExitStack() as stack:
-        if state := stack.enter_context(open_running_emulator(Path(".scatterfit/functions"))):
-            psutil.Process(state.pid).terminate()
-            wait_until(lambda: not is_process_alive(state.pid))
+    directory = Path(".scatterfit/functions")
+    for path in (directory, *directory.glob("key-*")):
+        with ExitStack() as stack:
+            if state := stack.enter_context(open_running_emulator(path)):
+                psutil.Process(state.pid).terminate()
+                wait_until(lambda: not is_process_alive(state.pid))
 
 
 @contextmanager
@@ -132,12 +138,19 @@ def test_emulator_command_runs_the_schedules_of_the_store(tmp_path, platform, mo
             process.send_signal(signal.SIGTERM)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ScatterfitError, reason="the function emulator's workers use one access key"
-)
 def test_other_credentials_resume_a_live_run(tmp_path, platform):
     credentials = issue_worker_credentials(platform.credentials, WorkerIdentity(1, "127.0.0.1", 0))
     other_platform = replace(platform, credentials=credentials)
     with enter_directory("project"):
         run_id = submit_long_run(tmp_path, platform)
         assert scatterfit.resume(run_id, detach=True, platform=other_platform).state == "running"
+        assert scatterfit.cancel(run_id, platform=other_platform).state == "cancelled"
+
+
+def test_other_credentials_train_while_a_run_is_live(tmp_path, platform):
+    with enter_directory("project"), start_store(tmp_path / "other") as other_platform:
+        run_id = submit_long_run(tmp_path, platform)
+        job = write_job(tmp_path / "other", workers={"count": 1})
+        expected_digest = scatterfit.train_reference(job).model_digest
+        assert scatterfit.train(job, platform=other_platform).model_digest == expected_digest
+        wait_for_next_version(run_id, platform)

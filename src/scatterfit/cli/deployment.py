@@ -10,7 +10,7 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import SetOption, app, parse_overrides
-from scatterfit.config.job import convert_table, load_job_template
+from scatterfit.config.job import Job, convert_table, load_job_template
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
 from scatterfit.platforms.aws.template import create_template
@@ -79,10 +79,20 @@ def deploy_stack(
     if is_removing:
         scatterfit.remove_deployment(name, region)
         print(f"removed stack {name}; its buckets and models remain", file=sys.stderr)
-    elif is_printing:
-        print(json.dumps(create_template(deployment), indent=2))
+        return
+    jobs = [load_job_template(path, parse_overrides(assignments)) for path in job or ()]
+    if is_printing:
+        _print_template(deployment, jobs)
     else:
-        jobs = [load_job_template(path, parse_overrides(assignments)) for path in job or ()]
         print(f"deploying stack {name} to {region}, which takes some minutes", file=sys.stderr)
         scatterfit.deploy(deployment, output, jobs)
         print(f"export {PLATFORM_VARIABLE}={shlex.quote(str(output.absolute()))}")
+
+
+def _print_template(deployment: Deployment, jobs: list[Job]) -> None:
+    if jobs:
+        from scatterfit.service.deployment import check_scheduled_jobs
+
+        check_scheduled_jobs(deployment, jobs)
+        print("note: a template has no jobs: use `scatterfit schedule` afterwards", file=sys.stderr)
+    print(json.dumps(create_template(deployment), indent=2))

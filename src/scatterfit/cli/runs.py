@@ -108,7 +108,10 @@ def prune_runs(
     is_all: Annotated[bool, typer.Option("--all", help="Prune every run instead of RUN.")] = False,
     kept_count: Annotated[int, typer.Option("--keep", help="The versions to keep.")] = 1,
     abandon: Annotated[
-        bool, typer.Option("--abandon", help="End a stalled or cancelled run for good.")
+        bool,
+        typer.Option(
+            "--abandon", help="End a stalled or cancelled run, or an open verdict, for good."
+        ),
     ] = False,
     is_json: JsonOption = False,
     platform: PlatformOption = None,

@@ -27,6 +27,7 @@ from scatterfit.emulator.faults.presets import list_rules
 from scatterfit.emulator.functions.scheduler import WatchdogEvent
 from scatterfit.emulator.functions.server import FunctionServer
 from scatterfit.emulator.store import StoreSettings, create_bucket, start_store_server
+from scatterfit.emulator.store.revisions import UNCONFIRMED_FILE_NAME
 from scatterfit.errors import EmulatorError
 
 STORE_DIRECTORY_NAME = "store"
@@ -107,11 +108,16 @@ def open_store(
     buckets: tuple[str, ...],
     address: tuple[str, int],
     on_exit: Callable[[], None],
+    is_confirmed: bool = True,
 ) -> Iterator[StoreConfig]:
     """Run the store. If it exits by itself, call `on_exit`, and raise on leaving the context."""
     directory = emulator_directory / STORE_DIRECTORY_NAME
     for bucket in buckets:
         create_bucket(directory, bucket)
+    if is_confirmed:
+        (directory / UNCONFIRMED_FILE_NAME).unlink(missing_ok=True)
+    else:
+        (directory / UNCONFIRMED_FILE_NAME).touch()
     with start_store_server(
         directory,
         credentials,

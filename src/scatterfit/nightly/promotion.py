@@ -8,6 +8,7 @@ verdict stays open: it is stored for `status` alone, and the gate runs again.
 """
 
 import itertools
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -32,6 +33,8 @@ from scatterfit.protocol.records import create_record, read_record
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
 
+CreateVerdict = Callable[[], Awaitable[Promotion]]
+
 
 async def promote_run(
     run: Run, compare_runs: CompareRuns, now: float, must_decide: bool = False
@@ -41,11 +44,29 @@ async def promote_run(
     An open verdict is returned too, and keeps the inputs. `must_decide` makes it a refusal.
     A damaged candidate raises `CorruptObjectError`.
     """
+
+    async def create_verdict() -> Promotion:
+        verdict = await evaluate_gate(run, open_registry(run), compare_runs, now)
+        return replace(verdict, is_final=verdict.is_final or must_decide)
+
+    return await _decide_outcome(run, create_verdict, now)
+
+
+async def refuse_run(run: Run, reason: str, now: float) -> Promotion:
+    """Like `promote_run`, but the outcome is a refusal unless the gate has already decided."""
+
+    async def create_verdict() -> Promotion:
+        return Promotion(is_promoted=False, failures=(reason,), time=now)
+
+    return await _decide_outcome(run, create_verdict, now)
+
+
+async def _decide_outcome(run: Run, create_verdict: CreateVerdict, now: float) -> Promotion:
     if not await read_success(run):
         raise RunEndedError(f"run {run.spec.run_id} has not succeeded, so it cannot be promoted")
     outcome = await read_promotion(run)
     if outcome is None:
-        verdict = await _find_last_verdict(run, compare_runs, now, must_decide)
+        verdict = await _find_last_verdict(run, create_verdict, now)
         if not verdict.is_final:
             await write_open_verdict(run, verdict)
             return verdict
@@ -54,15 +75,13 @@ async def promote_run(
     return outcome
 
 
-async def _find_last_verdict(
-    run: Run, compare_runs: CompareRuns, now: float, must_decide: bool
-) -> Promotion:
+async def _find_last_verdict(run: Run, create_verdict: CreateVerdict, now: float) -> Promotion:
     registry = open_registry(run)
 
-    async def create_verdict(location: Location) -> Promotion:
-        verdict = await evaluate_gate(run, registry, compare_runs, now)
-        if verdict.is_final or must_decide:
-            return await create_record(run.client, location, replace(verdict, is_final=True))
+    async def store_verdict(location: Location) -> Promotion:
+        verdict = await create_verdict()
+        if verdict.is_final:
+            return await create_record(run.client, location, verdict)
         # A rival that has decided deletes the holdout.
         return await read_record(run.client, location, Promotion) or verdict
 
@@ -73,7 +92,7 @@ async def _find_last_verdict(
             return Promotion(is_promoted=True, model_number=number, time=now)
         if stored is None and await _is_corrupt(run, location):
             continue
-        verdict = stored.record if stored else await create_verdict(location)
+        verdict = stored.record if stored else await store_verdict(location)
         if verdict.model_number is None:
             break
         entry = await registry.create_entry(await describe_model(run, verdict.model_number))

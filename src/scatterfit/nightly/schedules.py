@@ -43,12 +43,15 @@ class SubmissionKeys:
         """Write-once: it decides which of several stored specs becomes the date's run."""
         self.started_marker = Location(bucket, f"{prefix}started")
         self.error = Location(bucket, f"{prefix}error.json")
-        self.closed_marker = Location(bucket, f"{prefix}closed")
-        """The date's final outcome has been logged."""
+        self.logged_prefix = Location(bucket, f"{prefix}logged/")
         self._prefix = Location(bucket, prefix)
 
+    def get_closed_marker(self, last_number: int) -> Location:
+        """Return the key which shows that the outcome is logged, as of this registry number."""
+        return Location(self._prefix.bucket, f"{self._prefix.key}closed{last_number or ''}")
+
     def get_logged_marker(self, outcome: str) -> Location:
-        return Location(self._prefix.bucket, f"{self._prefix.key}logged/{outcome}")
+        return Location(self._prefix.bucket, f"{self.logged_prefix.key}{outcome}")
 
 
 def get_schedule_location(bucket: str, name: str) -> Location:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from scatterfit.config.job import JobSource, convert_table, load_job_template
+from scatterfit.config.job import Job, JobSource, convert_table, load_job_template
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.operations import apply_deployment, check_scheduled_job
@@ -27,13 +27,17 @@ def deploy(
     """
     deployment = convert_table(msgspec.to_builtins(deployment), Deployment, "deploy")
     loaded_jobs = [load_job_template(job) for job in jobs]
-    for job in loaded_jobs:
-        check_scheduled_job(deployment, job)
-        if sum(other.name == job.name for other in loaded_jobs) > 1:
-            raise InvalidJobError(
-                f"several jobs have name = {job.name!r}, and a name has only one schedule"
-            )
+    check_scheduled_jobs(deployment, loaded_jobs)
     platform = apply_deployment(deployment, platform_path)
     for job in loaded_jobs:
         schedule(job, platform=platform)
     return platform
+
+
+def check_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> None:
+    for job in jobs:
+        check_scheduled_job(deployment, job)
+        if sum(other.name == job.name for other in jobs) > 1:
+            raise InvalidJobError(
+                f"several jobs have name = {job.name!r}, and a name has only one schedule"
+            )

@@ -141,6 +141,7 @@ def prune(
     """Delete all but the last `kept_count` versions, and the intermediate objects.
 
     A stalled or cancelled run keeps what `resume` needs, unless `abandon` ends it for good.
+    `abandon` also refuses the promotion of a run whose verdict is open.
     """
 
     async def prune_opened_run(connection: Connection, run: Run) -> PruneResult:

@@ -6,12 +6,13 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from botocore.exceptions import ClientError
 
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.daemon import write_platform_file
 from scatterfit.emulator.ports import reserve_port
-from scatterfit.emulator.store.revisions import read_revisions
+from scatterfit.emulator.store.revisions import UNCONFIRMED_FILE_NAME, read_revisions
 from tests.emulator.process_helpers import wait_until
 from tests.jobs import COMMAND
 from tests.minio import create_s3_client
@@ -77,6 +78,7 @@ def machines():
         stack.callback(lambda: [machines.stop_machine(host) for host in list(machines.processes)])
         for host in (HOST, PEER):
             assert machines.start_machine(host).startswith("export ")
+        wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
         machines.write_object("a")
         shutil.copytree(HOST, "old")
         machines.write_object("b")
@@ -112,11 +114,16 @@ def test_returning_peer_stops_an_old_directory_until_its_loss_is_accepted(machin
     assert machines.list_keys() == ["a"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a running peer knows the later revisions"
-)
-def test_old_directory_is_not_served_while_the_peer_is_down(machines):
+@pytest.mark.parametrize("name", ["old", "current"])
+def test_directory_is_not_served_until_the_peer_has_confirmed_it(machines, name):
     machines.stop_machine(PEER)
-    Path("old").rename(HOST)
-    is_serving = machines.start_machine(HOST).startswith("export ")
-    assert not is_serving or machines.list_keys() == ["a", "b"]
+    Path(name).rename(HOST)
+    assert machines.start_machine(HOST).startswith("export ")
+    with pytest.raises(ClientError, match=r"ServiceUnavailable.*other store machines"):
+        machines.list_keys()
+    assert machines.start_machine(PEER).startswith("export ")
+    if name == "old":
+        assert machines.processes[HOST].wait(60) == 1
+    else:
+        wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
+        assert machines.list_keys() == ["a", "b"]

@@ -45,8 +45,13 @@ def test_range_that_earlier_nights_have_trained_on_starts_from_scratch(train_nig
     assert train_night(5, train="{date-4..date}.csv").warm_start_run is None
 
 
-@pytest.mark.xfail(strict=True, reason="only the filter of the last run that has a file counts")
 def test_window_filter_after_a_chain_of_days_starts_from_scratch(train_night):
     for day in (3, 4):
         train_night(day, filter="day = '{date}'")
     assert train_night(5, filter="day >= '{date-4}'").warm_start_run is None
+
+
+def test_rows_that_several_nights_have_trained_on_count_once(train_night):
+    data = {"filter": "day = '{date}' OR (day = '2026-01-01' AND ad < 2)"}
+    results = [train_night(day, **data) for day in (3, 4, 5)]
+    assert [night.warm_start_run for night in results[1:]] == [n.run_id for n in results[:2]]

@@ -134,14 +134,16 @@ def test_scheduled_run_counts_after_the_job_has_gained_a_registry(nights):
     assert nights.list_outcomes() == ["succeeded"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the log closes a date once it is promoted"
-)
 def test_log_has_the_rollback_of_a_promoted_date(nights, capsys):
     run = nights.train_day(2)
     outcomes = nights.read_logged_outcomes(capsys)
     asyncio.run(roll_back(run))
     assert outcomes + nights.read_logged_outcomes(capsys) == ["promoted", "rolled_back"]
+    for number, expected in ((2, "promoted"), (1, "rolled_back"), (2, "promoted")):
+        asyncio.run(roll_back(run, number))
+        assert nights.read_logged_outcomes(capsys) == [expected]
+    nights.train_day(3)
+    assert nights.read_logged_outcomes(capsys) == []
 
 
 def test_refused_repetition_replaces_a_model_that_awaits_approval(nights):

@@ -1,4 +1,7 @@
-"""Stops a store machine whose directory is older than another store machine has seen it."""
+"""Stops a store machine whose directory is older than another store machine has seen it.
+
+Any one peer may be the only witness of a write, so a machine serves only once each has answered.
+"""
 
 import asyncio
 import secrets
@@ -11,6 +14,7 @@ from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.revisions import (
     PEER_DIRECTORY_NAME,
     REVISIONS_PATH,
+    UNCONFIRMED_FILE_NAME,
     Revisions,
     add_revision,
     read_revisions,
@@ -38,6 +42,8 @@ class RevisionCheck:
         self._credentials = credentials
         self._start_id = secrets.token_hex(8)
         self._modification_times: list[int] | None = None
+        self.pending_urls = set(peer_endpoints.values())
+        """The peers that have not answered since this machine started."""
 
     async def check_directory(self) -> dict[str, Revisions]:
         """Return the revisions of the reachable peers by URL, or raise `EmulatorError`."""
@@ -54,6 +60,7 @@ class RevisionCheck:
                         f"{self._directory.name}/{PEER_DIRECTORY_NAME}/{bucket} on the other "
                         "store machines"
                     )
+        self.pending_urls -= peers.keys()
         return peers
 
     async def exchange_revisions(self, stop_event: asyncio.Event) -> None:
@@ -62,6 +69,8 @@ class RevisionCheck:
             with suppress(OSError):  # On a full disk, the next exchange tries again.
                 await asyncio.to_thread(self._record_changes)
             peers = await self.check_directory()
+            if not self.pending_urls:
+                (self._directory / UNCONFIRMED_FILE_NAME).unlink(missing_ok=True)
             with suppress(OSError):
                 await asyncio.to_thread(self._record_peers, peers)
             with suppress(TimeoutError):

@@ -109,7 +109,13 @@ async def _serve_until_stopped(
             address = machine.listen_address, _parse_address(next(iter(endpoints.values())))[1]
             stack.enter_context(
                 open_store(
-                    directory, config, credentials, tuple(endpoints), address, stop_event.set
+                    directory,
+                    config,
+                    credentials,
+                    tuple(endpoints),
+                    address,
+                    stop_event.set,
+                    is_confirmed=not revision_check.pending_urls,
                 )
             )
             coroutines.append(_sync_counters_periodically(directory / STORE_DIRECTORY_NAME))

@@ -11,6 +11,8 @@ from scatterfit.emulator.store.disk import StagedFile, create_directory
 
 REVISIONS_PATH = "/_scatterfit/revisions"
 PEER_DIRECTORY_NAME = "peers"
+UNCONFIRMED_FILE_NAME = "unconfirmed"
+"""While it exists, the directory may be an old one, and the server answers S3 requests with 503."""
 _HISTORY_FILE_NAME = "revisions.json"
 
 

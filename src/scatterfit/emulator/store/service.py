@@ -17,7 +17,11 @@ from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.faults import Serve, StoreFaults
 from scatterfit.emulator.store.latency import draw_latency_seconds
 from scatterfit.emulator.store.report import REPORT_PATH, RUN_ID_PATTERN, serve_report
-from scatterfit.emulator.store.revisions import REVISIONS_PATH, serve_revisions
+from scatterfit.emulator.store.revisions import (
+    REVISIONS_PATH,
+    UNCONFIRMED_FILE_NAME,
+    serve_revisions,
+)
 from scatterfit.emulator.store.routes import Operation, count_tokens, create_bucket, find_operation
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.emulator.store.wire import S3Error
@@ -47,6 +51,7 @@ class StoreService:
             None if bytes_per_second is None else LinkClient(bytes_per_second, credentials)
         )
         self._existing_buckets: dict[str, Bucket] = {}
+        self._is_confirmed = False
         self._serve: Serve = self._serve_call
         if settings.fault_rules:
             log = FaultLog(directory, fault_log_offset)
@@ -64,6 +69,7 @@ class StoreService:
                 return await serve_report(request, worker, self._directory)
             if request.path == REVISIONS_PATH:
                 return await serve_revisions(self._directory)
+            self._check_confirmation()
             operation, call = self._parse_call(request, worker)
         except AuthenticationError as error:
             return S3Error(403, error.code, str(error)).build_response()
@@ -78,6 +84,12 @@ class StoreService:
             if request.method != "HEAD":
                 await call.wait_for_link(Direction.DOWNLOAD, len(response.body))
         return response
+
+    def _check_confirmation(self) -> None:
+        if not self._is_confirmed and (self._directory / UNCONFIRMED_FILE_NAME).exists():
+            message = "the other store machines must confirm this directory: start all of them"
+            raise S3Error(503, "ServiceUnavailable", message)
+        self._is_confirmed = True
 
     async def _serve_call(self, operation: Operation, call: Call) -> Response:
         """Admit, bill and apply one request."""

@@ -1,17 +1,20 @@
 """Starts the emulator's servers, for one command or until they are interrupted."""
 
+import hashlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.emulator import EmulatorConfig
-from scatterfit.config.platform import PlatformConfig
+from scatterfit.config.platform import Credentials, PlatformConfig
 from scatterfit.emulator.control import create_private_directory
 from scatterfit.emulator.launcher import (
     open_function_emulator,
     open_local_emulator,
+    open_running_emulator,
     translate_os_errors,
 )
 from scatterfit.emulator.launcher import serve_emulator as serve_emulator
@@ -36,12 +39,23 @@ def open_local_functions(
     """Emulate only the functions of `directory`, for the store and credentials of `external`."""
     assert external.credentials is not None
     with open_function_emulator(
-        prepare_function_directory(directory),
+        _select_function_directory(directory, external.credentials),
         config,
         external.credentials,
         keep_running=keep_running,
     ) as function:
         yield EmulatedPlatform(replace(external, function=function, is_emulated=True))
+
+
+def _select_function_directory(directory: Path, credentials: Credentials) -> Path:
+    """An emulator's workers have one access key, so a concurrent one gets its own emulator."""
+    default = prepare_function_directory(directory)
+    separate = default / f"key-{hashlib.sha256(msgspec.json.encode(credentials)).hexdigest()[:8]}"
+    for candidate in (separate, default):
+        with suppress(OSError), open_running_emulator(candidate) as state:
+            if state is not None:
+                return candidate if state.credentials == credentials else separate
+    return default
 
 
 def get_function_directory(directory: Path) -> Path:

@@ -1,8 +1,9 @@
 """Measures how much of a job's training input a warm-start chain has already trained on."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,23 +19,38 @@ from scatterfit.protocol.keys import MODEL_ROOT
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.preparation.compilation import wait_for_imports
 from scatterfit.service.preparation.inputs import ClientStorage, Selection
+from scatterfit.storage.client import StoreClient
 
 BASE_PREFIX = "warm_start_base_"
 """Of the derived columns that evaluate the base's filter."""
 
 
+class _SharedInput(NamedTuple):
+    """The input of one run of a chain."""
+
+    data: DataConfig
+    indices: set[int]
+    """Those of the job's files that the run has too."""
+    added_indices: set[int]
+    """The `indices` that no later run of the chain has."""
+
+
 async def compute_repeated_share(job: Job, selection: Selection, base: Run) -> float:
     """Return the share that `base` and its promoted ancestors have trained on.
 
-    The search ends at `MAX_REPEATED_SHARE`, or at the first run that shares no further file.
+    The search ends at `MAX_REPEATED_SHARE`, or at the first run that shares no further file or row.
     """
     share = 0.0
+    chain: list[_SharedInput] = []
     counted_indices: set[int] = set()
     run: Run | None = base
     while run and share <= MAX_REPEATED_SHARE:
-        if not (indices := find_shared_files(selection.train, run) - counted_indices):
+        indices = find_shared_files(selection.train, run)
+        chain.append(_SharedInput(run.spec.job.data, indices, indices - counted_indices))
+        added_share = await _measure_share(job, selection, chain, run.client) if indices else 0
+        if not added_share and indices <= counted_indices:
             break
-        share += await _measure_share(job, selection, run, indices)
+        share += added_share
         counted_indices |= indices
         run = await _read_promoted_base(run)
     return share
@@ -48,50 +64,56 @@ async def _read_promoted_base(run: Run) -> Run | None:
 
 
 async def _measure_share(
-    job: Job, selection: Selection, base: Run, indices: Collection[int]
+    job: Job, selection: Selection, chain: Sequence[_SharedInput], client: StoreClient
 ) -> float:
-    """Return the share of the selected rows, or without filters that of the bytes."""
-    data = base.spec.job.data
-    if job.data.filter is not None or data.filter is not None:
-        # If today's files lack a column of the base's filter, its files count whole.
+    """Return what the last run of `chain` adds: a share of rows, or without filters of bytes."""
+    if job.data.filter is not None or any(run.data.filter is not None for run in chain):
+        # If today's files lack a column of a filter, the further files count whole.
         with suppress(InvalidInputError, InvalidJobError), ThreadBridge() as bridge:
-            source = ClientStorage(base.client, bridge)
-            return await asyncio.to_thread(_sample_share, job, selection, data, indices, source)
+            source = ClientStorage(client, bridge)
+            return await asyncio.to_thread(_sample_share, job, selection, chain, source)
     files = selection.train
-    return sum(files[index].size for index in indices) / max(1, sum(file.size for file in files))
+    shared_size = sum(files[index].size for index in chain[-1].added_indices)
+    return shared_size / max(1, sum(file.size for file in files))
 
 
 def _sample_share(
-    job: Job, selection: Selection, base: DataConfig, indices: Collection[int], source: FileSource
+    job: Job, selection: Selection, chain: Sequence[_SharedInput], source: FileSource
 ) -> float:
     wait_for_imports()
     from scatterfit.data.inspection.features import inspect_features
     from scatterfit.data.inspection.sampling import Sampler
 
-    config = _mark_base_rows(replace(job.data, table_schemas=selection.table_schemas), base)
+    config = replace(job.data, table_schemas=selection.table_schemas)
+    config = _mark_base_rows(config, [run.data for run in chain])
     sampler = Sampler(selection.train, source)
     _, samples = inspect_features(sampler, config, get_row_options(job.model), None)
-    repeated_count = sum(
-        sample.scale * int((sample.rows.weights > 1).sum())
-        for sample in samples
-        if sample.file_index in indices and sample.rows.weights is not None
-    )
+    repeated_count = 0.0
+    for sample in samples:
+        if sample.file_index in chain[-1].indices and (weights := sample.rows.weights) is not None:
+            is_added = weights > 1 if sample.file_index in chain[-1].added_indices else weights > 2
+            repeated_count += sample.scale * int(is_added.sum())
     return repeated_count / max(1, sum(sample.scale * sample.rows.row_count for sample in samples))
 
 
-def _mark_base_rows(config: DataConfig, base: DataConfig) -> DataConfig:
-    """Give the rows that the filter of `base` keeps the weight 2, and all others 1."""
-    derived = {
-        BASE_PREFIX + (step.name or ""): _prefix_derived_names(step, base)
-        for step in list_steps(base, (), has_filter=True)
-    }
+def _mark_base_rows(config: DataConfig, bases: Sequence[DataConfig]) -> DataConfig:
+    """Give a row the weight 1 if the last filter drops it, 2 if another keeps it too, or else 3."""
+    derived = {}
+    conditions = []
+    types = config.column_types
+    for index, base in enumerate(bases):
+        prefix = f"{BASE_PREFIX}{index}_"
+        for step in list_steps(base, (), has_filter=True):
+            derived[prefix + (step.name or "")] = _prefix_derived_names(step, base, prefix)
+        conditions.append(prefix if prefix in derived else "true")
+        types = base.column_types | types
     weight = f"_{BASE_PREFIX}weight"
-    derived[weight] = f"CASE WHEN {BASE_PREFIX if derived else 'true'} THEN 2 ELSE 1 END"
-    types = base.column_types | config.column_types
+    kept_weight = f"CASE WHEN {' OR '.join(conditions[:-1]) or 'false'} THEN 2 ELSE 3 END"
+    derived[weight] = f"CASE WHEN {conditions[-1]} THEN {kept_weight} ELSE 1 END"
     return replace(config, derived=config.derived | derived, weight=weight, column_types=types)
 
 
-def _prefix_derived_names(step: Step, base: DataConfig) -> str:
+def _prefix_derived_names(step: Step, base: DataConfig, prefix: str) -> str:
     """The job may define the same names differently, such as with another date."""
     from scatterfit.config.sql.trees import format_tree, iterate_nodes, parse_tree
 
@@ -102,5 +124,5 @@ def _prefix_derived_names(step: Step, base: DataConfig) -> str:
     root = parse_tree(text)
     for node in iterate_nodes(root):
         if node["class"] == "COLUMN_REF" and ".".join(node["column_names"]).casefold() in names:
-            node["column_names"][0] = BASE_PREFIX + node["column_names"][0]
+            node["column_names"][0] = prefix + node["column_names"][0]
     return format_tree(root)

@@ -60,6 +60,7 @@ async def prune_run(
     """Delete all but the last `kept_count` versions, and what no later round can read.
 
     With `abandon`, a stalled or cancelled run fails for good, and loses its input copies too.
+    A run that awaits its gate is refused.
     The latest version always stays: `export` and a warm start read it.
     `stalled_epoch` is a control record that counts as a stall, although it says running.
     """
@@ -69,7 +70,7 @@ async def prune_run(
     await run.find_latest_commit()
     if abandon and not has_succeeded(run, control):
         control = await _abandon_run(launcher, run, control, stalled_epoch)
-    if abandon and control.state != "failed":
+    if abandon and control.state != "failed" and not await _abandon_promotion(launcher, run):
         _logger.warning("note: nothing was abandoned: run %s has succeeded", run.spec.run_id)
     initial_bytes = await _count_bytes(run)
     pruned_versions = []
@@ -102,6 +103,17 @@ async def _abandon_run(
             run, control, launcher.launcher_id, now, state="failed", reason=reason
         )
     return control
+
+
+async def _abandon_promotion(launcher: WorkerLauncher, run: Run) -> bool:
+    """Return whether this gives a run that has succeeded its verdict, before the gate does."""
+    if run.spec.job.registry is None:
+        return False
+    from scatterfit.nightly.promotion import refuse_run  # The other operations need no gate.
+
+    reason = "the run was abandoned"
+    outcome = await refuse_run(run, reason, launcher.get_wall_time())
+    return reason in outcome.failures and not outcome.is_promoted
 
 
 async def _delete_intermediate_objects(

@@ -4,13 +4,15 @@ import datetime
 
 import msgspec
 
+from scatterfit.nightly.registry import Registry
 from scatterfit.nightly.schedules import SubmissionKeys, read_schedule
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.history import DateStatus, describe_dates
 
 FINAL_OUTCOMES = ("promoted", "succeeded")
-"""After any other outcome, the date can still be resumed, approved or trained again."""
+"""Only a new registry entry changes these. Other dates can be resumed, approved or repeated."""
+OPPOSITE_OUTCOMES = {"promoted": "rolled_back", "rolled_back": "promoted"}
 
 
 async def log_outcomes(connection: Connection, name: str, now: float) -> None:
@@ -26,13 +28,18 @@ async def log_outcomes(connection: Connection, name: str, now: float) -> None:
         for date in (due_date - datetime.timedelta(1), due_date)
         if date >= schedule.first_date
     }
+    registry = Registry(connection.client, connection.buckets[0], name)
+    last_number = await registry.find_last_number() if schedule.job.registry else 0
     dates = [
         date
         for date, keys in keys_by_date.items()
-        if not await connection.client.head(keys.closed_marker)
+        if not await connection.client.head(keys.get_closed_marker(last_number))
     ]
     for status in await describe_dates(connection, schedule.job, dates, now):
-        await _log_outcome(connection, name, keys_by_date[status.date], status)
+        keys = keys_by_date[status.date]
+        await _log_outcome(connection, name, keys, status)
+        if status.outcome in FINAL_OUTCOMES:
+            await connection.client.create(keys.get_closed_marker(last_number), b"")
 
 
 async def _log_outcome(
@@ -41,21 +48,25 @@ async def _log_outcome(
     if status.outcome is None:
         return
     client = connection.client
-    marker = keys.get_logged_marker(await _identify_outcome(connection, status))
+    marker = keys.get_logged_marker(await _identify_outcome(connection, keys, status))
     if not await client.head(marker):
         line = {"event": "outcome", "name": name, "needs_attention": status.needs_attention()}
         print(msgspec.json.encode(line | msgspec.structs.asdict(status)).decode(), flush=True)
         await client.create(marker, b"")
-    if status.outcome in FINAL_OUTCOMES:
-        await client.create(keys.closed_marker, b"")
 
 
-async def _identify_outcome(connection: Connection, status: DateStatus) -> str:
-    """Return a name that differs for the same outcome of another run, or after a `resume`."""
+async def _identify_outcome(
+    connection: Connection, keys: SubmissionKeys, status: DateStatus
+) -> str:
+    """Return a name that differs for the same outcome of another run, or after another one."""
     if status.run_id is None or status.outcome == "missing":
         return str(status.outcome)
-    start_epoch = 0
+    repetition = 0
     if status.outcome in ("stalled", "cancelled"):
         control = await find_last_control_record(await connection.open_run(status.run_id))
-        start_epoch = control.start_epoch
-    return f"{status.outcome}-{status.run_id}-{start_epoch}"
+        repetition = control.start_epoch
+    elif opposite := OPPOSITE_OUTCOMES.get(str(status.outcome)):
+        prefix = keys.get_logged_marker(f"{opposite}-{status.run_id}-").key
+        markers = await connection.client.list_objects(keys.logged_prefix)
+        repetition = sum(info.key.startswith(prefix) for info in markers)
+    return f"{status.outcome}-{status.run_id}-{repetition}"
