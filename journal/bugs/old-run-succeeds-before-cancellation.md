@@ -7,9 +7,9 @@
 **Cause:** For release 0.1.0, a result alone is a success, and its write cannot be ordered against the first
 control record of a later release.
 
-**Status:** open. No fix was tried, since the finished runs of 0.1.0 have nothing but a result either. Let such
-runs end before an upgrade.
+**Fix:** After the first record that orders the outcome, `cancel` looks for the result again. If there is one, it
+accepts it and reports the success. A reader between those two writes still sees `cancelled`, and if `cancel` is killed
+there, `resume` accepts the result.
 
 **Test:**
-`tests/service/runs/test_outcome.py::test_success_of_an_earlier_run_is_final_despite_a_racing_cancellation`,
-expected to fail.
+`tests/service/runs/test_outcome.py::test_success_of_an_earlier_run_is_final_despite_a_racing_cancellation`

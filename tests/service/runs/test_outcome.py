@@ -92,9 +92,6 @@ def test_result_suffices_after_a_record_that_does_not_decide_the_outcome(state):
     asyncio.run(operate_on_earlier_run())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="under release 0.1.0, a result alone is a success"
-)
 def test_success_of_an_earlier_run_is_final_despite_a_racing_cancellation(monkeypatch):
     async def commit_during_cancellation():
         run = await start_idle_run()

@@ -65,6 +65,7 @@ async def cancel_run(launcher: WorkerLauncher, run: Run) -> Control:
     """
     control = await find_latest_control(run)
     await run.find_latest_commit()
+    decides_outcome = control.decides_outcome
     while control.state in ("running", "stalled") and (
         not has_succeeded(run, control) or await is_replay_open(run, control.replay)
     ):
@@ -73,6 +74,11 @@ async def cancel_run(launcher: WorkerLauncher, run: Run) -> Control:
         control = await append_control(
             run, control, launcher.launcher_id, now, state="cancelled", reason=reason
         )
+    if control.state == "cancelled" and control.decides_outcome and not decides_outcome:
+        # Until that record, a result of release 0.1.0 was a success, which a reader may have seen.
+        await run.find_latest_commit()
+        if run.is_finished():
+            return await _accept_result(launcher, run, control)
     return control
 
 
