@@ -50,3 +50,9 @@ def test_field_must_keep_its_values(missing_share, previous_share, is_refused):
     promoted = [create_input(missing_share=0.0), create_input(missing_share=previous_share)]
     assert len(list_input_failures(RegistryConfig(), candidate, promoted)) == is_refused
     assert not list_input_failures(RegistryConfig(min_presence_ratio=0), candidate, promoted)
+
+
+def test_lost_column_is_refused_in_another_letter_case():
+    candidate = TrainingInput(1000, 1, {"USER": Presence(0.0, 10_000)})
+    (failure,) = list_input_failures(RegistryConfig(), candidate, [create_input(missing_share=0)])
+    assert "'USER' is missing in 100.0%" in failure

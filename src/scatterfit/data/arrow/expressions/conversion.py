@@ -45,7 +45,7 @@ _TIMESTAMP_REWRITES = (
     (r"^(\d{4})[/. ](\d\d?)[/. ]", r"\1-\2-"),
     (r" ?(?:UTC|Z)$", ""),
     (r" ([+-][\d:]+)$", r"\1"),
-    (r"([T ]\d\d)$", r"\1:00"),
+    (r"([T ]\d\d)([+-][\d:]+|)$", r"\1:00\2"),
 )
 """From the notations of an instant to those that the engine parses."""
 
