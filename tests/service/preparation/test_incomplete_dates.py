@@ -1,30 +1,63 @@
 """The order of logs whose partitions do not state a whole date."""
 
+import asyncio
+from pathlib import Path
+
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from tests.service.preparation.test_table_selection import append_delta_row, read_row_ids
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a backfill of an earlier partition gives the same table",
+import scatterfit
+from scatterfit.data.inspection.paths import parse_path_dates
+from scatterfit.service.preparation.inputs import select_inputs
+from tests.service.preparation.test_table_selection import (
+    append_delta_row,
+    create_row,
+    read_row_ids,
 )
+
+
+def append_plain_row(root, row_id, **partition):
+    directory = Path(root, *(f"{key}={value}" for key, value in partition.items()))
+    directory.mkdir(parents=True)
+    pq.write_table(create_row(row_id), directory / "part.parquet")
+
+
+def assert_training_order(patterns, row_count):
+    job = scatterfit.load_job({"data": {"train": patterns}})
+    files = asyncio.run(select_inputs(job, None)).train
+    row_ids = [pq.ParquetFile(file.path).read()["row_id"][0].as_py() for file in files]
+    assert row_ids == list(range(row_count))
+    dates = parse_path_dates([file.name for file in files]) or []
+    assert dates == sorted(dates)
+
+
+def test_table_whose_hours_wrap_around_is_read_in_time_order():
+    for row_id, hour in enumerate([23, 0]):
+        append_delta_row("table", row_id, hour=hour)
+    assert_training_order("table", 2)
+
+
+@pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
 @pytest.mark.parametrize(
-    "partitions",
-    [[{"hour": 23}, {"hour": 0}], [{"month": 12, "day": 31}, {"month": 1, "day": 1}]],
+    "months", [[12, 1], [10, 11, 12, 1, 2, 3], [2, 3], [1, 7, 12], [1, 2, 3, 9, 10, 11, 12]]
 )
-def test_table_whose_time_partition_wraps_around_is_read_in_time_order(partitions):
-    for row_id, partition in enumerate(partitions):
-        append_delta_row("table", row_id, **partition)
-    assert read_row_ids("table") == [0, 1]
+def test_months_without_a_year_may_span_the_new_year(months, append_row):
+    for row_id, month in enumerate(months):
+        append_row("logs", row_id, month=month, day=1)
+    assert_training_order("logs", len(months))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the log does not say which file a new one replaces"
-)
+def test_stated_year_or_order_precedes_the_distance_of_the_months():
+    for row_id, month in enumerate([1, 12]):
+        append_plain_row("dated", row_id, year=2026, month=month, day=1)
+        append_plain_row("2026", row_id, month=month, day=1)
+        append_plain_row("logs", row_id, month=month, day=1)
+    for patterns in ("dated", "2026", ["logs/month=1", "logs/month=12"]):
+        assert_training_order(patterns, 2)
+
+
 def test_rewritten_file_keeps_its_position_without_a_time_column():
     for row_ids in (["a", "d"], ["b", "c"]):
         write_deltalake("table", pa.table({"row_id": row_ids}), mode="append")
@@ -32,9 +65,6 @@ def test_rewritten_file_keeps_its_position_without_a_time_column():
     assert read_row_ids("table") == ["a", "b", "c"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the serial numbers then look like random ones"
-)
 def test_many_rewritten_files_keep_their_positions():
     row_ids = [10**6 + index for index in range(20)]
     for start in range(0, 20, 2):

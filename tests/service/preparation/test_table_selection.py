@@ -223,17 +223,15 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
 @pytest.mark.parametrize("is_delta", [True, False])
 @pytest.mark.parametrize("keys", [None, ["site"]])
 @pytest.mark.parametrize(
-    ("values", "is_restored"),
+    "values",
     [
-        (range(10**6, 10**6 + 16), True),
-        ([datetime.date(2026, 3, 1 + index // 2) for index in range(16)], True),
-        ([datetime.datetime(2037 if i == 7 else 2026, 3, 1, i) for i in range(16)], True),
-        ([(17 + index // 2) % 24 for index in range(16)], False),
+        range(10**6, 10**6 + 16),
+        [datetime.date(2026, 3, 1 + index // 2) for index in range(16)],
+        [datetime.datetime(2037 if i == 7 else 2026, 3, 1, i) for i in range(16)],
+        [(17 + index // 2) % 24 for index in range(16)],
     ],
 )
-def test_rewritten_file_keeps_its_position_if_a_column_follows_time(
-    values, is_restored, is_delta, keys
-):
+def test_rewritten_file_keeps_its_position(values, is_delta, keys):
     rows = pa.table({"row_id": [float(index) for index in range(16)], "value": values})
     rows = rows.append_column("site", [["a"] * 16])
     table = None if is_delta else create_iceberg_table("table", rows.schema, keys or ())
@@ -242,8 +240,7 @@ def test_rewritten_file_keeps_its_position_if_a_column_follows_time(
     for start in range(0, 16, 2):
         append_rows(rows[start : start + 2])
     (table or DeltaTable("table")).delete("row_id = 2")
-    expected_ids = [0, 1, *range(3, 16)] if is_restored else [0, 1, *range(4, 16), 3]
-    assert read_row_ids("table") == expected_ids
+    assert read_row_ids("table") == [0, 1, *range(3, 16)]
 
 
 @pytest.mark.xfail(strict=True, reason="only the catalog knows that it has rejected a commit")
@@ -265,11 +262,23 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
 @pytest.mark.parametrize(
     "name",
     [
-        f"20260301_120000_00001_abcde-{uuid.UUID(int=1)}",
-        pytest.param("a", marks=pytest.mark.xfail(strict=True, reason="it equals a plain input")),
+        f"0110/20260301_120000_00001_abcde-{uuid.UUID(int=1)}.parquet",
+        "a.parquet",
+        "dt=1/a.parquet",
     ],
 )
 def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
+    with pytest.raises(InvalidInputError, match="may not list s3://logs/table/metadata/"):
+        list_restricted_prefix(name, "")
+    assert len(list_restricted_prefix(name, name)) == 1
+
+
+@pytest.mark.parametrize("name", ["a.csv", "clicks/a.parquet", "clicks/dt=1/a.parquet"])
+def test_file_outside_the_layout_of_iceberg_needs_no_listing_of_the_metadata(name):
+    assert len(list_restricted_prefix(name, "")) == 1
+
+
+def list_restricted_prefix(name, pattern):
     class RestrictedStore(MemoryStore):
         async def list_objects(self, prefix):
             if not prefix.key.startswith("table/data/"):
@@ -277,10 +286,9 @@ def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
             return await super().list_objects(prefix)
 
     client = StoreClient(RestrictedStore(), random.Random(0))
-    for key in ("metadata/v1.metadata.json", f"data/{name}.parquet"):
+    for key in ("metadata/v1.metadata.json", f"data/{name}"):
         asyncio.run(client.put(Location("logs", f"table/{key}"), b"content"))
-    with pytest.raises(InvalidInputError, match="may not list s3://logs/table/metadata/"):
-        asyncio.run(list_input_files(["s3://logs/table/data/"], client))
+    return asyncio.run(list_input_files([f"s3://logs/table/data/{pattern}"], client))
 
 
 def test_partition_values_of_a_table_stay_distinct():
@@ -299,6 +307,21 @@ def test_glob_ignores_a_table_without_its_partition_key(pattern):
     assert read_row_ids(f"lake/{pattern}") == [1]
 
 
+@pytest.mark.parametrize("key", ["region", "dt"])
+def test_glob_ignores_an_unsupported_table_without_its_partition_key(key):
+    append_delta_row("lake/clicks", 1, dt="a")
+    Path("lake/hudi/.hoodie").mkdir(parents=True)
+    Path("lake/hudi/.hoodie/hoodie.properties").touch()
+    rows = create_row(2, site="b", **{key: "a"})
+    configuration = {"delta.columnMapping.mode": "id"}
+    write_deltalake("lake/users", rows, partition_by=["site", key], configuration=configuration)
+    if key == "dt":
+        with pytest.raises(InvalidInputError, match="column mapping by id"):
+            read_row_ids("lake/*/dt=*")
+    else:
+        assert read_row_ids("lake/*/dt=*") == [1]
+
+
 @pytest.mark.parametrize("convert", [int, datetime.date.fromordinal])
 def test_random_constant_of_each_commit_does_not_order_a_table(convert):
     for row_id, value in enumerate(random.Random(3).sample(range(730_000, 740_000), 20)):
@@ -313,16 +336,22 @@ def test_time_column_that_confirms_the_commit_order_has_precedence():
     assert read_row_ids("table") == [0, 1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="a rewritten second file has the same statistics")
 def test_identifier_that_ascends_by_chance_does_not_order_a_table():
     for row_id, value in enumerate([1, 3, 4, 2]):
         write_deltalake("table", create_row(row_id, batch=value * 10**6), mode="append")
     assert read_row_ids("table") == [0, 1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it equals a directory marker")
-def test_empty_object_that_is_named_like_a_partition_is_a_file():
-    client = StoreClient(MemoryStore(), random.Random(0))
-    asyncio.run(client.put(Location("logs", "dt=2026-03-04"), b""))
-    (file,) = asyncio.run(list_input_files(["s3://logs/dt=2026-03-04"], client))
-    assert file.size == 0
+@pytest.mark.parametrize("day_count", [2, 9])
+def test_empty_object_that_is_named_like_a_partition_is_a_file_if_other_days_are(day_count):
+    def list_days(suffix):
+        client = StoreClient(MemoryStore(), random.Random(0))
+        asyncio.run(client.put(Location("logs", "dt=0"), b""))
+        for day in range(1, day_count):
+            asyncio.run(client.put(Location("logs", f"dt={day}{suffix}"), b"x"))
+        urls = [f"s3://logs/dt={day}" for day in range(day_count)]
+        return asyncio.run(list_input_files(urls, client))
+
+    assert [file.size for file in list_days("")] == [0] + [1] * (day_count - 1)
+    with pytest.raises(InvalidInputError, match="dt=0: no input file"):
+        list_days("/part.csv")

@@ -4,7 +4,7 @@ import json
 import re
 import tempfile
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -15,16 +15,19 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.files.delta_commits import parse_commits
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
     FileSystem,
     LiveFile,
     Snapshot,
+    UnsupportedTableError,
     ValueRange,
     read_whole_file,
     resolve_location,
 )
-from scatterfit.data.files.table_order import format_partition_time
+from scatterfit.data.files.table_history import apply_history
+from scatterfit.data.files.table_order import has_date_partition
 from scatterfit.errors import InvalidInputError
 
 MAX_READER_VERSION = 3
@@ -37,7 +40,10 @@ READER_FEATURES = {
     "variantType",
 }
 """A table may have these enabled. A deletion vector is refused where a selected file has one."""
+MAX_COMMIT_COUNT = 10_000
+"""The newest commits that are read for the order of a table without a date partition."""
 
+_COMMIT_FILE = re.compile(r"\d{20}\.json")
 _LOG_FILE = re.compile(
     r"(?P<version>\d{20})"
     r"(?P<checkpoint>\.checkpoint(\.\d{10}\.(?P<part_count>\d{10})|\.[0-9a-f-]{36})?)?"
@@ -48,22 +54,46 @@ _ABSOLUTE_LOCATION = re.compile(r"/|\w+:/")
 
 def read_snapshot(root: str, file_system: FileSystem) -> Snapshot:
     """Return the table `root`. Raises `InvalidInputError` if it is unreadable."""
+    log_directory = f"{root}_delta_log/"
     # The library reads a copy of the log, so it needs no credentials and sends no request.
     with tempfile.TemporaryDirectory() as directory:
         try:
-            _copy_log(f"{root}_delta_log/", Path(directory, "_delta_log"), file_system)
+            listing = file_system.list_directory(log_directory)
+            log = {name.removeprefix(log_directory): file for name, file in listing.items()}
+            _copy_log(log_directory, log, Path(directory, "_delta_log"), file_system)
             table = DeltaTable(directory)
             _check_features(table, root)
-            actions = pa.table(table.get_add_actions())
-            schema = pa.schema(table.schema().to_arrow())
+            files = _list_files(table, _read_commits(log_directory, log, file_system))
+            files = [file._replace(name=_resolve_path(root, file.name)) for file in files]
+            return Snapshot(files, pa.schema(table.schema().to_arrow()))
         except (DeltaError, OSError, ValueError) as error:
             reason = str(error).replace(f"{directory}/", root).partition("\n")[0]
             raise InvalidInputError(f"{root}: cannot read the Delta Lake log: {reason}") from None
+
+
+def _list_files(table: DeltaTable, commits: Iterator[bytes]) -> list[LiveFile]:
+    """The names are the decoded paths of the log. `commits` is read only if it is needed."""
+    actions = pa.table(table.get_add_actions())
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
-    files = [_convert_action(row, root) for row in actions.drop_columns(statistics).to_pylist()]
-    if not any(map(format_partition_time, files)):
-        files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
-    return Snapshot(files, schema)
+    files = [_convert_action(row) for row in actions.drop_columns(statistics).to_pylist()]
+    if has_date_partition(files):
+        return files
+    files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
+    return apply_history(files, parse_commits(commits))
+
+
+def _read_commits(
+    log_directory: str, log: Mapping[str, InputFile | None], file_system: FileSystem
+) -> Iterator[bytes]:
+    def read_commit(key: str) -> bytes:
+        try:
+            file = log[key] or file_system.describe_file(log_directory + key)
+            return read_whole_file(file, file_system)
+        except InvalidInputError:  # It expires meanwhile. The snapshot's own files have been read.
+            return b""
+
+    keys = sorted(filter(_COMMIT_FILE.fullmatch, log))
+    yield from map_ahead(read_commit, keys[-MAX_COMMIT_COUNT:])
 
 
 def _list_ranges(actions: pa.Table) -> list[dict[str, ValueRange]]:
@@ -72,21 +102,22 @@ def _list_ranges(actions: pa.Table) -> list[dict[str, ValueRange]]:
     ranges: list[dict[str, ValueRange]] = [{} for _ in range(len(actions))]
     for field in columns.schema:
         prefix, _, name = field.name.partition(".")
-        is_time = pa.types.is_temporal(field.type)
         has_bounds = prefix == "min" and f"max.{name}" in columns.column_names
-        if has_bounds and (is_time or pa.types.is_integer(field.type)):
+        if has_bounds and pa.types.is_temporal(field.type):
             kind = f"int{field.type.bit_width}"
             bounds = (columns[f"{key}.{name}"].cast(kind).to_pylist() for key in ("min", "max"))
             for file_ranges, lower, upper in zip(ranges, *bounds, strict=True):
                 if None not in (lower, upper):
-                    file_ranges[name] = ValueRange(lower, upper, is_time)
+                    file_ranges[name] = ValueRange(lower, upper)
     return ranges
 
 
-def _copy_log(log_directory: str, destination: Path, file_system: FileSystem) -> None:
-    listing = file_system.list_directory(log_directory)
-    files = {name.removeprefix(log_directory): file for name, file in listing.items()}
-
+def _copy_log(
+    log_directory: str,
+    files: Mapping[str, InputFile | None],
+    destination: Path,
+    file_system: FileSystem,
+) -> None:
     def describe_file(key: str) -> InputFile:
         return files[key] or file_system.describe_file(log_directory + key)
 
@@ -133,18 +164,22 @@ def _check_features(table: DeltaTable, root: str) -> None:
     if table.metadata().configuration.get("delta.columnMapping.mode", "none") == "id":
         features.append("column mapping by id")
     if features:
-        raise InvalidInputError(
+        raise UnsupportedTableError(
             f"{root}: Delta Lake tables with {', '.join(features)} are not supported; export the "
-            "current rows to a plain directory"
+            "current rows to a plain directory",
+            table.metadata().partition_columns,
         )
 
 
-def _convert_action(action: dict[str, Any], root: str) -> LiveFile:
-    path = unquote(action["path"])
+def _resolve_path(root: str, path: str) -> str:
     is_absolute = _ABSOLUTE_LOCATION.match(path)
+    return resolve_location(path, root, root.startswith("s3://")) if is_absolute else root + path
+
+
+def _convert_action(action: dict[str, Any]) -> LiveFile:
     partition = action.get("partition") or {}
     return LiveFile(
-        resolve_location(path, root, root.startswith("s3://")) if is_absolute else root + path,
+        unquote(action["path"]),
         action["size_bytes"],
         {key: _format_value(value) for key, value in partition.items()},
         (action["modification_time"],),

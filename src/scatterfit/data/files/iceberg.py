@@ -5,6 +5,7 @@ import json
 import re
 import zlib
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 from typing import Any, NoReturn
 
 from pyiceberg import io as iceberg_io
@@ -13,18 +14,25 @@ from pyiceberg.catalog import load_catalog
 from pyiceberg.conversions import from_bytes
 from pyiceberg.exceptions import ValidationError
 from pyiceberg.io.pyarrow import schema_to_pyarrow
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry
+from pyiceberg.manifest import (
+    DataFile,
+    DataFileContent,
+    FileFormat,
+    ManifestEntry,
+)
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import index_by_id
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
-from pyiceberg.table.snapshots import ancestors_of
+from pyiceberg.table.snapshots import Operation, ancestors_of
+from pyiceberg.table.snapshots import Snapshot as IcebergSnapshot
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import DateType, IntegerType, LongType, TimestampType, TimestamptzType
+from pyiceberg.types import DateType, TimestampType, TimestamptzType
 
+from scatterfit.data.files.iceberg_commits import decode_ranges, read_changes
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
     ICEBERG_KEY,
@@ -36,7 +44,8 @@ from scatterfit.data.files.snapshots import (
     resolve_location,
 )
 from scatterfit.data.files.table_formats import ICEBERG_METADATA_NAME
-from scatterfit.data.files.table_order import format_partition_time
+from scatterfit.data.files.table_history import Commit, LoggedFile, apply_history
+from scatterfit.data.files.table_order import has_date_partition
 from scatterfit.errors import InvalidInputError
 
 _METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
@@ -72,15 +81,10 @@ def read_snapshot(root: str, metadata_name: str | None, file_system: FileSystem)
             file_count += int(snapshot.summary["total-delete-files"] or 0)
             if len(entries) < file_count:
                 raise EOFError(f"the manifests have {len(entries)} of {file_count} files")
+        files = _list_files(metadata, entries, file_io)
     except (ValidationError, ValueError, EOFError, OSError, zlib.error) as error:
         reason = " ".join(str(error).split())[:300]
         raise InvalidInputError(f"{root}: PyIceberg cannot read the metadata: {reason}") from None
-    converter = _EntryConverter(metadata, entries)
-    files = [
-        converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
-        for entry in entries
-        if entry.data_file.content == DataFileContent.DATA
-    ]
     fields = index_by_id(metadata.schema()).values()
     details = {
         "names": dict(_iterate_mapped_names(metadata.name_mapping() or ())),
@@ -89,6 +93,56 @@ def read_snapshot(root: str, metadata_name: str | None, file_system: FileSystem)
     return Snapshot(
         files, schema_to_pyarrow(metadata.schema(), {ICEBERG_KEY: json.dumps(details).encode()})
     )
+
+
+def _list_files(
+    metadata: TableMetadata, entries: list[ManifestEntry], file_io: "_FileIO"
+) -> list[LiveFile]:
+    converter = _EntryConverter(metadata, entries)
+    entries = [entry for entry in entries if entry.data_file.content == DataFileContent.DATA]
+    files = [
+        converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
+        for entry in entries
+    ]
+    if has_date_partition(files):
+        return files
+    snapshots = list(ancestors_of(metadata.current_snapshot(), metadata))
+    append_ids = {
+        s.snapshot_id for s in snapshots if s.summary and s.summary.operation == Operation.APPEND
+    }
+    files = [
+        file._replace(
+            ranges=dict(converter.iterate_ranges(entry.data_file)),
+            is_appended=entry.snapshot_id in append_ids,
+        )
+        for file, entry in zip(files, entries, strict=True)
+    ]
+    rewrites = [
+        (s, parent)
+        for parent, s in pairwise([None, *reversed(snapshots)])
+        if s and s.summary and s.summary["added-data-files"] and s.summary["deleted-data-files"]
+    ]
+    commits = map_ahead(lambda pair: _read_commit(*pair, converter, file_io), rewrites)
+    return apply_history(files, commits)
+
+
+def _read_commit(
+    snapshot: IcebergSnapshot,
+    parent: IcebergSnapshot | None,
+    converter: "_EntryConverter",
+    file_io: "_FileIO",
+) -> Commit:
+    def convert_entry(entry: ManifestEntry) -> LoggedFile:
+        file = entry.data_file
+        name = file_io.resolve_name(file.file_path)
+        ranges = decode_ranges(file, converter.types)
+        return LoggedFile(name, converter.get_order(entry), file.record_count, ranges)
+
+    try:
+        added, removed = read_changes(snapshot, parent, file_io)
+    except InvalidInputError:  # A copy of a table may have only the files of its current snapshot.
+        return Commit([], [])
+    return Commit(list(map(convert_entry, added)), list(map(convert_entry, removed)))
 
 
 def _iterate_mapped_names(fields: Iterable[MappedField]) -> Iterator[tuple[int | None, list[str]]]:
@@ -135,9 +189,10 @@ def _rank_snapshots(metadata: TableMetadata, entries: list[ManifestEntry]) -> di
     """Return a rank for each snapshot id, oldest first. Format version 1 has no sequence numbers.
 
     Of an expired snapshot, only the position of its entries remains: writers put the newest first.
+    None stands for an expired snapshot without a live file.
     """
     ancestor_ids = [s.snapshot_id for s in ancestors_of(metadata.current_snapshot(), metadata)]
-    ids = dict.fromkeys([*ancestor_ids, *(entry.snapshot_id for entry in entries)])
+    ids = dict.fromkeys([*ancestor_ids, None, *(entry.snapshot_id for entry in entries)])
     return {snapshot_id: -index for index, snapshot_id in enumerate(ids)}
 
 
@@ -153,7 +208,7 @@ class _EntryConverter:
         self._snapshot_ranks = _rank_snapshots(metadata, entries)
         self._schema = metadata.schema()
         # A partition field may refer to a column that only an older schema has.
-        self._types = {
+        self.types = {
             field_id: field.field_type
             for schema in (*metadata.schemas, self._schema)
             for field_id, field in index_by_id(schema).items()
@@ -192,19 +247,20 @@ class _EntryConverter:
             if key and key not in partition and (key_bounds := self._compute_bounds(field, file))
         }
         partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
-        commit_order = (number, self._snapshot_ranks[entry.snapshot_id])
-        live = LiveFile(name, file.file_size_in_bytes, partition, commit_order, feature, bounds)
-        ranges = () if format_partition_time(live) else self._iterate_ranges(file)
-        return live._replace(ranges=dict(ranges))
+        order = self.get_order(entry)
+        return LiveFile(name, file.file_size_in_bytes, partition, order, feature, bounds)
 
-    def _iterate_ranges(self, file: DataFile) -> Iterator[tuple[str, ValueRange]]:
+    def get_order(self, entry: ManifestEntry) -> tuple[int, int]:
+        ranks = self._snapshot_ranks
+        return entry.sequence_number or 0, ranks.get(entry.snapshot_id, ranks[None])
+
+    def iterate_ranges(self, file: DataFile) -> Iterator[tuple[str, ValueRange]]:
         for field in self._schema.fields:
             kind = field.field_type
             bounds = [(b or {}).get(field.field_id) for b in (file.lower_bounds, file.upper_bounds)]
-            is_time = isinstance(kind, DateType | TimestampType | TimestamptzType)
-            if all(bounds) and (is_time or isinstance(kind, IntegerType | LongType)):
+            if all(bounds) and isinstance(kind, DateType | TimestampType | TimestamptzType):
                 lower, upper = (int.from_bytes(b or b"", "little", signed=True) for b in bounds)
-                yield field.name, ValueRange(lower, upper, is_time)
+                yield field.name, ValueRange(lower, upper)
 
     def _get_key(self, field: PartitionField) -> str | None:
         """Return the current name of a partition field, or None if it was removed."""
@@ -215,11 +271,11 @@ class _EntryConverter:
     def _format_value(self, field: PartitionField, value: Any) -> str | None:
         if value is None:
             return None
-        return field.transform.to_human_string(self._types[field.source_id], value)
+        return field.transform.to_human_string(self.types[field.source_id], value)
 
     def _compute_bounds(self, field: PartitionField, file: DataFile) -> tuple[str, str] | None:
         """Return the range of a time partition in a file that is older than that `field`."""
-        kind = self._types[field.source_id]
+        kind = self.types[field.source_id]
         bounds = [(b or {}).get(field.source_id) for b in (file.lower_bounds, file.upper_bounds)]
         has_nulls = (file.null_value_counts or {}).get(field.source_id) != 0
         if not isinstance(kind, DateType | TimestampType | TimestamptzType):

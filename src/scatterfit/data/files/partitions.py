@@ -26,14 +26,15 @@ _NULL_SPELLINGS = (format_partition_value(None), "null")
 def is_partition_pattern(patterns: Sequence[str], directory: str) -> bool:
     """Return whether `patterns` select from a table in `directory`, whatever its paths are."""
     prefix = list(takewhile(lambda pattern: "=" not in pattern, patterns))
-    keys = _parse_keys(patterns)
+    keys = parse_keys(patterns)
     if "**" not in prefix:
         return bool(keys) or _ANY_PATH.issuperset(prefix)
     # `**/region=eu` and `**/clicks` do not mean the tables in `region=us/` and `users/`.
     return _ANY_PATH.issuperset(prefix) and keys.isdisjoint(parse_partitions(directory))
 
 
-def _parse_keys(patterns: Sequence[str]) -> set[str]:
+def parse_keys(patterns: Sequence[str]) -> set[str]:
+    """Return the key of each `key=value` of `patterns`."""
     return {unquote(pattern.partition("=")[0]) for pattern in patterns if "=" in pattern}
 
 
@@ -57,7 +58,7 @@ class PartitionIndex:
 
     def has_keys(self, patterns: Sequence[str]) -> bool:
         """Return whether each `key=value` of `patterns` names a partition field of the table."""
-        keys = _parse_keys(patterns).difference(self._indices)
+        keys = parse_keys(patterns).difference(self._indices)
         return all(any(key in file.bounds for file in self.files) for key in keys)
 
     def select_files(self, patterns: Sequence[str]) -> list[LiveFile]:

@@ -12,11 +12,11 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.partitions import PartitionIndex, is_partition_pattern
+from scatterfit.data.files.partitions import PartitionIndex, is_partition_pattern, parse_keys
 from scatterfit.data.files.patterns import get_listing_prefix, get_natural_sort_key, strip_directory
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.sidecars import has_sidecar_name, is_sidecar
-from scatterfit.data.files.snapshots import FileSystem, LiveFile, Snapshot
+from scatterfit.data.files.snapshots import FileSystem, LiveFile, Snapshot, UnsupportedTableError
 from scatterfit.data.files.table_formats import (
     DELTA,
     ICEBERG,
@@ -184,7 +184,10 @@ class FileSelector:
         ]
 
     def _has_keys(self, table: Table, patterns: list[str]) -> bool:
-        return self._get_open_table(table).partitions.has_keys(patterns)
+        try:
+            return self._get_open_table(table).partitions.has_keys(patterns)
+        except UnsupportedTableError as error:
+            return parse_keys(patterns).issubset(error.partition_keys)
 
     def _get_open_table(self, table: Table) -> _OpenTable:
         if table not in self._open_tables:
@@ -208,7 +211,7 @@ class FileSelector:
             from scatterfit.data.files import iceberg
 
             return iceberg.read_snapshot(table.root, table.metadata_name, self._file_system)
-        raise InvalidInputError(
+        raise UnsupportedTableError(
             f"{table.root}: {table.format.name} tables are not supported, because their "
             "directories also have replaced and uncommitted files; export the current rows to a "
             "plain directory, or list the path of each current data file"

@@ -1,6 +1,6 @@
 """What the readers of Delta Lake and Iceberg snapshots have in common."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from scatterfit.core.input_files import FileSource, InputFile
@@ -28,11 +28,10 @@ class FileSystem(FileSource, Protocol):
 
 
 class ValueRange(NamedTuple):
-    """The lowest and highest value of a column in one file. A time counts units since the epoch."""
+    """The lowest and highest value of a time column in one file, in units since the epoch."""
 
     lower: int
     upper: int
-    is_time: bool
 
 
 class LiveFile(NamedTuple):
@@ -50,7 +49,19 @@ class LiveFile(NamedTuple):
     bounds: Mapping[str, tuple[str, str]] = {}
     """The lowest and highest value of time partition fields that are newer than the file."""
     ranges: Mapping[str, ValueRange] = {}
-    """Without a time partition, the bounds of the integer, date and timestamp columns."""
+    """Without a time partition, the bounds of the date and timestamp columns."""
+    origin_order: tuple[int, ...] = ()
+    """Like `commit_order`, for the commit that first added the file's rows, if the log has it."""
+    is_appended: bool = False
+    """Whether the log states that the file's commit has removed no file."""
+
+
+class UnsupportedTableError(InvalidInputError):
+    """No file of a table can be read. `partition_keys` are those that its metadata gives."""
+
+    def __init__(self, message: str, partition_keys: Collection[str] = ()) -> None:
+        super().__init__(message)
+        self.partition_keys = partition_keys
 
 
 class Snapshot(NamedTuple):

@@ -11,8 +11,6 @@ from scatterfit.data.files.snapshots import LiveFile, ValueRange
 
 MIN_ADVANCING_SHARE = 2 / 3
 """A column follows time if this share of the files lies entirely above an earlier one in it."""
-MAX_CYCLIC_VALUE = 86_400
-"""The second of the day has the highest values of the usual parts of a time."""
 
 _TIME_UNITS = (
     "y|year",
@@ -23,6 +21,8 @@ _TIME_UNITS = (
     "minute",
     "time|timestamp|ts",
 )
+_CLOCK_UNITS = _TIME_UNITS[4:6]
+_CLOCK_TIME = re.compile(r"([01]?\d|2[0-4])?(/\d{0,2})*")
 _WORD_BOUNDARY = re.compile(r"_|(?<=[a-z])(?=[A-Z])")
 _DATE_VALUE = re.compile(
     r"\d{4}-\d\d-\d\d.*"
@@ -31,59 +31,68 @@ _DATE_VALUE = re.compile(
 
 
 def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
-    """Order by time partitions and by commit. Without the former, statistics find old rows."""
-
-    def get_order(file: LiveFile) -> tuple[object, ...]:
-        time_key = get_natural_sort_key(format_partition_time(file))
-        return time_key, file.commit_order, get_natural_sort_key(file.name)
-
-    ordered = sorted(files, key=get_order)
+    """Order by date partitions and by commit, or without them by the origin of the rows."""
+    times = {file.name: get_natural_sort_key(_format_partition_time(file)) for file in files}
+    ordered = sorted(
+        files, key=lambda f: (times[f.name], f.commit_order, get_natural_sort_key(f.name))
+    )
+    if has_date_partition(files):
+        return ordered
+    ordered.sort(key=lambda file: file.origin_order or file.commit_order)
     names = ordered[0].ranges if ordered else ()
     columns = [[file.ranges[name] for file in ordered if name in file.ranges] for name in names]
     columns = [ranges for ranges in columns if len(ranges) == len(files) and _follows_time(ranges)]
-    if not columns:
-        return ordered
-    return [ordered[index] for index in _order_ranges(max(columns, key=_rank_column))]
+    return _move_rewritten_files(ordered, max(columns, key=_is_ascending)) if columns else ordered
 
 
-def format_partition_time(file: LiveFile) -> str:
+def has_date_partition(files: Sequence[LiveFile]) -> bool:
+    """Return whether a file has a time partition other than the time of the day."""
+    return any(
+        time != _format_partition_time(file, _CLOCK_UNITS) or not _CLOCK_TIME.fullmatch(time)
+        for file in files
+        if (time := _format_partition_time(file))
+    )
+
+
+def _format_partition_time(file: LiveFile, units: tuple[str, ...] = _TIME_UNITS) -> str:
     """Return the values of the time partitions of `file`, the longest unit first, or ""."""
     partition = {key: lower for key, (lower, _) in file.bounds.items()} | file.partition
     values = {key: value or "" for key, value in partition.items()}
     dates = [value for value in values.values() if _DATE_VALUE.fullmatch(value)]
-    return "/".join(dates + [values[key] for key in _list_time_keys(tuple(values))])
+    return "/".join(dates + [values[key] for key in _list_time_keys(tuple(values), units)])
 
 
 @cache
-def _list_time_keys(keys: tuple[str, ...]) -> list[str]:
+def _list_time_keys(keys: tuple[str, ...], units: tuple[str, ...]) -> list[str]:
     """Return the keys that are named like a unit of time, the longest unit first."""
     words = [(key, word.lower()) for key in keys for word in _WORD_BOUNDARY.split(key)]
-    return [key for unit in _TIME_UNITS for key, word in words if re.fullmatch(unit, word)]
+    return [key for unit in units for key, word in words if re.fullmatch(unit, word)]
 
 
-def _rank_column(ranges: Sequence[ValueRange]) -> tuple[bool, bool]:
-    """Prefer a time to an integer, and then a column that confirms the order of the commits."""
-    return ranges[0].is_time, all(first.lower <= second.lower for first, second in pairwise(ranges))
+def _is_ascending(ranges: Sequence[ValueRange]) -> bool:
+    return all(first.lower <= second.lower for first, second in pairwise(ranges))
 
 
 def _follows_time(ranges: Sequence[ValueRange]) -> bool:
-    """An integer must look like a serial number, because an hour or a day starts again."""
     min_uppers = accumulate((r.upper for r in ranges[:-1]), min)
     count = sum(r.lower > upper for r, upper in zip(ranges[1:], min_uppers, strict=True))
-    is_disjoint = all(first.upper < second.lower for first, second in pairwise(sorted(ranges)))
-    is_serial = is_disjoint and max(ranges).upper > MAX_CYCLIC_VALUE
-    if not ranges[0].is_time or all(r.lower == r.upper for r in ranges):
+    if all(r.lower == r.upper for r in ranges):
         # An attribute of a batch may be random, and most random values exceed an earlier one too.
         max_lowers = accumulate((r.lower for r in ranges), max)
         count = min(count, sum(r.upper >= low for r, low in zip(ranges, max_lowers, strict=True)))
-    return (ranges[0].is_time or is_serial) and count >= MIN_ADVANCING_SHARE * len(ranges)
+    return count >= MIN_ADVANCING_SHARE * len(ranges)
 
 
-def _order_ranges(ranges: Sequence[ValueRange]) -> list[int]:
-    """Move each index before the first range that lies entirely above its own.
+def _move_rewritten_files(files: list[LiveFile], ranges: Sequence[ValueRange]) -> list[LiveFile]:
+    """Move each file that may be a copy before the first range that lies entirely above its own.
 
-    Sorting by a bound would let one row with a wrong clock move its whole file.
+    This covers expired commits. Sorting by a bound would let a row with a wrong clock move a file.
     """
     max_lowers = list(accumulate((r.lower for r in ranges), max))
-    keys = [(min(i, bisect_right(max_lowers, r.upper)), r.upper) for i, r in enumerate(ranges)]
-    return sorted(range(len(ranges)), key=keys.__getitem__)
+
+    def get_position(index: int) -> tuple[int, int]:
+        upper = ranges[index].upper
+        limit = index if files[index].is_appended else bisect_right(max_lowers, upper)
+        return min(index, limit), upper
+
+    return [files[index] for index in sorted(range(len(files)), key=get_position)]

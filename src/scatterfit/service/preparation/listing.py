@@ -39,15 +39,13 @@ from scatterfit.storage.interface import Location, ObjectInfo
 
 URL_PREFIX = "s3://"
 LISTING_CONCURRENCY = 128
-MARKER_CONCURRENCY = 4
-"""For each of the URLs that are listed concurrently."""
 MIN_SIBLING_COUNT = 8
 """This many URLs in one directory are looked up in its listing, instead of by a request each."""
 SIBLING_TIMEOUT_SECONDS = 2.0
 SIBLING_TIMEOUT_SECONDS_PER_URL = 0.001
 """The listing is abandoned when it takes longer than the requests, as in a far larger directory."""
 
-_PARTITION_NAME = re.compile(r"=[^/.]*\Z")
+_PARTITION_NAME = re.compile(r"/([^/=]*)=[^/.]*\Z")
 
 
 async def list_input_files(
@@ -97,6 +95,7 @@ async def _list_urls(
     await lister.list_siblings(urls)
     others = [url for url in urls if url not in lister.siblings]
     listings = await map_concurrently(lister.list_pattern, others, LISTING_CONCURRENCY)
+    listings = await lister.remove_directory_markers(listings)
     listed_urls = await lister.list_markers(listings)
     with ThreadBridge() as bridge:
         selector = FileSelector(_StoreFileSystem(client, bridge), listed_urls, table_schemas)
@@ -152,7 +151,7 @@ class _ObjectLister:
         named_file = await _find_object(self._client, url) if is_key else None
         if named_file and named_file.size:
             return [named_file]
-        empty_files = [named_file] if named_file and not _PARTITION_NAME.search(url) else []
+        empty_files = [named_file] if named_file else []
         directory = f"{URL_PREFIX}{bucket}/{prefix}"
         try:
             files = {
@@ -164,20 +163,34 @@ class _ObjectLister:
             return empty_files
         self._listed_prefixes.add(directory)
         self._listed_urls += (file.name for file in files.values())
-        matches = [files[key] for key in select_keys(pattern, files)]
-        return await self._remove_directory_markers(matches) or empty_files
+        return [files[key] for key in select_keys(pattern, files)] or empty_files
 
-    async def _remove_directory_markers(self, files: list[InputFile]) -> list[InputFile]:
-        """Only a request tells an empty file from the marker of an empty directory."""
+    async def remove_directory_markers(self, listings: list[Listing]) -> list[Listing]:
+        """Only a request tells an empty file from the marker of an empty directory.
+
+        A marker such as `dt=DAY` may lack its slash, so it is a file only if another day is one.
+        """
+        files = {file for listing in listings for file in listing.files.values() if file}
+        empty_files = sorted((file for file in files if not file.size), key=lambda file: file.name)
+        if not empty_files:
+            return listings
+        names = (file.name for file in chain(files, self.siblings.values()) if file.size)
+        file_keys = {match[1] for match in map(_PARTITION_NAME.search, names) if match}
 
         async def is_marker(file: InputFile) -> bool:
-            name = file.name
-            return bool(_PARTITION_NAME.search(name)) or not await _find_object(self._client, name)
+            if (match := _PARTITION_NAME.search(file.name)) and match[1] not in file_keys:
+                return True
+            return not await _find_object(self._client, file.name)
 
-        empty_files = [file for file in files if not file.size]
-        results = await map_concurrently(is_marker, empty_files, MARKER_CONCURRENCY)
-        markers = set(compress(empty_files, results))
-        return [file for file in files if file not in markers] if markers else files
+        results = await map_concurrently(is_marker, empty_files, LISTING_CONCURRENCY)
+        markers = {file.name for file in compress(empty_files, results)}
+        return [
+            listing._replace(
+                files={name: file for name, file in listing.files.items() if name not in markers},
+                is_single_file=listing.is_single_file and listing.pattern not in markers,
+            )
+            for listing in listings
+        ]
 
     async def list_markers(self, listings: Sequence[Listing]) -> list[str]:
         """Return URLs that include the markers of all tables that `listings` reach into."""

@@ -1,0 +1,53 @@
+"""Reads which files each commit of a Delta Lake table has added and removed."""
+
+import json
+import math
+from collections.abc import Hashable, Iterable, Iterator
+from typing import Any
+from urllib.parse import unquote
+
+from scatterfit.data.files.table_history import Commit, LoggedFile
+
+_COPYING_OPERATIONS = ("DELETE", "OPTIMIZE", "REORG", "UPDATE")
+"""These insert no row."""
+
+
+def parse_commits(contents: Iterable[bytes]) -> Iterator[Commit]:
+    """Yield a commit for each JSON file of a log, given oldest first. The oldest may be missing.
+
+    An order is a time in milliseconds, so that it compares with the files of missing commits.
+    """
+    files: dict[str, LoggedFile] = {}
+    first_time = time = 0
+    for content in contents:
+        try:
+            actions = [json.loads(line) for line in content.splitlines() if line.strip()]
+        except ValueError:  # A checkpoint has replaced the damaged commit.
+            continue
+        adds, removes, infos = (
+            [action[key] for action in actions if action.get(key)]
+            for key in ("add", "remove", "commitInfo")
+        )
+        time = max([time + 1, *(action["modificationTime"] for action in adds)])
+        first_time = first_time or time * bool(adds)
+        info = infos[0] if infos else {}
+        is_copy = info.get("operation") in _COPYING_OPERATIONS
+        unlogged_file = LoggedFile("", (first_time - 1,), math.inf if is_copy else 0)
+        removed = [files.pop(unquote(action["path"]), unlogged_file) for action in removes]
+        added = [_convert_add(action, time) for action in adds]
+        files.update((file.name, file) for file in added)
+        if removed and not is_copy and "predicate" not in (info.get("operationParameters") or ()):
+            removed = [unlogged_file]  # An unconditional overwrite copies no row.
+        yield Commit(added, removed, may_insert=not is_copy)
+
+
+def _convert_add(action: dict[str, Any], time: int) -> LoggedFile:
+    statistics = json.loads(action.get("stats") or "{}")
+    lowers, uppers = (statistics.get(key) or {} for key in ("minValues", "maxValues"))
+    ranges: dict[Hashable, tuple[Any, Any]] = {
+        (column, kind): (lower, uppers[column])
+        for column, lower in lowers.items()
+        for kind in (str, int | float)
+        if isinstance(lower, kind) and isinstance(uppers.get(column), kind)
+    }
+    return LoggedFile(unquote(action["path"]), (time,), statistics.get("numRecords") or 1, ranges)

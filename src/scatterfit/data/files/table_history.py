@@ -1,0 +1,95 @@
+"""Follows the rows of a table through the commits that rewrite its files.
+
+A log lists the files that a commit adds and removes, but not which replaces which. A copy keeps
+most of the column bounds of its source, so these pair them.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from scatterfit.data.files.snapshots import LiveFile
+
+Order = tuple[int, ...]
+
+
+class LoggedFile(NamedTuple):
+    """A file that a commit adds or removes."""
+
+    name: str
+    order: Order
+    """That of the commit that added it."""
+    row_count: float
+    ranges: Mapping[Hashable, tuple[Any, Any]] = {}
+    """The lowest and the highest value of each column. Values with one key are comparable."""
+
+    def list_bounds(self) -> list[Hashable]:
+        return [(key, *bound) for key, bounds in self.ranges.items() for bound in enumerate(bounds)]
+
+
+class Commit(NamedTuple):
+    added: list[LoggedFile]
+    removed: list[LoggedFile]
+    may_insert: bool = True
+
+
+def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[LiveFile]:
+    """Set `origin_order` and `is_appended` of the files that `commits`, oldest first, add."""
+    orders: dict[str, Order] = {}
+    appended_names: set[str] = set()
+    for added, removed, may_insert in commits:
+        sources = [file._replace(order=orders.get(file.name, file.order)) for file in removed]
+        for file in added:
+            orders.setdefault(file.name, file.order)  # A restored file keeps its position.
+        if sources:
+            copies = _exclude_new_files(added, sources) if may_insert else added
+            orders.update(_match_sources(copies, sources))
+        else:
+            appended_names.update(file.name for file in added)
+    return [
+        file._replace(
+            origin_order=orders.get(file.name, ()),
+            is_appended=file.is_appended or file.name in appended_names,
+        )
+        for file in files
+    ]
+
+
+def _exclude_new_files(added: list[LoggedFile], removed: list[LoggedFile]) -> list[LoggedFile]:
+    """A file is no copy if all its values of a column exceed those of all removed files."""
+    max_uppers: dict[Hashable, Any] = {}
+    for file in removed:
+        for key, (_, upper) in file.ranges.items():
+            max_uppers[key] = max(upper, max_uppers.get(key, upper))
+    return [
+        file
+        for file in added
+        if not any(lower > max_uppers.get(key, lower) for key, (lower, _) in file.ranges.items())
+    ]
+
+
+def _match_sources(
+    added: list[LoggedFile], removed: list[LoggedFile]
+) -> Iterator[tuple[str, Order]]:
+    """Yield the added files that are copies, each with the order of its source.
+
+    Rows beyond the number of the removed ones are new, as in an upsert. They are taken to be in
+    the files that resemble a removed one least.
+    """
+    orders: dict[Hashable, set[Order]] = defaultdict(set)
+    for file in removed:
+        for bound in file.list_bounds():
+            orders[bound].add(file.order)
+    unique_orders = {bound: min(values) for bound, values in orders.items() if len(values) == 1}
+    newest_order = max(file.order for file in removed)
+
+    def find_source(file: LoggedFile) -> tuple[int, Order]:
+        counts = Counter(filter(None, map(unique_orders.get, file.list_bounds())))
+        return max(((count, order) for order, count in counts.items()), default=(0, newest_order))
+
+    remaining_count = sum(file.row_count for file in removed)
+    matches = [(*find_source(file), file.name, file.row_count) for file in added]
+    for _, order, name, row_count in sorted(matches, reverse=True):
+        remaining_count -= row_count
+        if remaining_count >= 0:
+            yield name, order

@@ -1,0 +1,146 @@
+"""A table without a date partition is read in the order in which its rows were first committed."""
+
+import datetime
+import random
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from tests.service.preparation.test_table_selection import create_iceberg_table, read_row_ids
+
+KINDS = ["delta", "1", "2"]
+"""The numbers are format versions of Iceberg."""
+
+
+def create_rows(row_ids, has_time=False):
+    columns = {"row_id": list(row_ids), "label": [row_id % 2 for row_id in row_ids]}
+    times = [datetime.datetime(2026, 3, 1) + datetime.timedelta(hours=i) for i in row_ids]
+    return pa.table(columns | {"time": times} if has_time else columns)
+
+
+class Table:
+    def __init__(self, kind, has_time=False):
+        self.has_time = has_time
+        self.iceberg = None
+        if kind != "delta":
+            schema = create_rows([0], has_time).schema
+            self.iceberg = create_iceberg_table("table", schema, **{"format-version": kind})
+
+    def append_rows(self, row_ids):
+        rows = create_rows(row_ids, self.has_time)
+        if self.iceberg:
+            self.iceberg.append(rows)
+        else:
+            write_deltalake("table", rows, mode="append")
+
+    def delete_rows(self, row_ids):
+        (self.iceberg or DeltaTable("table")).delete(f"row_id IN ({str(row_ids)[1:-1]})")
+
+    def expire_commits(self):
+        if self.iceberg:
+            ids = [snapshot.snapshot_id for snapshot in self.iceberg.snapshots()[:-1]]
+            self.iceberg.maintenance.expire_snapshots().by_ids(ids).commit()
+            return
+        DeltaTable("table").create_checkpoint()
+        for path in sorted(Path("table/_delta_log").glob("*.json"))[:-1]:
+            path.unlink()
+
+
+def create_table(kind, row_count, has_time=False):
+    table = Table(kind, has_time)
+    for start in range(0, row_count, 4):
+        table.append_rows(range(start, start + 4))
+    return table
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("seed", range(3))
+def test_random_appends_and_deletions_keep_the_order_of_the_rows(kind, seed):
+    rng = random.Random(seed)
+    table = Table(kind)
+    unused_ids = rng.sample(range(10**6, 10**7), 100)
+    expected_ids = []
+    for step in range(14):
+        if step < 3 or rng.random() < 0.4:
+            expected_ids += [unused_ids.pop() for _ in range(5)]
+            table.append_rows(expected_ids[-5:])
+        else:
+            table.delete_rows([expected_ids.pop(rng.randrange(len(expected_ids)))])
+        if kind == "delta" and rng.random() < 0.3:
+            DeltaTable("table").create_checkpoint()
+    assert read_row_ids("table") == expected_ids
+
+
+@pytest.mark.parametrize("kind", KINDS[1:])
+def test_files_that_one_commit_rewrites_keep_their_own_positions(kind):
+    deleted_ids = [1, 8, 15]
+    create_table(kind, 20).delete_rows(deleted_ids)
+    assert read_row_ids("table") == [i for i in range(20) if i not in deleted_ids]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_copy_of_a_file_that_is_older_than_the_log_precedes_the_logged_files(kind):
+    table = create_table(kind, 8)
+    table.expire_commits()
+    table.delete_rows([0])
+    assert read_row_ids("table") == list(range(1, 8))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_time_column_gives_the_position_of_a_copy_whose_commit_has_expired(kind):
+    table = create_table(kind, 24, has_time=True)
+    table.delete_rows([0])
+    table.append_rows([24, 25])
+    table.expire_commits()
+    assert read_row_ids("table") == list(range(1, 26))
+
+
+def merge_rows(row_ids, has_time=False):
+    rows = create_rows(row_ids, has_time)
+    merger = DeltaTable("table").merge(rows, "s.row_id = t.row_id", "s", "t")
+    return merger.when_matched_update_all().when_not_matched_insert_all()
+
+
+def test_new_rows_of_an_upsert_are_last():
+    create_table("delta", 12)
+    merge_rows([0, 12, 13]).execute()
+    row_ids = read_row_ids("table")
+    assert row_ids.index(11) < min(row_ids.index(12), row_ids.index(13))
+
+
+@pytest.mark.parametrize("is_merge", [True, False])
+def test_new_rows_are_last_if_their_commit_drops_the_oldest_file(is_merge):
+    create_table("delta", 12)
+    if is_merge:
+        merge_rows([12]).when_not_matched_by_source_delete("t.row_id < 4").execute()
+    else:
+        predicate = "row_id < 4 OR row_id > 11"
+        write_deltalake("table", create_rows([12]), mode="overwrite", predicate=predicate)
+    assert read_row_ids("table") == list(range(4, 13))
+
+
+def test_damaged_commit_before_a_checkpoint_counts_as_expired():
+    create_table("delta", 12)
+    DeltaTable("table").create_checkpoint()
+    min(Path("table/_delta_log").glob("*.json")).write_text('{"add":')
+    assert read_row_ids("table") == list(range(12))
+
+
+def test_restored_file_keeps_its_position():
+    create_table("delta", 12).delete_rows([0])
+    DeltaTable("table").restore(2)
+    assert read_row_ids("table") == list(range(12))
+
+
+@pytest.mark.parametrize("is_delta", [True, False])
+def test_hour_of_the_day_orders_only_the_files_of_one_commit(is_delta):
+    rows = pa.table({"row_id": [2, 0, 1, 5, 3, 4], "hour": [23, 2, 10] * 2})
+    table = None if is_delta else create_iceberg_table("table", rows.schema, ["hour"])
+    for day_rows in (rows[:3], rows[3:]):
+        if is_delta:
+            write_deltalake("table", day_rows, mode="append", partition_by=["hour"])
+        else:
+            table.append(day_rows)
+    assert read_row_ids("table") == list(range(6))
