@@ -16,6 +16,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import InputType
+from scatterfit.config.sql.analysis import distribute_negations
 from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.expressions.conversion import convert_column
 from scatterfit.data.arrow.expressions.queries import run_query
@@ -227,9 +228,26 @@ def test_format_without_a_width_argument_is_allowed(text):
     assert load_feature(text).data.derived == {"y": text}
 
 
-@pytest.mark.xfail(strict=True, reason="the engine evaluates both operands of a nested AND")
 def test_cast_that_no_row_reaches_is_not_evaluated(tmp_path):
     assert count_values(write_values(tmp_path, "parquet", [1]), "NOT (x IS NULL AND 'NA')") == 1
+    with pytest.raises(InvalidInputError, match="Could not convert"):
+        count_values(write_values(tmp_path, "parquet", [1, None]), "NOT (x IS NULL AND 'NA')")
+
+
+def test_distributed_negations_keep_the_value_of_a_condition():
+    rng = random.Random(0)
+
+    def draw_condition(depth):
+        if not depth:
+            return rng.choice(["c0", "c1 > 0", "c0 IS NOT NULL", "c1 NOT IN (1, c0)", "c0 = c1"])
+        first, second = (draw_condition(rng.randrange(depth)) for _ in range(2))
+        return f"{'NOT ' * rng.randrange(3)}({first} {rng.choice(['AND', 'OR'])} {second})"
+
+    database = duckdb.connect(config={"threads": 1})
+    rows = "unnest([0, 1, 2, NULL]) a(c0), unnest([0, 1, 2, NULL]) b(c1)"
+    for sql in (draw_condition(3) for _ in range(100)):
+        query = f"FROM {rows} WHERE ({sql}) IS DISTINCT FROM ({distribute_negations(sql)})"
+        assert not database.sql(query).fetchall(), sql
 
 
 @pytest.mark.parametrize(
@@ -271,7 +289,8 @@ def test_feature_version_3_keeps_its_conversions(value, text, tmp_path):
     ("condition", "expected"),
     [
         ("x <> 2", 4),
-        ("x >= '2.5'", 1),
+        ("x >= 2.5", 1),
+        ("x >= '3.5'", 1),
         ("greatest(x, '3') = 3", 3),
         ("x <> '10.0' AND x <> 2", 3),
         ("x || '_' = '2.10_'", 1),
@@ -282,6 +301,31 @@ def test_feature_version_3_keeps_its_conversions(value, text, tmp_path):
 def test_decimal_partition_is_a_number_unless_it_is_used_as_text(condition, expected, tmp_path):
     path = write_values(tmp_path, "partition", ["1.5", "2.1", "2.10", "10.0"])
     assert count_values(path, condition) == expected
+
+
+@pytest.mark.parametrize(
+    ("values", "condition", "expected"),
+    [
+        (["1.5", "2.0", "2.5"], "x = '2'", 1),
+        (["1.5", "2.0", "2.5"], "x NOT IN ('2', '2.5')", 1),
+        (["1.5", "2.5", "10.0"], "x >= '2.5'", 2),
+        (["2.10", "2.50", "2.90"], "x >= '2.5'", 2),
+        (["2.8", "2.9", "2.10"], "string_split(x, '.')::INTEGER[] >= [2, 9]", 2),
+    ],
+)
+def test_all_values_of_a_partition_decide_its_type(values, condition, expected, tmp_path):
+    assert count_values(write_values(tmp_path, "partition", values), condition) == expected
+
+
+@pytest.mark.parametrize("condition", ["x >= '2.9'", "x < '2.10'", "x BETWEEN '2.8' AND '2.10'"])
+def test_versions_in_partitions_are_not_ordered_as_numbers(condition, tmp_path):
+    with pytest.raises(InvalidInputError, match="another as versions"):
+        count_values(write_values(tmp_path, "partition", ["2.8", "2.9", "2.10"]), condition)
+
+
+@pytest.mark.xfail(strict=True, reason="prices have the same values")
+def test_versions_without_a_final_zero_are_ordered_as_versions(tmp_path):
+    assert count_values(write_values(tmp_path, "partition", ["2.9", "2.11"]), "x >= '2.9'") == 2
 
 
 @pytest.mark.parametrize("kind", ["csv", "partition"])

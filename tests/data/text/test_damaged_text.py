@@ -129,7 +129,6 @@ def test_element_of_a_truncated_line_is_no_record():
         assert read_text(text, SKIPPING_CONFIG) == (expected, 1), line[:size]
 
 
-@pytest.mark.xfail(strict=True, reason="it has the bytes of a record after a truncated one")
 def test_element_with_the_first_key_of_its_truncated_line_is_no_record():
     line = b'{"label": 1, "a": 1, "b": 2}\n'
     text = line + b'{"label": 0, "history": [' + line

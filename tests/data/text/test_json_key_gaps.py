@@ -31,6 +31,10 @@ def train_records(directory, first, later, later_count=1500, **data):
         ({"log": {"weight": 10}}, {"log": {"w": 10}}, {"weight": "log.weight"}, "log.weight"),
         ({"log": {"weight": 10}}, {}, {"weight": "log.weight"}, "log.weight"),
         ({"is_bot": False}, {}, {"filter": "NOT is_bot"}, "is_bot"),
+        ({"kind": 1, "bot": False}, {"kind": 1}, {"filter": "kind = 1 AND NOT bot"}, "bot"),
+        ({"kind": 1, "bot": False}, {}, {"filter": "kind = 1 AND NOT bot"}, "(bot|kind)"),
+        ({"kind": 1, "bot": False}, {"kind": 1}, {"filter": "kind = 2 OR NOT bot"}, "bot"),
+        ({"bot": False}, {}, {"filter": "bot IS FALSE"}, "bot"),
     ],
 )
 def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, data, key):
@@ -48,6 +52,14 @@ def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, da
         ({"weight": 10, "kind": 1}, {"kind": 2}, {"weight": "weight", "filter": "kind = 1"}, 2010),
         ({"is_bot": False}, {}, {"filter": "NOT coalesce(is_bot, false)"}, 3510),
         ({"is_bot": False}, {}, {"filter": "NOT is_bot", "optional_columns": ["is_bot"]}, 2010),
+        ({"kind": 1, "bot": False}, {"kind": 2}, {"filter": "NOT bot AND kind = 1"}, 2010),
+        ({"bot": False}, {}, {"filter": "bot IS NOT NULL AND NOT bot"}, 2010),
+        (
+            {"kind": 1, "bot": False},
+            {"kind": 2},
+            {"filter": "is_valid", "derived": {"is_valid": "kind = 1 AND NOT bot"}},
+            2010,
+        ),
     ],
 )
 def test_harmless_or_declared_absence_is_accepted(tmp_path, first, later, data, expected_count):

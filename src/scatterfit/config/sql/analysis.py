@@ -25,6 +25,7 @@ _EXTRACTING_FUNCTIONS = (
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
 _PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
+_LOWER_BOUND_TYPES = ("COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHAN")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 _CONCATENATING_FUNCTIONS = ("||", "concat", "concat_ws")
 _JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
@@ -37,6 +38,8 @@ class Comparison(NamedTuple):
     is_ordering: bool
     strings: tuple[str, ...]
     """The other operands that are string literals."""
+    is_lower_bound: bool
+    """Whether it is `column >= ...` or its negation, so that an equal value counts as greater."""
 
 
 class Conjunct(NamedTuple):
@@ -62,6 +65,21 @@ def list_conjuncts(sql: str) -> list[Conjunct]:
         )
         for node in _split_conjunction(parse_tree(sql))
     ]
+
+
+@lru_cache(maxsize=64)
+def distribute_negations(sql: str) -> str:
+    """Apply De Morgan's laws to a condition. Below NOT, the engine evaluates every operand."""
+    return _format_condition(parse_tree(sql), is_negated=False) if "NOT" in sql else sql
+
+
+def _format_condition(node: Node, is_negated: bool) -> str:
+    if node["type"] == "OPERATOR_NOT":
+        return _format_condition(list_children(node)[0], not is_negated)
+    if node["class"] != "CONJUNCTION":
+        return f"NOT ({format_tree(node)})" if is_negated else format_tree(node)
+    operator = " AND " if (node["type"] == "CONJUNCTION_AND") != is_negated else " OR "
+    return operator.join(f"({_format_condition(c, is_negated)})" for c in list_children(node))
 
 
 def list_column_groups(sql: str) -> list[list[int]]:
@@ -90,8 +108,11 @@ def _collect_comparisons(
         is_ordering = "THAN" in node["type"] or "BETWEEN" in node["type"]
         literals = [operand["literal"] for operand in operands if "literal" in operand]
         strings = tuple(literal["text"] for literal in literals if literal["kind"] == "STRING")
+        is_lower_bound = node["type"] in _LOWER_BOUND_TYPES and "literal" in operands[1]
         indices = [index for operand in operands for index in find_columns(operand)]
-        comparisons += [Comparison(index, is_ordering, strings) for index in indices]
+        comparisons += [
+            Comparison(index, is_ordering, strings, is_lower_bound) for index in indices
+        ]
     return comparisons
 
 

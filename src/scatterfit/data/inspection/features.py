@@ -98,6 +98,6 @@ def _sample_with_lists(
             from scatterfit.data.arrow.expressions.inference import infer_types
 
             failures.append(error)
-            typed = infer_types(features, config, base, failures)
+            typed = infer_types(features, config, base, failures, (f.name for f in sampler.files))
             if typed == features:
                 raise

@@ -181,9 +181,8 @@ def _skip_malformed_record(address: int) -> int:
 
 
 @kernel
-def _has_same_first_key(address: int, other: int) -> bool:
-    """Compare the valid, non-empty object at `address` with the earlier one at `other`."""
-    address, other = skip_spaces(address + 1), skip_spaces(other + 1)
+def _is_same_key(address: int, other: int) -> bool:
+    """Compare the valid string at `address` with the earlier text at `other`."""
     end = skip_string(address)
     while address < end and load_byte(address) == load_byte(other):
         address += 1
@@ -192,14 +191,39 @@ def _has_same_first_key(address: int, other: int) -> bool:
 
 
 @kernel
+def _find_next_key(key: int) -> int:
+    """Return the address after the valid member at `key` and its comma, or else 0."""
+    start = skip_colon(skip_string(key))
+    end = skip_value(start) if start > 0 else start
+    has_comma = end > 0 and load_byte(skip_spaces(end)) == COMMA
+    return skip_spaces(skip_spaces(end) + 1) if has_comma else 0
+
+
+@kernel
+def _resembles_record(address: int, start: int, may_be_nested: bool) -> bool:
+    """Compare the valid, non-empty object at `address` with the truncated record at `start`.
+
+    Unlike a nested object, another record has the key in whose value the truncated one ends.
+    """
+    key, last_key = skip_spaces(address + 1), skip_spaces(start + 1)
+    if not _is_same_key(key, last_key):
+        return False
+    while _find_next_key(last_key):
+        last_key = _find_next_key(last_key)
+    while may_be_nested and key and not _is_same_key(key, last_key):
+        key = _find_next_key(key)
+    return key > 0
+
+
+@kernel
 def _find_joined_record(
-    start: int, stop: int, limit: int, table: Integers, spans: Integers, scratch: int
+    start: int, error: int, stop: int, limit: int, table: Integers, spans: Integers, scratch: int
 ) -> int:
     """Return the address of a record that follows the truncated one at `start`, or else `stop`.
 
-    Where a nested object could stand, a record needs half of the keys of `table`, the first key of
-    the truncated one, and no comma after it. The result is `limit` if it depends on text from
-    there. Overwrites `spans[:, 0]`.
+    The text is valid up to `error`. Where a nested object could stand, a record needs half of the
+    keys of `table`, `_resembles_record`, and no comma after it. The result is `limit` if it depends
+    on text from there. Overwrites `spans[:, 0]`.
     """
     previous = load_byte(start)
     for address in range(start + 1, stop):
@@ -211,7 +235,9 @@ def _find_joined_record(
             key_count = np.count_nonzero(spans[:, 0]) if end > 0 else 0
             next_byte = load_byte(skip_spaces(abs(end)))
             if key_count and (load_byte(following) == OPEN_BRACE or next_byte == _LINE_FEED):
-                is_similar = 2 * key_count >= len(spans) and _has_same_first_key(address, start)
+                may_be_nested = error >= end and next_byte == _LINE_FEED
+                is_similar = 2 * key_count >= len(spans)
+                is_similar = is_similar and _resembles_record(address, start, may_be_nested)
                 if previous not in _VALUE_PREFIXES or (is_similar and next_byte != COMMA):
                     return address
         if load_byte(address) > _SPACE:
@@ -248,7 +274,9 @@ def scan_records(
             error = -end
             end = _skip_malformed_record(address)
             known_end = base + 2 * len(text) if is_final else limit
-            end = _find_joined_record(address, end, known_end, table, probe, get_address(scratch))
+            end = _find_joined_record(
+                address, error, end, known_end, table, probe, get_address(scratch)
+            )
             if not is_final and max(end, error + _MAX_TOKEN_SIZE) >= limit:
                 break
             if skipped_count >= max_skipped_count:

@@ -25,7 +25,10 @@ class KeyGapDetector:
         """By key, the records of the gap in which the previous batch has ended."""
 
     def check_batch(
-        self, absences: Mapping[str, NDArray[np.bool_]], convert_rows: Callable[[slice], RowBatch]
+        self,
+        absences: Mapping[str, NDArray[np.bool_]],
+        convert_rows: Callable[[slice], RowBatch],
+        is_dropped_for_absence: Callable[[slice], bool],
     ) -> None:
         """`absences` has for each key which records of the next batch lack it."""
         for key, is_absent in absences.items():
@@ -36,12 +39,15 @@ class KeyGapDetector:
             starts, ends = bounds[::2], bounds[1::2]
             sizes = ends - starts + previous_size * (starts == 0)
             for index in np.flatnonzero((sizes > MAX_GAP_ROW_COUNT) | (ends == len(is_absent))):
-                rows = convert_rows(slice(int(starts[index]), int(ends[index])))
-                self._check_gap(key, int(sizes[index]), rows)
+                part = slice(int(starts[index]), int(ends[index]))
+                rows = convert_rows(part)
+                is_dropped = key in self._filter_keys and not rows.row_count
+                is_dropped = is_dropped and is_dropped_for_absence(part)
+                self._check_gap(key, int(sizes[index]), rows, is_dropped)
 
-    def _check_gap(self, key: str, size: int, rows: RowBatch) -> None:
+    def _check_gap(self, key: str, size: int, rows: RowBatch, is_dropped: bool) -> None:
         has_default_weights = rows.weights is not None and bool((rows.weights == 1).all())
-        if key in self._filter_keys and not rows.row_count:
+        if is_dropped:
             effect = "data.filter drops them"
         elif key in self._weight_keys and rows.row_count and has_default_weights:
             effect = "they have the weight 1"

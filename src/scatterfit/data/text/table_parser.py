@@ -141,7 +141,11 @@ def _decode_json(
         hashes = rows.hashes[part].copy() if rows.hashes.shape[1] else None
         return converter.convert_batch(pa.record_batch(arrays)[part], sys.maxsize, hashes)
 
-    detector.check_batch(decoder.get_absences(), convert_rows)
+    def is_dropped_for_absence(part: slice) -> bool:
+        keys = [key for key, is_absent in decoder.get_absences().items() if is_absent[part].all()]
+        return converter.is_dropped_for_absence(pa.record_batch(arrays)[part], keys)
+
+    detector.check_batch(decoder.get_absences(), convert_rows, is_dropped_for_absence)
     return rows, arrays
 
 

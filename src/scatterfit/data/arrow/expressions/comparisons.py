@@ -40,7 +40,7 @@ def has_numeric_comparison(expression: Expression, name: str, samples: Sequence[
 
     Dates of one width, such as 20260317, have the same order as strings.
     """
-    comparisons = _list_column_comparisons(expression, name)
+    comparisons = list_column_comparisons(expression, name)
     if any(_ISO_LITERAL.match(text) for other in comparisons for text in other.strings):
         return True
     if not (orderings := [other for other in comparisons if other.is_ordering]):
@@ -54,24 +54,25 @@ def has_numeric_comparison(expression: Expression, name: str, samples: Sequence[
 
 def is_used_as_text(expression: Expression, name: str) -> bool:
     """Return whether `name` is compared only with string literals, or else becomes text."""
-    if comparisons := _list_column_comparisons(expression, name):
+    if comparisons := list_column_comparisons(expression, name):
         return all(comparison.strings for comparison in comparisons)
     return name in (expression.column_names[i] for i in find_text_columns(expression.sql))
 
 
-def _list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
+def list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
+    """Return the comparisons of `expression` that have the column `name` as an operand."""
     comparisons = list_comparisons(expression.sql)
     return [other for other in comparisons if expression.column_names[other.column_index] == name]
 
 
 def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray]) -> None:
     """Raise `ColumnTypeError` if a literal date meets a column that cannot be compared with it."""
-    for index, _, strings in list_prefix_comparisons(expression.sql):
+    for index, _, strings, _ in list_prefix_comparisons(expression.sql):
         array = arguments[index].array
         if get_value_type(array) in STRING_TYPES or pa.types.is_integer(array.type):
             for literal in strings:
                 _check_date_notation(expression.column_names[index], array, literal)
-    for index, is_ordering, strings in list_comparisons(expression.sql):
+    for index, is_ordering, strings, _ in list_comparisons(expression.sql):
         name = expression.column_names[index]
         array = arguments[index].array
         is_local_time = pa.types.is_timestamp(array.type) and array.type.tz is None

@@ -1,7 +1,9 @@
 """Applies the filter and the derived columns to the columns of a batch."""
 
+import dataclasses
+from collections import deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
 from typing import NamedTuple
 
 import duckdb
@@ -13,7 +15,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import Format
 from scatterfit.config.features import FeatureSpec, InputType
-from scatterfit.config.sql.analysis import list_conjuncts
+from scatterfit.config.sql.analysis import distribute_negations, list_conjuncts
 from scatterfit.config.sql.program import Step, list_input_names
 from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
 from scatterfit.data.arrow.column_selection import filter_rows
@@ -34,6 +36,10 @@ MAX_SLICE_SIZE = 128 << 20
 _ORIGINS: dict[Format, Origin] = {"parquet": "declared", "jsonl": "json"}
 
 
+class _AbsentColumnError(InvalidInputError):
+    """The filter drops rows only because they lack a column."""
+
+
 class EvaluatedRows(NamedTuple):
     """The rows that the filter keeps of consecutive rows."""
 
@@ -43,7 +49,7 @@ class EvaluatedRows(NamedTuple):
     """The index of each row in the given columns, and then that of the next given row."""
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Evaluator:
     """Evaluates `steps` on the batches of one file or table."""
 
@@ -78,6 +84,25 @@ class Evaluator:
                 f"{self.file_name}: {key}: a row could take {sum(step_sizes)} bytes, more than "
                 f"the limit of {MAX_SLICE_SIZE}"
             )
+
+    def is_dropped_for_absence(self, arrays: Arrays, rows: range, names: Collection[str]) -> bool:
+        """Return whether the filter is null for a row, or false only by conditions on `names`."""
+        null_steps = [
+            s
+            if s.name
+            else s._replace(expression=s.expression._replace(sql=f"({s.expression.sql}) IS NULL"))
+            for s in self.steps
+        ]
+        evaluator = dataclasses.replace(self, optional_names=())
+        checker = dataclasses.replace(evaluator, added_names=names)
+        try:
+            deque(checker.evaluate_rows(arrays, rows), maxlen=0)
+        except _AbsentColumnError:
+            return True
+        with suppress(ExpressionError):  # An operand that the filter does not evaluate may fail.
+            slices = dataclasses.replace(evaluator, steps=null_steps).evaluate_rows(arrays, rows)
+            return any(len(kept.row_indices) > 1 for kept in slices)
+        return False
 
     def _run_steps(self, state: "_Slice", inputs: Arrays) -> EvaluatedRows:
         absent_names = {name for name in self.optional_names if inputs[name].type == pa.null()}
@@ -139,7 +164,7 @@ class Evaluator:
         remainder = " AND ".join(f"({sql})" for sql in other_conditions)
         if failed_names and _evaluate_condition(remainder, arguments, row_count).true_count:
             name = min(failed_names)
-            raise InvalidInputError(
+            raise _AbsentColumnError(
                 f"{self.file_name}: data.filter drops every row, because the file lacks the "
                 f"optional column {name!r}. Give it a default with coalesce({name}, ...), or "
                 "remove such files from the input"
@@ -225,6 +250,7 @@ class _Slice:
 
 def _evaluate_condition(sql: str, arguments: Sequence[TypedArray], row_count: int) -> pa.Array:
     """As in a WHERE clause, an operand of AND only sees the rows that passed the earlier ones."""
+    sql = distribute_negations(sql)
     return run_query(f"CASE WHEN {sql} THEN true ELSE false END", arguments, row_count).array
 
 

@@ -7,7 +7,7 @@ warm start, a feature keeps the types of the base, because they decide its value
 
 import re
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import reduce
 from itertools import islice, product
 
@@ -29,10 +29,14 @@ from scatterfit.data.arrow.expressions.conversion import (
 )
 from scatterfit.data.arrow.expressions.detection import NULL_TYPE, TEXT_ORIGINS, Origin, detect_type
 from scatterfit.data.arrow.expressions.evaluation import EvaluatedRows, Evaluator
+from scatterfit.data.arrow.expressions.partition_values import (
+    check_version_order,
+    needs_numeric_equality,
+)
 from scatterfit.data.arrow.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.features.columns import ExpressionError, get_features
-from scatterfit.data.schema import list_job_steps
+from scatterfit.data.schema import find_partition_values, list_job_steps
 from scatterfit.errors import InvalidInputError
 
 MAX_TRIAL_COUNT = 256
@@ -53,6 +57,7 @@ def infer_types(
     config: DataConfig,
     base: DataConfig | None,
     failures: list[ExpressionError],
+    file_names: Iterable[str] = (),
 ) -> FeatureSpec:
     """Return `features` with types that hold the samples of `failures`, and with which the
     expressions succeed on them if there are any such types."""
@@ -70,9 +75,11 @@ def infer_types(
         else:
             candidates[name] = _list_candidates(column_types[name], samples)
     features = replace(features, column_types=column_types, expression_types={})
+    directories = {name[: name.rfind("/") + 1] for name in file_names}
+    partitions = [find_partition_values(directory, candidates) for directory in directories]
     for count, step in enumerate(steps, 1):
         options = {
-            name: _rank_string_type(candidates[name], name, step, failures)
+            name: _rank_string_type(candidates[name], name, step, failures, partitions)
             for name in step.direct_input_names
         }
         inherited = _inherit_types(step, options, config, base)
@@ -90,17 +97,25 @@ def infer_types(
 
 
 def _rank_string_type(
-    candidates: list[InputType], name: str, step: Step, failures: list[ExpressionError]
+    candidates: list[InputType],
+    name: str,
+    step: Step,
+    failures: list[ExpressionError],
+    partitions: list[dict[str, str]],
 ) -> list[InputType]:
     """Return the `candidates` of a column of numbers with VARCHAR removed, first or unchanged."""
     detected, *others = candidates
     if not others or detected.name not in _NUMBER_TYPES:
         return candidates
     arrays, origins = zip(*(failure.sample[name] for failure in failures), strict=True)
+    values = {partition[name] for partition in partitions if name in partition}
+    if step.name is None and "partition" in origins:
+        check_version_order(step.expression, name, values)
     # Any comparison of strings succeeds, so it would turn a failed cast into wrong rows.
     if has_numeric_comparison(step.expression, name, arrays):
         return [candidate for candidate in candidates if candidate.name != "VARCHAR"]
     may_be_version = detected.name == "DOUBLE" and "partition" in origins  # `2.1` is not `2.10`.
+    may_be_version &= not needs_numeric_equality(step.expression, name, values)
     if may_be_version and is_used_as_text(step.expression, name):
         return sorted(candidates, key=lambda candidate: candidate.name != "VARCHAR")
     return candidates
