@@ -64,7 +64,7 @@ would have had to pass through each of them, so a name that lacks the values get
 
 File names are random, so natural order would shuffle the commits. Commit order alone puts an overwritten or
 compacted old day last, where the model remembers it best. Files are therefore ordered by time partitions first, and
-then by commit. Without a time partition, a rewritten file still moves to the end.
+then by commit. Without a time partition, [the log](bugs/several-rewritten-files-are-trained-last.md) gives the position of a rewritten file.
 
 ## Without a catalog
 

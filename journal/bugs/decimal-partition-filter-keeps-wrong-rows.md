@@ -8,7 +8,7 @@
 rounds to an integer or orders as text.
 
 **Fix:** It is a number, unless the expression tests it for equality with string literals only, or builds text
-from it. So `version >= '2.9'`, which has the form of `bid >= '2.5'`, reads `2.10` as 2.1.
+from it. [Orderings of versions](partition-versions-ordered-as-numbers.md) have their own check.
 
 **Test:** `test_decimal_partition_is_a_number_unless_it_is_used_as_text` in
 `tests/data/arrow/test_expression_types.py`.

@@ -6,8 +6,9 @@
 
 **Cause:** It counts as the marker of a directory.
 
-**Status:** open. The file of a day without rows and the marker of a day whose files are missing have the same
-key and size. Accepting both would silently train without that day. A name with an extension is a file.
+**Fix:** The file of a day without rows and a marker without a slash have the same key and size, but the other
+days differ. The object is a file if the job also selects a non-empty object that is named `dt=VALUE`. Accepting
+it in every case would silently train without a day whose files are missing.
 
-**Test:** `test_empty_object_that_is_named_like_a_partition_is_a_file` in
-`tests/service/preparation/test_table_selection.py`, which is expected to fail.
+**Test:** `test_empty_object_that_is_named_like_a_partition_is_a_file_if_other_days_are` in
+`tests/service/preparation/test_table_selection.py`.

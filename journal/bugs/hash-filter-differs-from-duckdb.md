@@ -5,7 +5,8 @@
 **Symptom:** On the integers from -100 to 99, `hash(x) % 3 = 0` keeps 54 values in CSV, Parquet and JSON lines.
 DuckDB keeps 54, 54 and 57.
 
-**Cause:** Not traced. `hash()` depends on the type, and DuckDB probably infers another one for JSON.
+**Cause:** `hash()` depends on the type, and DuckDB reads these JSON integers as HUGEINT. With `hash(x::BIGINT)`,
+it keeps 54 too.
 
 **Status:** unchanged, because a filter must keep the same rows in every format. Strings and fractions had equal
 counts in all three.

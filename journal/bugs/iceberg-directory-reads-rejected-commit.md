@@ -7,10 +7,17 @@ uncommitted rows.
 
 **Cause:** A writer stores the metadata file first, and then asks the catalog to point to it.
 
-**Status:** open. Two inputs have the same directory and need different answers: the overwrite that the
-catalog accepted, and the one that it rejected. Only the catalog's database differs. Reading the previous
-version would make every healthy table stale, and refusing directories would break every job that names one.
-`iceberg://` and the metadata file are exact.
+**Status:** open, and no reader of the directory alone can fix it. A SQLite catalog was copied after an append of
+3,000 rows, and the table was then overwritten with 500. On the very same directory, one catalog gives 500 rows and
+the copy 3,000, which is the state after a rejected commit. `iceberg://` and the metadata file are exact.
+
+Three changes were built, and run on the 92 other tests of `test_table_selection.py` and `test_table_order.py`:
+
+| Attempt | The rejected overwrite | Tests that then fail |
+| --- | --- | --- |
+| Read the previous version, which its successor confirms | Right | 32: every healthy table is stale |
+| Refuse every directory | Refused | 35 |
+| Refuse if the last commit removes files | Refused, but a rejected append is still read | 15: every table after a deletion or an overwrite |
 
 **Test:** `test_iceberg_directory_ignores_a_rejected_commit` in
 `tests/service/preparation/test_table_selection.py`.

@@ -7,7 +7,9 @@
 **Cause:** Every table below the wildcard was selected, and its unpartitioned files matched any key.
 
 **Fix:** A table in which no path matches needs a partition field for each key of the pattern. Its metadata is
-read to find that out, so it must be readable.
+read to find that out. At first, that refused the job for a sibling in Hudi's format or with unsupported Delta Lake
+features. Such a table is ignored unless a path or its partition columns match.
 
-**Test:** `test_glob_ignores_a_table_without_its_partition_key` in
+**Test:** `test_glob_ignores_a_table_without_its_partition_key` and
+`test_glob_ignores_an_unsupported_table_without_its_partition_key` in
 `tests/service/preparation/test_table_selection.py`.

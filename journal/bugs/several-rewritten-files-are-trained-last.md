@@ -1,12 +1,33 @@
-# Many rewritten files of a table are trained last
+# Several rewritten files of a table were trained last
 
-**Found by:** a model that tested the fixes independently.
+**Found by:** a model that tested the recent fixes independently.
 
-**Symptom:** With 4 of 10 files rewritten and only a serial column, old rows are trained last.
+**Symptom:** After a deletion from each of the first 4 of 10 files of an unpartitioned table, these were trained last.
 
-**Cause:** So many files are out of place that the column looks like a random identifier.
+**Cause:** Column statistics could move at most a third of the files, because a
+[random identifier](random-batch-id-reorders-table.md) looks alike.
 
-**Fix:** None, so this is open. The looser rule was tried first, and [reordered append-only
-tables](random-batch-id-reorders-table.md).
+**Fix:** The log is replayed, and a copy inherits the position of the removed file with which it shares the most
+distinctive column bounds. The AUC is 0.801 before and after the deletions (measured). Inheriting in every commit
+that both adds and removes files is wrong, so there are these exceptions:
 
-**Test:** `test_many_rewritten_files_keep_their_positions`, an expected failure
+| Commit | Rule |
+| --- | --- |
+| An upsert | Only as many rows inherit as were removed |
+| It drops the oldest day and inserts the newest, which the first version of this fix trained first | A file that lies above all removed ones in any column is new |
+| An unconditional overwrite in Delta Lake | All files are new |
+| It has expired | The statistics of a time column still move its files |
+
+A Delta Lake table without a date partition costs one GET for each of its last 10,000 commits. Listing 10,000 local
+commits of 30 columns took 4.9 to 5.1 s, against 2.6 to 2.9 s with statistics alone and 0.8 to 1.5 s with neither
+(measured on 3 loaded cores). Iceberg costs two manifest lists and the changed manifests for each rewrite.
+
+The 60 Delta Lake tables in the test data of delta-rs were listed before and after the change. 40 have the same files
+in the same order, and the row count of that library; the logs of 15 of them name Spark. The other 20 are refused
+both times, for deletion vectors, unsupported or invalid protocols, or a lack of data files. No Iceberg table from
+Spark was checked.
+
+**Status:** open if the rewrite has expired and no time column has statistics. Nothing then tells the copy from an
+append. A file into which a writer has merged several files has only one position.
+
+**Test:** `tests/service/preparation/test_table_order.py`.

@@ -13,6 +13,5 @@ longest unit to the shortest, whatever their order in the table.
 **Test:** `test_days_precede_hours_in_the_order_of_a_table` in
 `tests/service/preparation/test_table_selection.py`.
 
-A table with only an `hour`, or a `month` and `day` without a year, is still read from its lowest value. For the
-open case, `test_table_whose_time_partition_wraps_around_is_read_in_time_order` in
-`tests/service/preparation/test_incomplete_dates.py` is expected to fail.
+A table with only an `hour` is read by commit, and by hour within a commit, so a backfilled hour counts as new. See
+`test_hour_of_the_day_orders_only_the_files_of_one_commit` in `tests/service/preparation/test_table_order.py`.

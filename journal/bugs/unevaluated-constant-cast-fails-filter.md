@@ -6,7 +6,9 @@
 
 **Cause:** `'NA'` is no boolean. DuckDB skips the cast if no row can reach it.
 
-**Status:** open. The expression is invalid, and the error names the cause. Wrapping constants in `TRY` would
-hide failed casts that must stop a job.
+**Fix:** The engine skips operands of AND and OR in a condition, but not below NOT. De Morgan's laws, which also
+hold with nulls, move each NOT to the operands. A cast that any row reaches still stops the job. Wrapping
+constants in `TRY` would have hidden those.
 
-**Test:** `test_cast_that_no_row_reaches_is_not_evaluated` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_cast_that_no_row_reaches_is_not_evaluated` and
+`test_distributed_negations_keep_the_value_of_a_condition` in `tests/data/arrow/test_expression_types.py`.

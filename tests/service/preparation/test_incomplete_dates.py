@@ -41,7 +41,18 @@ def test_table_whose_hours_wrap_around_is_read_in_time_order():
 
 @pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
 @pytest.mark.parametrize(
-    "months", [[12, 1], [10, 11, 12, 1, 2, 3], [2, 3], [1, 7, 12], [1, 2, 3, 9, 10, 11, 12]]
+    "months",
+    [
+        [12, 1],
+        [10, 11, 12, 1, 2, 3],
+        [2, 3],
+        [1, 7, 12],
+        [1, 2, 3, 9, 10, 11, 12],
+        pytest.param(
+            [9, 10, 11, 12, 1, 2, 3],
+            marks=pytest.mark.xfail(strict=True, reason="one year with a gap has the same months"),
+        ),
+    ],
 )
 def test_months_without_a_year_may_span_the_new_year(months, append_row):
     for row_id, month in enumerate(months):

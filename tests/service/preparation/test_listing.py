@@ -49,3 +49,25 @@ def test_sibling_urls_share_a_listing_if_it_is_available(monkeypatch, behavior, 
 def test_missing_sibling_is_an_error():
     with pytest.raises(InvalidInputError, match="logs/part-40: no input file"):
         asyncio.run(list_keys(ListingStore(""), [*KEYS, "logs/part-40"]))
+
+
+def test_empty_objects_are_checked_concurrently():
+    pending_keys = set()
+    all_pending = asyncio.Event()
+
+    class BarrierStore(MemoryStore):
+        async def head(self, location):
+            pending_keys.add(location.key)
+            if len(pending_keys) == 100:
+                all_pending.set()
+            await all_pending.wait()
+            return await super().head(location)
+
+    async def list_empty_objects():
+        store = BarrierStore()
+        for index in range(100):
+            await store.put(Location("bucket", f"logs/part-{index}"), b"")
+        async with asyncio.timeout(60):
+            return await list_input_files(["s3://bucket/logs/"], StoreClient(store, Random(0)))
+
+    assert len(asyncio.run(list_empty_objects())) == 100

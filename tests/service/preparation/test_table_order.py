@@ -89,8 +89,12 @@ def test_copy_of_a_file_that_is_older_than_the_log_precedes_the_logged_files(kin
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_time_column_gives_the_position_of_a_copy_whose_commit_has_expired(kind):
-    table = create_table(kind, 24, has_time=True)
+@pytest.mark.parametrize(
+    "has_time",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals an append"))],
+)
+def test_copy_whose_commit_has_expired_keeps_its_position(kind, has_time):
+    table = create_table(kind, 24, has_time)
     table.delete_rows([0])
     table.append_rows([24, 25])
     table.expire_commits()
