@@ -8,6 +8,7 @@ import pytest
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
 from scatterfit.platforms.interface import Platform
+from scatterfit.service.runs.lifecycle import RunChanges, resume_run
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
 from simulation.store import StoreConnection
@@ -37,6 +38,20 @@ def test_the_reported_bill_includes_killed_workers():
     assert "max_cost_usd" in run.follow().reason
     usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
     assert 0.8 <= compute_cost(usage).total / limits.max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("seconds", [20, 60, 120])
+def test_a_lowered_cost_limit_holds(seconds, is_killed):
+    run = SimulatedRun(replace(LONG_RUN, limits=LimitsConfig(max_cost_usd=1.0)))
+    run.wait_until(lambda: run.world.loop.now > seconds)
+    if is_killed:
+        run.kill_workers()
+    changes = RunChanges(max_cost_usd=0.05)
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_until(lambda: run.world.loop.now > seconds + 5 and run.world.functions.is_idle())
+    assert "max_cost_usd = 0.05" in run.get_status().reason
+    assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
 
 
 @pytest.mark.parametrize("fault_profile", ["outages", "full_disk"])

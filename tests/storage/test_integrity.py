@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import ExitStack, nullcontext
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -14,8 +15,9 @@ from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.protocol.inputs import read_input_range
+from scatterfit.service.preparation import listing
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Location, ObjectInfo
 from scatterfit.storage.memory import MemoryStore
 from scatterfit.storage.s3 import MAX_JOINED_BYTES, S3Store
 from tests.minio import start_minio
@@ -150,3 +152,23 @@ def test_listing_is_confirmed_while_objects_change(change, altered_index, has_wr
     expected = [info for _, info in client.store.objects.values()]
     *records, heartbeat = asyncio.run(client.list_objects(Location("main", "a/")))
     assert (records, heartbeat.key) == (expected[:2], "a/heartbeat")
+
+
+@pytest.mark.parametrize("altered_indices", list(combinations(range(4), 2)))
+def test_two_different_errors_alter_neither_a_listing_nor_a_size(altered_indices):
+    class UnprotectedStore(MemoryStore):
+        def needs_confirmation(self, bucket):
+            return True
+
+        async def list_objects(self, prefix):
+            index = client.usage.requests.list
+            return [info._replace(key=f"a/{index}") if index in altered_indices else info]
+
+        async def head(self, location):
+            index = client.usage.requests.get - 1
+            return info._replace(size=index) if index in altered_indices else info
+
+    info = ObjectInfo("a/log", 100, "etag", 0.0)
+    client = StoreClient(UnprotectedStore(), Random(0))
+    assert asyncio.run(client.list_objects(Location("main", "a/"))) == [info]
+    assert asyncio.run(listing._find_object(client, "s3://main/a/log")).size == info.size

@@ -42,7 +42,8 @@ class UsageEntry(NamedTuple):
 async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[UsageEntry]:
     """Return the latest entry of each process."""
     entries = []
-    for info in await client.list_objects(keys.usage_prefix):
+    # The entries of a large fleet change between any two listings, and each one is billed.
+    for info in await client.list_objects(keys.usage_prefix, max_listing_count=3):
         if match := _ENTRY_NAME.fullmatch(info.key.removeprefix(keys.usage_prefix.key)):
             cost_usd = int(match[3]) / NANODOLLARS_PER_USD
             is_final = match[4] == "final"
@@ -50,16 +51,18 @@ async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[Usage
     return list({entry.launcher_id: entry for entry in sorted(entries)}.values())
 
 
+async def read_entry_usage(run: Run, entry: UsageEntry) -> Usage | None:
+    """Return the body of `entry`, if it is readable."""
+    try:
+        return await read_record(run.client, entry.get_location(run.keys), Usage)
+    except CorruptObjectError:
+        return None
+
+
 async def read_unreported_usage(run: Run, reports: Iterable[InvocationReport]) -> Usage:
     """Return what clients, and running or killed workers, had used at their latest entries."""
-
-    async def read_entry(entry: UsageEntry) -> Usage:
-        try:
-            return await read_record(run.client, entry.get_location(run.keys), Usage) or Usage()
-        except CorruptObjectError:
-            return Usage()
-
     reported_ids = {report.invocation_id for report in reports}
     entries = await list_usage_entries(run.client, run.keys)
     unreported = (e for e in entries if e.has_body and e.launcher_id not in reported_ids)
-    return sum_usage(await map_concurrently(read_entry, unreported))
+    usages = await map_concurrently(lambda entry: read_entry_usage(run, entry), unreported)
+    return sum_usage(list(filter(None, usages)))

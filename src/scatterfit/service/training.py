@@ -63,9 +63,9 @@ from scatterfit.service.runs.status import (
     summarize_history,
 )
 
-OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
 OUTAGE_EXIT_MARGIN_SECONDS = 22.0
 """How long after the stall timeout a client awaits its workers. The stall is due after 30 s."""
+OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
 """The bill may come from the store, whose outage must not delay the report of a stall."""
 
 OutputDirectory = str | os.PathLike[str] | None

@@ -26,6 +26,7 @@ Result = TypeVar("Result")
 
 MAX_BACKOFF_SECONDS = 2.0
 MAX_CONFIRMATION_COUNT = 8
+MAX_LISTING_COUNT = 5
 BATCH_TIMEOUTS_SECONDS = (10, 30, 120)
 MAX_ADVANCING_TRANSFER_COUNT = 2
 """A request's later transfers are no progress, since the store may reject each at its end."""
@@ -98,6 +99,20 @@ class StoreClient:
     async def head(self, location: Location) -> ObjectInfo | None:
         return await self.retry(lambda: self._head_once(location))
 
+    async def head_confirmed(self, location: Location) -> ObjectInfo | None:
+        """Like `head`, but the size and the ETag are not altered in transit."""
+        infos = [await self.head(location)]
+        if infos[0] is None or not self.store.needs_confirmation(location.bucket):
+            return infos[0]
+        for _ in range(MAX_CONFIRMATION_COUNT):
+            if (info := await self.head(location)) in infos:
+                return info
+            infos.append(info)
+        raise StoreUnavailableError(
+            f"s3://{location.bucket}/{location.key}: all responses to HEAD differ, so the object "
+            "keeps changing or they are altered in transit"
+        )
+
     async def create(self, location: Location, data: Body) -> bool:
         """Make sure that the key exists, and never replace it.
 
@@ -132,17 +147,22 @@ class StoreClient:
 
         await self.retry(lambda: self._uploads.send(send_request, location, len(data)))
 
-    async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
+    async def list_objects(
+        self, prefix: Location, max_listing_count: int = MAX_LISTING_COUNT
+    ) -> list[ObjectInfo]:
         """Return the objects under `prefix`, sorted by key. They are not altered in transit.
 
-        If the store does not protect its responses, two listings must agree, or a third decides.
+        If the store does not protect its responses, two listings must agree. If none of
+        `max_listing_count` do, the objects keep changing, and the last three decide for each key.
         """
-        objects = await self._list_once(prefix)
+        listings = [await self._list_once(prefix)]
         if not self.store.needs_confirmation(prefix.bucket):
-            return objects
-        if (repeated := await self._list_once(prefix)) == objects:
-            return objects
-        return _select_majority([objects, repeated, await self._list_once(prefix)])
+            return listings[0]
+        while len(listings) < max_listing_count:
+            if (objects := await self._list_once(prefix)) in listings:
+                return objects
+            listings.append(objects)
+        return _select_majority(listings[-3:])
 
     async def delete(self, locations: Iterable[Location]) -> None:
         keys_by_bucket: dict[str, list[str]] = {}
@@ -254,7 +274,7 @@ class StoreClient:
         return await self.retry(send_request)
 
     async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
-        directory = Location(prefix.bucket, prefix.key.removesuffix("/"))
+        directory = Location(prefix.bucket, prefix.key.removesuffix("/") or "-")
         objects = await self._retry_batch(lambda: self.store.list_objects(prefix), directory)
         self.usage.requests.list += 1 + len(objects) // 1000
         return objects

@@ -236,7 +236,7 @@ class _StoreFileSystem:
 async def _find_object(client: StoreClient, url: str) -> InputFile | None:
     location = _split_url(url)
     with _translate_store_errors(url):
-        info = await client.head(location)
+        info = await client.head_confirmed(location)
     return _describe_object(location.bucket, info) if info else None
 
 

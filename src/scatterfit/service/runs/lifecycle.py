@@ -27,6 +27,7 @@ from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.repair import prepare_repair
+from scatterfit.service.runs.usage_margins import reduce_usage_margins
 
 ACTIVITY_POLL_COUNT = 12
 
@@ -193,6 +194,8 @@ async def _relaunch_run(
             run, previous, launcher.launcher_id, now, state="stalled", reason=reason
         )
 
+    if limits.max_cost_usd < control.limits.max_cost_usd:
+        await reduce_usage_margins(run)
     requested = replace(control, limits=limits)
     if await is_budget_spent(run, requested):
         return await stall_run(requested, describe_cost_limit(run, requested))
