@@ -1,7 +1,8 @@
 """Bits that are inverted between the client and the store."""
 
 import asyncio
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -14,12 +15,13 @@ from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.protocol.inputs import read_input_range
+from scatterfit.service.preparation import listing
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Location, ObjectInfo
 from scatterfit.storage.memory import MemoryStore
-from scatterfit.storage.s3 import S3Store
+from scatterfit.storage.s3 import MAX_JOINED_BYTES, S3Store
 from tests.minio import start_minio
-from tests.proxy import flip_bit, start_proxy
+from tests.proxy import ProxyHandler, flip_bit, start_proxy
 
 LOCATION = Location("main", "object")
 DATA = Random(0).randbytes(100_000)
@@ -64,6 +66,27 @@ def test_minio_rejects_an_altered_upload_and_the_client_repeats_it(minio, method
         client = create_client(proxy.endpoint, credentials)
         asyncio.run(getattr(client, method)(location, DATA))
         assert bytes(asyncio.run(client.get(location))) == DATA
+
+
+@pytest.mark.parametrize("size", [MAX_JOINED_BYTES, 8 * MAX_JOINED_BYTES])
+def test_an_upload_never_stores_what_its_buffer_holds_after_the_start(minio, size, monkeypatch):
+    """A merge overwrites the buffers of an abandoned upload. A small body has been copied."""
+    config, credentials = minio
+    location = Location("main", f"reused-{size}")
+    buffer = bytearray(size)
+    is_copied = size <= MAX_JOINED_BYTES
+
+    def overwrite_buffer_and_forward(handler):
+        buffer[-1] = 1
+        handler.forward_request()
+
+    monkeypatch.setattr(ProxyHandler, "do_PUT", overwrite_buffer_and_forward)
+    outcome = nullcontext() if is_copied else pytest.raises(StoreUnavailableError, match="hecksum")
+    with start_proxy(config.endpoint) as proxy, outcome:
+        store = create_client(proxy.endpoint, credentials).store
+        asyncio.run(store.create(location, [memoryview(buffer)]))
+    stored = asyncio.run(create_client(config.endpoint, credentials).get(location))
+    assert stored == (bytes(size) if is_copied else None)
 
 
 def test_emulator_rejects_an_altered_upload(connect_emulator):
@@ -129,3 +152,23 @@ def test_listing_is_confirmed_while_objects_change(change, altered_index, has_wr
     expected = [info for _, info in client.store.objects.values()]
     *records, heartbeat = asyncio.run(client.list_objects(Location("main", "a/")))
     assert (records, heartbeat.key) == (expected[:2], "a/heartbeat")
+
+
+@pytest.mark.parametrize("altered_indices", list(combinations(range(4), 2)))
+def test_two_different_errors_alter_neither_a_listing_nor_a_size(altered_indices):
+    class UnprotectedStore(MemoryStore):
+        def needs_confirmation(self, bucket):
+            return True
+
+        async def list_objects(self, prefix):
+            index = client.usage.requests.list
+            return [info._replace(key=f"a/{index}") if index in altered_indices else info]
+
+        async def head(self, location):
+            index = client.usage.requests.get - 1
+            return info._replace(size=index) if index in altered_indices else info
+
+    info = ObjectInfo("a/log", 100, "etag", 0.0)
+    client = StoreClient(UnprotectedStore(), Random(0))
+    assert asyncio.run(client.list_objects(Location("main", "a/"))) == [info]
+    assert asyncio.run(listing._find_object(client, "s3://main/a/log")).size == info.size

@@ -27,6 +27,7 @@ from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.repair import prepare_repair
+from scatterfit.service.runs.usage_margins import reduce_usage_margins
 
 ACTIVITY_POLL_COUNT = 12
 
@@ -65,6 +66,7 @@ async def cancel_run(launcher: WorkerLauncher, run: Run) -> Control:
     """
     control = await find_latest_control(run)
     await run.find_latest_commit()
+    decides_outcome = control.decides_outcome
     while control.state in ("running", "stalled") and (
         not has_succeeded(run, control) or await is_replay_open(run, control.replay)
     ):
@@ -73,6 +75,11 @@ async def cancel_run(launcher: WorkerLauncher, run: Run) -> Control:
         control = await append_control(
             run, control, launcher.launcher_id, now, state="cancelled", reason=reason
         )
+    if control.state == "cancelled" and control.decides_outcome and not decides_outcome:
+        # Until that record, a result of release 0.1.0 was a success, which a reader may have seen.
+        await run.find_latest_commit()
+        if run.is_finished():
+            return await _accept_result(launcher, run, control)
     return control
 
 
@@ -187,6 +194,8 @@ async def _relaunch_run(
             run, previous, launcher.launcher_id, now, state="stalled", reason=reason
         )
 
+    if limits.max_cost_usd < control.limits.max_cost_usd:
+        await reduce_usage_margins(run)
     requested = replace(control, limits=limits)
     if await is_budget_spent(run, requested):
         return await stall_run(requested, describe_cost_limit(run, requested))
