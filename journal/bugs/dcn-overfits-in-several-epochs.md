@@ -1,15 +1,34 @@
-# `dcn` overfits in several epochs
+# `dcn` overfitted in several epochs
 
 **Found by:** a model that tested serving independently.
 
-**Symptom:** With `epoch_count = 3` on 100,000 generated rows, the run succeeds with a normalized entropy of 1.64,
+**Symptom:** With `epoch_count = 3` on 100,000 generated rows, the run succeeded with a normalized entropy of 1.64,
 against 0.99 with one epoch (measured).
 
-**Cause:** The embeddings of rare values memorize their rows: the log loss on the training rows is 0.006. The divergence
-guard sees only training rows.
+**Cause:** The embedding of a rare value encodes the labels of its rows. In the next epoch, the dense layers learn to
+read them. The divergence guard sees only training rows. Failing a run by its holdout was rejected, because a faulty
+holdout would then destroy a good model.
 
-**Status:** open. The reported metrics are true, and the gate refuses such a model. Failing a run by its holdout was
-rejected, because a faulty holdout would then destroy a good model. The guide says to keep the default of one epoch.
+**Fix:** The merge that ends epoch `e`, unless it is the last, multiplies each embedding by `g / (g + 10 e²)`, where `g`
+is the growth of its accumulator. The constant is divided by the shard count, because merged accumulators grow more
+slowly, and is lower for light rows, because counts as weights need their epochs. Normalized entropy on the holdout,
+with one shard and 3 / 8 epochs (measured, one run each, and all of these decided the rule):
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, which
-is expected to fail.
+| Between epochs | 50,000 generated rows | Criteo sample | Frappe |
+| --- | --- | --- | --- |
+| (One epoch) | 0.951 | 0.842 | 0.432 |
+| Nothing | 1.619 / 4.597 | 1.213 / 2.900 | 0.386 / 0.366 |
+| Freeze the embeddings | 1.172 | 1.024 | 0.433 |
+| Freeze the dense layers | 1.012 | 0.904 | 0.421 |
+| Reset all embeddings | 0.953 / 0.966 | 0.843 / 0.850 | 0.425 / 0.354 |
+| Reset those with `g` up to 1 | 0.986 / 2.278 | 0.863 / 1.650 | 0.375 / 0.319 |
+| Shrink with `3 e` | 0.966 / 1.490 | 0.855 / 1.157 | 0.372 / 0.288 |
+| Shrink with `10 e²` (chosen) | 0.955 / 1.031 | 0.844 / 0.870 | 0.380 / 0.284 |
+
+Setting all embeddings to 0 lost the whole gain of 8 epochs on Frappe with 8 shards: 0.441, against 0.353 before and
+0.332 with the chosen rule. Aggregated rows lose a little there (0.897 against 0.891).
+
+**Status:** open for a warm start and a user's module, where shrinking would erase what earlier training has learned.
+Many epochs on a weak signal can still end above a constant, as the table shows.
+
+**Test:** `tests/models/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`.

@@ -104,9 +104,9 @@ def test_shuffled_fit_sees_late_labels():
 def test_fit_sees_late_labels_in_a_directory_for_each_region(monkeypatch, tmp_path, is_small):
     if not is_small:
         monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
-    rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
-    rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
-    for (region, day), part in rows.groupby([rows.index % 3, rows.index // 10_000]):
+    rows = generate_day(7, 14 * 40_000).to_pandas()
+    rows["label"] *= rows.index + np.random.default_rng(0).exponential(4e4, len(rows)) < len(rows)
+    for (region, day), part in rows.groupby([rows.index % 3, rows.index // 40_000]):
         path = tmp_path / "logs" / "abc"[region] / f"{MONDAY + datetime.timedelta(int(day))}.csv"
         path.parent.mkdir(parents=True, exist_ok=True)
         part.to_csv(path, index=False)

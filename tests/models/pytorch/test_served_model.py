@@ -108,10 +108,10 @@ def test_diverged_network_that_memorizes_its_last_rows_fails(tmp_path):
         scatterfit.train_reference(job)
 
 
-@pytest.mark.xfail(strict=True, reason="the network memorizes rare values in later epochs")
-def test_dcn_with_several_epochs_is_not_worse_than_a_constant(tmp_path):
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_dcn_with_several_epochs_is_not_worse_than_a_constant(tmp_path, shard_count):
     model = {"type": "dcn", "parameter_count": 400_000}
-    job = write_job(tmp_path, model=model, training={"shard_count": 1, "epoch_count": 3})
+    job = write_job(tmp_path, model=model, training={"shard_count": shard_count, "epoch_count": 3})
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05
 
 

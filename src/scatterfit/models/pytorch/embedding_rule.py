@@ -4,7 +4,7 @@ A module's curvature is unknown. The squared gradient estimates it, so a shard's
 exponent, the sum of step size times curvature, follows from the growth of the accumulator.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +22,8 @@ class EmbeddingSettings(NamedTuple):
     momentum: float
     max_scale: float
     initial_accumulator: float
+    shrinkage_priors: Mapping[int, float] = {}
+    """By round, the growth of the accumulator at which a row keeps half of its weights."""
 
 
 class EmbeddingRule:
@@ -45,7 +47,12 @@ class EmbeddingRule:
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
     ) -> None:
-        _merge_rows(values, state, totals, self._settings)
+        _merge_rows(values, state, totals, self._settings.momentum, self._settings.max_scale)
+        if prior := self._settings.shrinkage_priors.get(len(history)):
+            growth = np.maximum(values[:, -1:] - np.float32(self._settings.initial_accumulator), 0)
+            shares = growth / (growth + np.float32(prior))
+            values[:, :-1] *= shares
+            state *= shares
 
 
 @kernel
@@ -62,18 +69,18 @@ def _fill_update(old_values: Floats, new_values: Floats, rate: float, local_upda
 
 @kernel
 def _merge_rows(
-    values: Floats, velocity: Floats, totals: Floats, settings: EmbeddingSettings
+    values: Floats, velocity: Floats, totals: Floats, momentum: float, max_scale: float
 ) -> None:
     width = values.shape[1] - 1
     for row in range(len(values)):
         if totals[row, width + 2] == 0:
             continue
         convergence_fraction = 1 - compute_exp(-np.float64(totals[row, width + 1]))
-        scale = min(convergence_fraction / totals[row, width + 2], settings.max_scale)
+        scale = min(convergence_fraction / totals[row, width + 2], max_scale)
         for column in range(width):
             values[row, column] += scale * totals[row, column]
         for column in range(velocity.shape[1]):
-            velocity[row, column] *= settings.momentum
+            velocity[row, column] *= momentum
             velocity[row, column] += scale * totals[row, column]
-            values[row, column] += settings.momentum * velocity[row, column]
+            values[row, column] += momentum * velocity[row, column]
         values[row, width] += scale * totals[row, width]

@@ -19,7 +19,11 @@ from scatterfit.models.pytorch.probe import (
     compute_probe_outputs,
     find_intercept_name,
 )
-from scatterfit.models.pytorch.settings import derive_embedding_settings, derive_outer_step
+from scatterfit.models.pytorch.settings import (
+    derive_embedding_settings,
+    derive_outer_step,
+    derive_shrinkage_priors,
+)
 from scatterfit.models.pytorch.tasks import TASKS
 from scatterfit.models.pytorch.tensor_groups import get_tensor, prepare_module, read_tensors
 from scatterfit.models.pytorch.type_settings import NetworkSettings
@@ -79,6 +83,8 @@ def _create_composite_model(
         ]
     encoding = EncodingSettings(training.is_quantized)
     settings = derive_embedding_settings(training)
+    if not (source.is_user_code or summary.is_warm_start):  # Their tables may be pretrained.
+        settings = settings._replace(shrinkage_priors=derive_shrinkage_priors(training, summary))
     tables = [
         EmbeddingExchange(values, settings, encoding, grid, source.has_portable_tables)
         for values in weights
