@@ -1,6 +1,7 @@
 """The worker indices that an invocation serves, and how it gains and loses them."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -51,6 +52,7 @@ class ClaimManager:
         """Set while a round is serving the indices in `held`."""
         self._children = children
         self._claim_times: dict[int, float] = {}
+        self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._is_handing_over = False
         self._won_round_index = 0
@@ -169,13 +171,9 @@ class ClaimManager:
             return 0
         return previous.round_attempt_count
 
-    def is_retry(self, claim: Claim, work_start_time: float) -> bool:
-        """Return whether an earlier holder of the index may have begun the same work.
-
-        Work that was under way before a reclaim is still its first attempt.
-        """
-        has_started_later = work_start_time > self._claim_times[claim.worker_index]
-        return claim.attempt > 0 and (claim.kind != "reclaim" or has_started_later)
+    def is_retry(self, round_index: int, work_start_time: float) -> bool:
+        """Return whether an earlier holder of an index may have begun the same work."""
+        return work_start_time > self._retry_start_times.get(round_index, math.inf)
 
     async def refresh_index(self, worker_index: int) -> bool:
         """Return whether this invocation still has the last claim of `worker_index`.
@@ -229,6 +227,10 @@ class ClaimManager:
         has_won = await self.claims.create(claim)
         if has_won:
             self._claim_times[worker_index] = start_time
+            if kind == "reclaim":  # The work that is under way remains what it was.
+                self._retry_start_times.setdefault(claim.round_index, start_time)
+            elif previous is not None:
+                self._retry_start_times[claim.round_index] = -math.inf
             self.held[worker_index] = claim
             self._superseded_indices.discard(worker_index)
         return has_won

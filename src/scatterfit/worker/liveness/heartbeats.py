@@ -112,8 +112,8 @@ class HeartbeatWriter:
         claims = [item for item in claim_manager.held.values() if item.round_index >= round_index]
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
         is_failing |= any(claim.follows_failed_retry for claim in claims)
-        is_retry = restart_count > 0 or any(
-            claim_manager.is_retry(claim, progress.busy_start_time) for claim in claims
+        is_retry = restart_count > 0 or claim_manager.is_retry(
+            round_index, progress.busy_start_time
         )
         # Training ahead of a commit is of no use for as long as that manifest cannot be written.
         is_ahead = self._run.get_open_round_index() > round_index
