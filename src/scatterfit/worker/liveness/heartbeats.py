@@ -34,6 +34,7 @@ class HeartbeatWriter:
         self._claim_manager = claim_manager
         self._progress = progress
         self._utilization = utilization
+        self._due_time = 0.0
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
 
     async def write_task_heartbeats(self) -> None:
@@ -47,7 +48,9 @@ class HeartbeatWriter:
             else:
                 interval = min(busy_seconds, self._max_interval_seconds)
                 await self._write_heartbeat(interval)
-                await asyncio.sleep(interval)
+                # Another kind of heartbeat may replace this one, and state a shorter interval.
+                while (seconds := self._due_time - get_monotonic_time()) > 0.001:
+                    await asyncio.sleep(min(seconds, FIRST_HEARTBEAT_SECONDS))
 
     async def write_round_heartbeats(self) -> None:
         """Show that a long series of short tasks, such as the merges of many shards, advances."""
@@ -99,6 +102,7 @@ class HeartbeatWriter:
             is_partitioned=self._supervisor.is_partitioned(),
         )
         await self._claim_manager.write_heartbeats(heartbeat)
+        self._due_time = get_monotonic_time() + interval_seconds
 
     def _classify_attempt(self) -> tuple[bool, bool]:
         """Return whether the current work is a retry, and whether it may postpone a stall."""
