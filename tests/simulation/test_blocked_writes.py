@@ -61,6 +61,15 @@ def test_the_work_after_a_reclaim_is_a_retry():
     simulate_stall(block_writes("0003/0/contribution-0001"), pause, concurrency_quota=2)
 
 
+def test_a_takeover_from_a_holder_whose_claim_was_deleted_is_a_retry():
+    faults = (
+        block_writes("0001/0/contribution-0001"),
+        Fault("deleted_object", "0/1/claim-0.json", at_seconds=30),
+        Fault("kill", "0/1/heartbeat.json", WRITES, active_seconds=(30, 40)),
+    )
+    simulate_stall(*faults, workload=Workload(train_seconds=3))
+
+
 def test_only_the_first_retry_of_a_task_that_outlasts_the_lifetime_postpones_the_stall():
     workload = Workload(input_bytes=100 * 128, train_seconds=150)
     world = simulate_stall(shard_count=1, workload=workload, lifetime_seconds=140)

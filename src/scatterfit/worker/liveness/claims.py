@@ -223,13 +223,17 @@ class ClaimManager:
             remaining_seconds=self._runtime.get_remaining_seconds(),
             follows_failed_retry=kind == "handover" and self._has_failed_as_retry(previous),
         )
+        # A heartbeat shows an earlier holder whose claim was deleted.
+        has_predecessor = previous is not None or (
+            kind == "takeover" and await self.claims.read_heartbeat(worker_index) is not None
+        )
         start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)
         if has_won:
             self._claim_times[worker_index] = start_time
             if kind == "reclaim":  # The work that is under way remains what it was.
                 self._retry_start_times.setdefault(claim.round_index, start_time)
-            elif previous is not None:
+            elif has_predecessor:
                 self._retry_start_times[claim.round_index] = -math.inf
             self.held[worker_index] = claim
             self._superseded_indices.discard(worker_index)
