@@ -35,6 +35,7 @@ class LimitMonitor:
         self._attempt_agents: dict[Task, list[str]] = defaultdict(list)
         self._uploaded_tasks: set[Task] = set()
         self._latest_version = 0
+        self._generation = 0
         self._retry_time = 0.0
         self._restart_time = 0.0
         self._request_counts: Counter[str] = Counter()
@@ -84,14 +85,16 @@ class LimitMonitor:
         self._running_reads = [read for read in self._running_reads if read[0] < start_time]
 
     def _observe_control(self, fields: dict[str, Any], time: float) -> None:
-        if fields["launch_epoch"] != fields["epoch"]:
-            return
-        if not fields.get("restart_count"):  # A submission, a resume or a repair.
+        is_launch = fields["launch_epoch"] == fields["epoch"]
+        is_start = is_launch and not fields["restart_count"]  # A submission, resume or repair.
+        if is_start:
             self.progress_time = time
+        elif is_launch and fields["restart_count"] == 1:
+            self._restart_time = time
+        if is_start or fields["generation"] > self._generation:  # New keys mean new tasks.
+            self._generation = fields["generation"]
             self._attempt_agents.clear()
             self._uploaded_tasks.clear()
-        elif fields["restart_count"] == 1:
-            self._restart_time = time
 
     def observe_running_state(self, time: float) -> None:
         """Note that a client had not reported a stall by `time`."""

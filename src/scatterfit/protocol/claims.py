@@ -61,7 +61,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     is_partitioned: bool = False
     """Whether a failing request has kept the writer's task from advancing for a long time."""
     first_attempt: "Heartbeat | None" = None
-    """What a retry's heartbeat replaced. The stall timeout still counts from that progress."""
+    """What a retry's heartbeat replaced, with the store's `time`. That progress still counts."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:
@@ -116,10 +116,12 @@ class ClaimLog:
             return None
 
     async def write_heartbeat(self, worker_index: int, heartbeat: Heartbeat) -> None:
-        if heartbeat.is_retry and (previous := await self.read_heartbeat(worker_index)):
-            first_attempt = previous.first_attempt if previous.is_retry else previous
-            heartbeat = msgspec.structs.replace(heartbeat, first_attempt=first_attempt)
         location = self._run.keys.get_heartbeat(self._launch_epoch, worker_index)
+        if heartbeat.is_retry and (previous := await self.read_heartbeat(worker_index)):
+            first_attempt = previous.first_attempt
+            if not previous.is_retry and (info := await self._run.client.head(location)):
+                first_attempt = msgspec.structs.replace(previous, time=info.modified_time)
+            heartbeat = msgspec.structs.replace(heartbeat, first_attempt=first_attempt)
         await self._run.client.put(location, encode_record(heartbeat))
 
     async def _read_claim(self, worker_index: int, attempt: int) -> Claim | None:

@@ -163,8 +163,10 @@ async def _read_heartbeats(run: Run, min_time: float) -> list[_TimedHeartbeat]:
             heartbeat = await read_record(run.client, Location(prefix.bucket, info.key), Heartbeat)
         except CorruptObjectError:
             return []
-        items = filter(None, [heartbeat, heartbeat and heartbeat.first_attempt])
-        return [_TimedHeartbeat(_get_send_time(info, item, modified_times), item) for item in items]
+        pairs = [] if heartbeat is None else [(info, heartbeat)]
+        if heartbeat is not None and (replaced := heartbeat.first_attempt):
+            pairs.append((info._replace(modified_time=replaced.time), replaced))
+        return [_TimedHeartbeat(_get_send_time(*pair, modified_times), pair[1]) for pair in pairs]
 
     infos = [
         info

@@ -224,8 +224,9 @@ class ClaimManager:
             follows_failed_retry=kind == "handover" and self._has_failed_as_retry(previous),
         )
         # A heartbeat shows an earlier holder whose claim was deleted.
+        is_late = kind == "takeover" or self._invocation.elapsed_seconds > 0
         has_predecessor = previous is not None or (
-            kind == "takeover" and await self.claims.read_heartbeat(worker_index) is not None
+            is_late and await self.claims.read_heartbeat(worker_index) is not None
         )
         start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)
