@@ -32,10 +32,11 @@ class LimitMonitor:
         self._running_reads: list[tuple[float, float]] = []
         """When a client saw the run as running, and the seconds without progress by then."""
         self._world = world
-        self._attempt_agents: dict[Task, list[str]] = defaultdict(list)
-        self._uploaded_tasks: set[Task] = set()
+        self._attempt_agents: dict[tuple[Task, bool], list[str]] = defaultdict(list)
+        self._uploaded_tasks: set[tuple[Task, bool]] = set()
         self._latest_version = 0
         self._generation = 0
+        self._start_epoch = 0
         self._retry_time = 0.0
         self._restart_time = 0.0
         self._request_counts: Counter[str] = Counter()
@@ -58,18 +59,20 @@ class LimitMonitor:
         elif "/control/" in request.key:
             self._observe_control(decode_record(request.body).fields, request.time)
 
-    def count_attempt(self, task: Task, agent: str) -> int:
+    def count_attempt(self, task: Task, agent: SimulatedRuntime) -> int:
         """Count an attempt of `task` that has received rows, and return its index."""
-        self._attempt_agents[task].append(agent)
-        return len(self._attempt_agents[task]) - 1
+        agents = self._attempt_agents[self._identify_task(task, agent)]
+        agents.append(agent.name)
+        return len(agents) - 1
 
-    def observe_upload(self, key: str, agent: str) -> None:
+    def observe_upload(self, key: str, agent: SimulatedRuntime) -> None:
         """A first attempt transfers its output once, even if the store never accepts it."""
         if match := OUTPUT_KEY.search(key):
             task = Task(int(match[1]), Step(match[2]), int(key.rpartition("-")[2]))
-            is_first = self._attempt_agents[task][:1] in ([], [agent])
-            if is_first and task not in self._uploaded_tasks:
-                self._uploaded_tasks.add(task)
+            task_id = self._identify_task(task, agent)
+            is_first = self._attempt_agents[task_id][:1] in ([], [agent.name])
+            if is_first and task_id not in self._uploaded_tasks:
+                self._uploaded_tasks.add(task_id)
                 self.progress_time = self._world.loop.now
 
     def observe_rows(self, task: Task, attempt_index: int, start_time: float) -> None:
@@ -84,10 +87,16 @@ class LimitMonitor:
             self._retry_time = now
         self._running_reads = [read for read in self._running_reads if read[0] < start_time]
 
+    def _identify_task(self, task: Task, agent: SimulatedRuntime) -> tuple[Task, bool]:
+        """A worker from before a resume uses up no attempt of the resumed run."""
+        invocation = agent.invocation
+        return task, invocation is not None and invocation.launch_epoch >= self._start_epoch
+
     def _observe_control(self, fields: dict[str, Any], time: float) -> None:
         is_launch = fields["launch_epoch"] == fields["epoch"]
         is_start = is_launch and not fields["restart_count"]  # A submission, resume or repair.
         if is_start:
+            self._start_epoch = fields["epoch"]
             self.progress_time = time
         elif is_launch and fields["restart_count"] == 1:
             self._restart_time = time

@@ -11,4 +11,7 @@ attempt.
 **Fix:** The limit forbids a takeover only if the round has stored no output since the last claim. A round has
 finitely many outputs, so a task that always fails still stalls the run.
 
-**Test:** Seed 1003565 in `tests/simulation/test_histories.py`.
+The check at a handover had the same mistake, and a claim from the last moment of a lifetime could not be followed
+by an output. Both look at the outputs since an earlier claim.
+
+**Test:** `test_lifetimes_that_end_in_a_task_do_not_stall_a_round_that_advances`, and seed 1003565 in `tests/simulation/test_histories.py`.

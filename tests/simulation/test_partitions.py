@@ -89,3 +89,9 @@ def test_a_partitioned_worker_is_evicted_although_an_earlier_claim_is_deleted(se
     )
     world = simulate_and_check(SCENARIO, *faults, seed=seed, shard_count=2, workload=Workload())
     assert count_evictions(world) > 0
+
+
+def test_a_partitioned_worker_makes_room_for_the_peers_that_are_queued_behind_it():
+    fault = Fault("partition", methods=("start",), bucket="logs-0")
+    world = simulate_and_check(SCENARIO, fault, concurrency_quota=1, round_count=2)
+    assert world.functions.started[0].end_time < SCENARIO.limits.stall_timeout_seconds / 2

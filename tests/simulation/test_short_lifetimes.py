@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from scatterfit.config.job import LimitsConfig
 from simulation.checker import check_history
 from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
@@ -28,3 +29,9 @@ def test_successors_do_not_restart_the_timeout_of_a_claim_whose_clock_was_ahead(
     kill = Fault("kill", "contribution-0000")
     world = simulate(replace(scenario, faults=(kill, skew), seed=seed, fault_end_seconds=8))
     assert check_history(world.history) == []
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_lifetimes_that_end_in_a_task_do_not_stall_a_round_that_advances(seed):
+    changes = {"workload": Workload(train_seconds=6), "limits": LimitsConfig(max_attempt_count=3)}
+    simulate_and_check(SCENARIO, seed=seed, shard_count=5, **changes)

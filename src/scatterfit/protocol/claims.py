@@ -11,6 +11,7 @@ import msgspec
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.records import create_record, encode_record, find_last_record, read_record
 from scatterfit.protocol.run import Run
+from scatterfit.storage.interface import Location
 
 ClaimKind = Literal["launch", "handover", "takeover", "replacement", "reclaim"]
 
@@ -60,6 +61,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The writer's recent use of its CPU and link. None if unknown, or if the store limited it."""
     is_partitioned: bool = False
     """Whether a failing request has kept the writer's task from advancing for a long time."""
+    pending_read: Location | None = None
+    """The writer's oldest open download, by which a reader tells a slow bucket from a slow host."""
     first_attempt: "Heartbeat | None" = None
     """What a retry's heartbeat replaced, with the store's `time`. That progress still counts."""
 

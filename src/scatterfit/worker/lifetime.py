@@ -24,8 +24,17 @@ async def hand_over_in_time(worker: WorkerContext) -> None:
     invocation = worker.invocation
     claim_manager = worker.claim_manager
     has_progressed = worker.progress.is_advancing(invocation.has_predecessor_progressed)
-    attempt_count = claim_manager.get_attempt_count(claim_manager.held.get(claim_manager.own_index))
-    if not has_progressed and attempt_count >= worker.supervisor.control.limits.max_attempt_count:
+    claim = claim_manager.held.get(claim_manager.own_index)
+    attempt_count = claim_manager.get_attempt_count(claim)
+    max_attempt_count = worker.supervisor.control.limits.max_attempt_count
+    if (
+        claim is not None
+        and not has_progressed
+        and attempt_count >= max_attempt_count
+        and not await claim_manager.has_advanced_since(
+            claim.worker_index, claim.attempt - max_attempt_count + 1
+        )
+    ):
         await worker.supervisor.stall_run(
             f"worker {claim_manager.own_index} finished no task within workers.lifetime_seconds = "
             f"{invocation.fleet.lifetime_seconds} in {attempt_count} attempts"

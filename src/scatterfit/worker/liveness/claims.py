@@ -12,6 +12,7 @@ from scatterfit.errors import FunctionError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
+from scatterfit.protocol.progress import has_output_since
 from scatterfit.protocol.run import Run
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.runtime import Runtime
@@ -170,6 +171,11 @@ class ClaimManager:
         if previous is None or previous.round_index < self._run.get_unconfirmed_round_index():
             return 0
         return previous.round_attempt_count
+
+    async def has_advanced_since(self, worker_index: int, attempt: int) -> bool:
+        """Behind a quota, short lifetimes use up the attempts of a round that keeps advancing."""
+        location = self._run.keys.get_claim(self._invocation.launch_epoch, worker_index, attempt)
+        return await has_output_since(self._run, location)
 
     def is_retry(self, round_index: int, work_start_time: float) -> bool:
         """Return whether an earlier holder of an index may have begun the same work."""

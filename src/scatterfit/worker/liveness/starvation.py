@@ -59,11 +59,15 @@ async def hand_over_when_starved(
 async def hand_over_when_partitioned(
     supervisor: Supervisor, claim_manager: ClaimManager
 ) -> NoReturn:
-    """Start a successor and exit if the only worker reaches only a part of the store."""
+    """Start a successor and exit if this worker reaches only a part of the store.
+
+    Its peers get the time to evict it first. They may all be queued, or partitioned too.
+    """
     while True:
         await asyncio.sleep(TICK_SECONDS)
         is_only_worker = len(claim_manager.held) == supervisor.control.launched_count
-        if is_only_worker and supervisor.is_partitioned():
+        delay_seconds = 0 if is_only_worker else 2 * supervisor.control.get_heartbeat_interval()
+        if supervisor.is_partitioned(delay_seconds):
             await supervisor.refresh()  # This lasts as long as an outage of the whole store.
             await asyncio.sleep(2 * MAX_BACKOFF_SECONDS)
             if supervisor.is_partitioned():

@@ -112,11 +112,13 @@ class Supervisor:
         age_seconds = await read_round_age(self._run, self.control)
         return min(age_seconds, get_monotonic_time() - self.launch_time)
 
-    def is_partitioned(self) -> bool:
+    def is_partitioned(self, delay_seconds: float = 0.0) -> bool:
         """Return whether a request has blocked a task for so long that another host should try."""
         timeout_seconds = min(self.control.limits.stall_timeout_seconds / 3, MAX_PARTITION_SECONDS)
         progress = self._progress
-        is_idle = progress.busy_count > 0 and progress.idle_seconds > timeout_seconds
+        is_idle = (
+            progress.busy_count > 0 and progress.idle_seconds > timeout_seconds + delay_seconds
+        )
         return is_idle and self._run.client.get_retried_error() is not None
 
     def find_own_failure(self) -> Failure | None:

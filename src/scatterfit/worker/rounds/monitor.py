@@ -10,7 +10,7 @@ from scatterfit.fleet.launch import has_descendants
 from scatterfit.fleet.watchdog import read_write_time
 from scatterfit.protocol.claims import Claim, Heartbeat
 from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.progress import has_output_since, read_object_age
+from scatterfit.protocol.progress import read_object_age
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
@@ -26,6 +26,7 @@ from scatterfit.worker.rounds.waiting import Wait, Waiter
 from scatterfit.worker.timing import MERGE_PHASE, ROW_PHASE, STARTUP
 
 LATE_SEARCH_SECONDS = 5.0
+PROBE_TIMEOUT_SECONDS = 1.0
 TICK_SECONDS = 0.1
 MAX_JITTER_SECONDS = 0.05
 MAX_SLEEP_SECONDS = 1.5
@@ -49,6 +50,7 @@ class TakeoverMonitor:
         self._start_time = get_monotonic_time()
         self._is_late_joiner = not worker.claim_manager.has_joined
         self._first_seen_times: dict[Task | Claim | Heartbeat, float] = {}
+        self._blocked_indices: set[int] = set()
         self._end_times: dict[int, float] = {}
 
     async def watch_waits(self) -> None:
@@ -128,9 +130,12 @@ class TakeoverMonitor:
             return False
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         is_slow = is_holder_slow(missing_task, self._describe_observer(), holder)
-        if claim_manager.get_attempt_count(
-            claim
-        ) < max_attempt_count or await self._has_advanced_since(claim):
+        # The end of a lifetime may have cut the last attempt short, so the previous one counts too.
+        if (
+            claim is None
+            or claim_manager.get_attempt_count(claim) < max_attempt_count
+            or await claim_manager.has_advanced_since(index, claim.attempt - holder.has_ended)
+        ):
             return await claim_manager.take_over(index, claim, is_eviction=is_slow)
         if not is_slow:
             await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
@@ -155,14 +160,15 @@ class TakeoverMonitor:
             return None, None
         return claim, holder._replace(has_ended=True)
 
-    async def _has_advanced_since(self, claim: Claim | None) -> bool:
-        """Behind a quota, short lifetimes use up the attempts of a round that keeps advancing."""
-        if claim is None:
-            return False
-        run = self._worker.run
-        launch_epoch = self._worker.invocation.launch_epoch
-        location = run.keys.get_claim(launch_epoch, claim.worker_index, claim.attempt)
-        return await has_output_since(run, location)
+    async def _is_store_responsive(self, worker_index: int, heartbeat: Heartbeat) -> bool:
+        """Return False if a read that delayed the holder in this round hangs here too."""
+        if heartbeat.pending_read and heartbeat not in self._first_seen_times:
+            try:
+                async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                    await self._worker.run.client.head(heartbeat.pending_read)
+            except TimeoutError:
+                self._blocked_indices.add(worker_index)
+        return worker_index not in self._blocked_indices
 
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
@@ -214,6 +220,7 @@ class TakeoverMonitor:
         # A busy worker's idle time is about its own task.
         if heartbeat not in self._first_seen_times and not worker.progress.busy_count:
             worker.progress.reset_idle_time()
+        is_responsive = await self._is_store_responsive(worker_index, heartbeat)
         heartbeat_location = keys.get_heartbeat(launch_epoch, worker_index)
         heartbeat_time = await self._date_record(heartbeat, heartbeat_location)
         timeout_seconds = get_heartbeat_timeout(heartbeat.interval_seconds)
@@ -221,10 +228,11 @@ class TakeoverMonitor:
         # A deleted claim hides the later ones, so the holder's may be newer than `claim`.
         attempt = heartbeat.claim_attempt
         is_from_holder = attempt is not None and attempt >= claim.attempt
+        is_valid = is_current and is_from_holder
         return claim, holder._replace(
             heartbeat_time=heartbeat_time,
-            utilization=heartbeat.utilization if is_current and is_from_holder else None,
-            is_partitioned=heartbeat.is_partitioned and is_current and is_from_holder,
+            utilization=heartbeat.utilization if is_valid and is_responsive else None,
+            is_partitioned=heartbeat.is_partitioned and is_valid,
             heartbeat_interval_seconds=heartbeat.interval_seconds,
         )
 
