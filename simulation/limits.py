@@ -12,6 +12,7 @@ from simulation.checker.formats import OUTPUT_KEY, decode_record
 from simulation.history import Request
 
 if TYPE_CHECKING:
+    from simulation.runtime import SimulatedRuntime
     from simulation.world import World
 
 MIN_COST_RATIO = 0.8

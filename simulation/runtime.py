@@ -159,7 +159,7 @@ class SimulatedRuntime(Process):
             async for batch in batches:
                 fraction = batch.round_fraction if isinstance(batch, Batch) else REAL_BATCH_FRACTION
                 if not received:
-                    attempt_index = limits.count_attempt(task, self.name)
+                    attempt_index = limits.count_attempt(task, self)
                 limits.observe_rows(task, attempt_index, start_time := self.loop.now)
                 await self.processor.consume(workload.train_seconds * fraction)
                 limits.observe_rows(task, attempt_index, start_time)

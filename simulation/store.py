@@ -117,7 +117,7 @@ class SimulatedStore:
             await asyncio.sleep(0)
         agent.check_alive()
         if method in WRITES:
-            self._world.limits.observe_upload(location.key, agent.name)
+            self._world.limits.observe_upload(location.key, agent)
             # The checksum precedes the body, so a store accepts no later state of the buffers.
             argument = b"".join(list_body_parts(argument))
             await agent.uplink.transfer(self.get_simulated_size(argument, 0, len(argument)))
