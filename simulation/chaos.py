@@ -28,6 +28,7 @@ RECORD_KEYS = (
 )
 BLOCKED_WRITE_PROBABILITY = 0.12
 ORPHANED_OUTPUT_PROBABILITY = 0.1
+RECORD_PARTITION_PROBABILITY = 0.03
 WRITTEN_KEYS = (
     "contribution-*",
     "partial-sum-*",
@@ -98,7 +99,21 @@ def create_chaos_scenario(seed: int) -> Scenario:
         may_stall=is_severe,
     )
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
+    scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
     return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
+
+
+def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:
+    """Cut a worker off from the first bucket. As in an outage, it waits for the stall timeout."""
+    if random.random() >= RECORD_PARTITION_PROBABILITY:
+        return scenario
+    fault = Fault(
+        "partition",
+        bucket="bucket-0",
+        seconds=scenario.limits.stall_timeout_seconds,
+        at_seconds=random.uniform(0, ACTIVE_SECONDS),
+    )
+    return replace(scenario, faults=(*scenario.faults, fault), may_stall=True)
 
 
 def _add_orphaned_outputs(scenario: Scenario, random: Random) -> Scenario:

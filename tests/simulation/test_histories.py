@@ -44,9 +44,10 @@ def check_seed(seed):
 
 @pytest.fixture
 def basic_draws(monkeypatch):
-    """Leave out the two draws that have tests of their own."""
+    """Leave out the draws that have tests of their own."""
     monkeypatch.setattr("simulation.chaos.BLOCKED_WRITE_PROBABILITY", 0)
     monkeypatch.setattr("simulation.chaos.ORPHANED_OUTPUT_PROBABILITY", 0)
+    monkeypatch.setattr("simulation.chaos.RECORD_PARTITION_PROBABILITY", 0)
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -55,8 +56,8 @@ def test_random_faults_violate_no_promise(seed, basic_draws):
 
 
 @pytest.mark.parametrize("seed", range(200, 220))
-@pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT"])
-def test_blocked_writes_and_orphaned_outputs_violate_no_promise(draw, seed, monkeypatch):
+@pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT", "RECORD_PARTITION"])
+def test_the_rarer_draws_violate_no_promise(draw, seed, monkeypatch):
     monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 1)
     check_seed(seed)
 

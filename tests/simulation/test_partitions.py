@@ -95,3 +95,14 @@ def test_a_partitioned_worker_makes_room_for_the_peers_that_are_queued_behind_it
     fault = Fault("partition", methods=("start",), bucket="logs-0")
     world = simulate_and_check(SCENARIO, fault, concurrency_quota=1, round_count=2)
     assert world.functions.started[0].end_time < SCENARIO.limits.stall_timeout_seconds / 2
+
+
+@pytest.mark.parametrize(
+    "quota",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it looks like an outage"))],
+)
+def test_a_run_outlasts_a_worker_that_cannot_reach_the_records(quota):
+    fault = Fault("partition", bucket="bucket-0", at_seconds=6, seconds=120)
+    world = simulate_and_check(SCENARIO, fault, shard_count=2, concurrency_quota=quota)
+    (worker,) = (runtime for runtime in world.functions.started if runtime.unreachable_bucket)
+    assert worker.end_time < 6 + SCENARIO.limits.stall_timeout_seconds + 15
