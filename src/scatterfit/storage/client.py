@@ -48,6 +48,8 @@ class StoreClient:
         """The monotonic time at which a request last failed after a second or more of retries."""
         self.pending_request_count = 0
         """The requests that are in flight, or that wait for a retry."""
+        self.pending_reads: list[Location] = []
+        """The objects of the GETs among them, oldest first."""
         self._retried_errors: dict[object, str] = {}
         self._last_transfer_time = -math.inf
         self._downloads = Hedger(p95_latency_seconds=0.075, adaptation_rate=0.08)
@@ -73,7 +75,11 @@ class StoreClient:
             return data
 
         size = expected_size if byte_range is None else len(byte_range)
-        return await self.retry(lambda: self._downloads.send(send_request, location, size))
+        self.pending_reads.append(location)
+        try:
+            return await self.retry(lambda: self._downloads.send(send_request, location, size))
+        finally:
+            self.pending_reads.remove(location)
 
     async def get_confirmed(
         self, location: Location, byte_range: range, *, if_match: str | None = None
@@ -274,6 +280,7 @@ class StoreClient:
         return await self.retry(send_request)
 
     async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
+        # The probe needs no existing key, but the empty one cannot be requested.
         directory = Location(prefix.bucket, prefix.key.removesuffix("/") or "-")
         objects = await self._retry_batch(lambda: self.store.list_objects(prefix), directory)
         self.usage.requests.list += 1 + len(objects) // 1000
