@@ -106,3 +106,10 @@ def test_a_run_outlasts_a_worker_that_cannot_reach_the_records(quota):
     world = simulate_and_check(SCENARIO, fault, shard_count=2, concurrency_quota=quota)
     (worker,) = (runtime for runtime in world.functions.started if runtime.unreachable_bucket)
     assert worker.end_time < 6 + SCENARIO.limits.stall_timeout_seconds + 15
+
+
+def test_logs_that_are_held_after_some_workers_have_read_them_evict_nobody():
+    for start_seconds in (1.1, 1.2, 1.3, 1.4, 1.5, 1.6):
+        held_bucket = HeldBucket("logs-0", start_seconds, start_seconds + 30)
+        world = simulate_and_check(SCENARIO, shard_count=12, round_count=2, held_bucket=held_bucket)
+        assert count_evictions(world) == 0

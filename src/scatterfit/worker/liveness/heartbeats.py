@@ -100,6 +100,7 @@ class HeartbeatWriter:
             is_computing=is_advancing and not is_blocked,
             utilization=None if is_limited_by_store else self._utilization.measure_recent(),
             is_partitioned=self._supervisor.is_partitioned(),
+            pending_read=next(iter(self._run.client.pending_reads), None),
         )
         await self._claim_manager.write_heartbeats(heartbeat)
         self._due_time = get_monotonic_time() + interval_seconds
