@@ -3,13 +3,13 @@
 import gzip
 import signal
 import subprocess
+import sys
 import time
 
 import psutil
 import pytest
 
 import scatterfit
-from scatterfit.data.inspection import sampling
 from tests.jobs import COMMAND, run_command, run_json_command, write_job
 from tests.minio import start_minio
 
@@ -109,15 +109,19 @@ def test_bad_input_exits_with_status_2(tmp_path, command, damage, cause):
 
 
 def test_malformed_row_that_only_a_worker_reads_fails_the_run(tmp_path, monkeypatch):
-    monkeypatch.setattr(sampling, "COUNTED_SIZE_RATIO", 0)  # As for an input of many gigabytes.
+    program = (  # The client counts no rows, as for an input of many gigabytes.
+        "from scatterfit.data.inspection import sampling; sampling.COUNTED_SIZE_RATIO = 0; "
+        "from scatterfit.cli import main; main()"
+    )
+    monkeypatch.setattr("tests.jobs.COMMAND", [sys.executable, "-c", program])
     job = write_job(tmp_path, row_count=300_000, training={"tune": False})
     path = tmp_path / "train.tsv"
     lines = path.read_bytes().splitlines(keepends=True)
     lines[-1000] = b"1\tshort\n"
     path.write_bytes(b"".join(lines))
-    result = scatterfit.train(job)
-    assert (result.state, result.exit_status) == ("failed", 2)
-    assert "train.tsv" in result.reason
+    result = run_json_command(tmp_path, "train", job, exit_status=2)
+    assert result["state"] == "failed"
+    assert "train.tsv" in result["reason"]
 
 
 @pytest.mark.parametrize(

@@ -60,11 +60,9 @@ def describe_files(files: Sequence[InputFile]) -> str:
     return files[0].name + (f" and {len(files) - 1} more" if len(files) > 1 else "")
 
 
-def create_empty_input_error(
-    files: Sequence[InputFile], config: DataConfig, is_sampled: bool = False
-) -> InvalidInputError:
+def create_empty_input_error(files: Sequence[InputFile], config: DataConfig) -> InvalidInputError:
     """Return the error for files of which `config` selects no row."""
     cause = "the input is empty (no rows)"
     if config.filter is not None:
-        cause = "data.filter keeps no row" + " of those that were sampled" * is_sampled
+        cause = "data.filter keeps no row"
     return InvalidInputError(f"{describe_files(files)}: {cause}")

@@ -305,10 +305,18 @@ def test_clicks_in_the_middle_of_a_very_large_file_are_found(large_input):
     assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="No sample has a kept row")
-def test_rows_of_a_filter_are_found_in_a_very_large_input(large_input, monkeypatch):
+@pytest.mark.parametrize("encoding", ENCODERS)
+@pytest.mark.parametrize(("max_size", "sampled_count"), [(1 << 20, 310), (1000, 10)])
+def test_rows_of_a_filter_are_found_in_a_very_large_input(
+    large_input, monkeypatch, caplog, encoding, max_size, sampled_count
+):
     monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
-    monkeypatch.setattr(f"{SAMPLING}.MAX_DEEP_SIZE", 0)
+    monkeypatch.setattr(f"{SAMPLING}.MAX_KEPT_SIZE", max_size)
     tables = {"part": generate_table(200_000, second=np.arange(200_000))}
-    config = replace(CONFIG, filter="second BETWEEN 100001 AND 100300")
-    assert inspect_tables(tables, "csv", config).rows.row_count == 300
+    config = replace(CONFIG, filter="second BETWEEN 100001 AND 100310")
+    inspection = inspect_tables(tables, encoding, config)
+    assert inspection.dataset.summary.row_count == 310
+    assert inspection.rows.row_count == sampled_count
+    assert "data.filter keeps none of" in caplog.text
+    with pytest.raises(InvalidInputError, match=r"data\.filter keeps no row$"):
+        inspect_tables(tables, encoding, replace(config, filter="second < 0"))

@@ -66,7 +66,7 @@ def inspect_samples(
     rows = collect_batches([sample.rows for sample in exclude_probes(samples)], columns)
     check_skipped_row_count(rows.skipped_row_count, config)
     if not rows.row_count:
-        raise create_empty_input_error(files, config, is_sampled=not sampler.is_exact)
+        raise create_empty_input_error(files, config)
     dataset = Dataset(
         files=tuple(files),
         config=replace(config, train=(), holdout=()),

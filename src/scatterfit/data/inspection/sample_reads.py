@@ -8,9 +8,11 @@ from contextlib import nullcontext
 from itertools import accumulate
 from typing import NamedTuple
 
+import numpy as np
+
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.batches import collect_batches
+from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.text import TextCursor
@@ -25,6 +27,8 @@ class UnitRead(NamedTuple):
     parts: list[tuple[FileRange, bool]]
     """Ascending ranges, and whether each one is a probe."""
     is_expensive: bool = False
+    row_stride: int = 1
+    """One of this many rows of each part is returned."""
 
 
 class SizeLimitError(Exception):
@@ -93,8 +97,8 @@ def read_parts(
         for is_expensive in (False, True)
     }
 
-    def limit_batches(batches: Iterator[RowBatch]) -> Iterator[RowBatch]:
-        for batch in batches:
+    def limit_batches(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
+        for batch in _subsample_rows(batches, stride) if stride > 1 else batches:
             limit.add_size(batch.size)
             yield batch
 
@@ -107,10 +111,11 @@ def read_parts(
         for (file_index, start, end), is_probe in read.parts:
             deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
             with decoders:
-                batches = list(limit_batches(cursor.read_rows(start, end)))
+                batches = list(limit_batches(cursor.read_rows(start, end), read.row_stride))
             position = (offsets[file_index] + start) / offsets[-1]
             rows = collect_batches(batches, request.columns)
-            samples.append(RowSample(file_index, position, 1, rows, end - start, is_probe))
+            size = end - start
+            samples.append(RowSample(file_index, position, read.row_stride, rows, size, is_probe))
         return samples
 
     results: dict[int, list[RowSample]] = {}
@@ -119,3 +124,11 @@ def read_parts(
         samples = map_ahead(read_unit, chosen.values(), concurrency)
         results.update(zip(chosen, samples, strict=True))
     return [results[index] for index in range(len(reads))]
+
+
+def _subsample_rows(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
+    row_count = 0
+    for batch in batches:
+        indices = np.arange(-row_count % stride, batch.row_count, stride)
+        row_count += batch.row_count
+        yield count_dropped_rows(select_rows(batch, indices), batch)

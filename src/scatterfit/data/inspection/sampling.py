@@ -3,6 +3,7 @@
 See journal/input-sampling.md.
 """
 
+import logging
 import math
 import statistics
 from bisect import bisect_right
@@ -34,7 +35,6 @@ from scatterfit.data.inspection.sample_scales import (
     scale_samples,
 )
 from scatterfit.data.inspection.sample_units import (
-    MAX_DEEP_SIZE,
     Unit,
     UnitLocator,
     discount_heads,
@@ -63,8 +63,13 @@ MIN_KEPT_ROW_COUNT = 4096
 MAX_EFFORT = 8
 """Applies if the first samples have too few rows, as under a selective filter."""
 MIN_KEPT_FRACTION = 1 / 128
+MAX_KEPT_SIZE = PARSED_SIZE_RATIO * SMALL_INPUT_SIZE
+"""If a search finds more parsed bytes, it starts again with a larger row stride."""
+SEARCH_STRIDE_FACTOR = 31
 ROW_GROUP_CONCURRENCY = 8
 """Each open row group holds a footer and a page of every column."""
+
+_logger = logging.getLogger(__name__)
 
 
 class Sampler:
@@ -86,6 +91,7 @@ class Sampler:
         self._file_layouts: dict[int, Layout] = {}
         self._head_size = 1.0
         self._are_heads_typical = True
+        self._search_stride = 1
 
     def read_samples(self, request: RowRequest) -> list[RowSample]:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
@@ -186,21 +192,28 @@ class Sampler:
         return list(chain.from_iterable(samples))
 
     def _search_kept_rows(self, request: RowRequest, samples: list[RowSample]) -> list[RowSample]:
-        """Return all rows of the filter if `samples` have almost none, and that is affordable."""
+        """Read all rows if `samples` have none, or almost none and that is affordable."""
         row_count = sum(sample.rows.row_count for sample in samples)
         excluded_count = sum(sample.rows.excluded_row_count for sample in samples)
-        max_size = COUNTED_SIZE_RATIO * SMALL_INPUT_SIZE if row_count else MAX_DEEP_SIZE
-        is_affordable = self.size * self.layout.read_fraction <= max_size
-        if row_count >= MIN_KEPT_FRACTION * excluded_count or not is_affordable:
+        read_size = self.size * self.layout.read_fraction
+        is_affordable = read_size <= COUNTED_SIZE_RATIO * SMALL_INPUT_SIZE
+        if row_count >= MIN_KEPT_FRACTION * excluded_count or (row_count and not is_affordable):
             return samples
+        if not is_affordable:
+            _logger.warning(
+                "note: data.filter keeps none of %d sampled rows, so all %d MiB are searched",
+                excluded_count,
+                read_size / 2**20,
+            )
         reads = []
         for whole in filter(attrgetter("size"), list_whole_ranges(self.files)):
             parts = split_range(whole, math.ceil(SAMPLE_COUNT * whole.size / self.size))
             reads.append(UnitRead([(part, False) for part in parts], True))
-        with suppress(SizeLimitError):
-            max_size = PARSED_SIZE_RATIO * SMALL_INPUT_SIZE
-            return list(chain.from_iterable(self._read_parts(reads, request, max_size)))
-        return samples
+        while True:
+            reads = [read._replace(row_stride=self._search_stride) for read in reads]
+            with suppress(SizeLimitError):
+                return list(chain.from_iterable(self._read_parts(reads, request, MAX_KEPT_SIZE)))
+            self._search_stride *= SEARCH_STRIDE_FACTOR
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
         units = self._choose_units(request, effort, SAMPLE_ROW_COUNT)
