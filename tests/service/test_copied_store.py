@@ -205,3 +205,14 @@ def test_directory_markers_do_not_keep_a_deleted_run_listed(tmp_path, released_s
             client.put_object(Bucket="copy-0", Key=f"runs/{run_id}/{directory}", Body=b"")
         scatterfit.prune_all(platform=platform)
         assert [run.run_id for run in scatterfit.list_runs(platform=platform)] == expected_run_ids
+
+
+def test_verify_restores_the_records_of_a_model_whose_run_is_deleted(tmp_path, released_store):
+    run_id, _ = read_runs(released_store)["promoted"]
+    with open_copy(released_store, tmp_path) as platform:
+        damage_objects(platform, f"runs/{run_id}/", "delete")
+        damage_objects(platform, "registry/", "corrupt")
+        damage_objects(platform, f"models/{run_id}/manifests/", "corrupt")
+        problems = scatterfit.verify(run_id, platform=platform).problems
+        assert ["`verify` has restored it" in problem for problem in problems] == [True] * 3
+        assert scatterfit.verify(run_id, platform=platform).is_valid

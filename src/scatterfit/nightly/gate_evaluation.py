@@ -23,6 +23,7 @@ from scatterfit.nightly.input_checks import (
 )
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
+from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run, read_run
@@ -126,8 +127,10 @@ async def _list_date_failures(run: Run, registry: Registry, last_number: int) ->
     if isinstance(latest, RegistryEntry) and latest.date > date:
         return [f"model {latest.number} is for {latest.date}, later than {date}"]
     if isinstance(latest, RegistryEntry) and latest.date == date:
+        request = KeyLayout(latest.run_id, run.spec.buckets).manual_request
+        is_chosen = latest.is_manual or await run.client.head(request)
         # The ids of one job's runs sort by their time of submission.
-        is_superseded = latest.is_manual or latest.run_id > run.spec.run_id
+        is_superseded = is_chosen or latest.run_id > run.spec.run_id
         verdict = await read_latest_verdict(run) if is_superseded else None
         if verdict and not verdict.is_final and latest.number > (verdict.incumbent_number or 0):
             return [f"model {latest.number} was promoted for {date} while this verdict was open"]

@@ -9,6 +9,7 @@ those that a rollback has undone.
 """
 
 import datetime
+import logging
 import re
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
@@ -19,13 +20,15 @@ import msgspec
 from scatterfit.config.job import NAME_PATTERN
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.core.model import Metrics
-from scatterfit.errors import CorruptObjectError, InvalidJobError
+from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy, restore_copies
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
 from scatterfit.protocol.records import list_record_indices, read_record
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+
+_logger = logging.getLogger(__name__)
 
 
 class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,9 +82,15 @@ def check_job_name(name: str) -> str:
 
 
 class Registry:
-    """The numbers come from listings, so that a missing entry never hides a later one."""
+    """The numbers come from listings, so that a missing entry never hides a later one.
 
-    def __init__(self, client: StoreClient, bucket: str, name: str) -> None:
+    A caller that `is_read_only`, such as a server, may have access to the entries alone.
+    """
+
+    def __init__(
+        self, client: StoreClient, bucket: str, name: str, is_read_only: bool = False
+    ) -> None:
+        self._is_read_only = is_read_only
         self._client = client
         self._bucket = bucket
         self._name = check_job_name(name)
@@ -94,10 +103,17 @@ class Registry:
 
     async def find_last_number(self) -> int:
         """Return the highest number that is taken, or 0 for an empty registry."""
-        self._markers |= await self._list_markers()
+        is_restricted = False
+        try:
+            self._markers |= await self._list_markers()
+        except StoreError as error:
+            if isinstance(error, StoreUnavailableError) or not self._is_read_only:
+                raise
+            _logger.warning("note: a deleted last entry would go unnoticed: %s", error)
+            is_restricted = True
         primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
         last_number = max([0, *primary_numbers, *backup_numbers, *self._markers])
-        if last_number in self._markers:
+        if last_number in self._markers or is_restricted:
             return last_number
         # Without markers, as in earlier releases, only the runs show that an entry was deleted.
         return max([last_number, *await self._list_reported_numbers()])

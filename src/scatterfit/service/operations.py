@@ -34,8 +34,9 @@ from scatterfit.service.runs.reader import (
     wait_for_success,
     wait_for_version,
 )
+from scatterfit.service.runs.repair import verify_and_restore_copy
 from scatterfit.service.runs.status import RunResult, add_bill, describe_damaged_run, read_status
-from scatterfit.service.runs.verification import Verification, verify_model_copy, verify_run
+from scatterfit.service.runs.verification import Verification, verify_run
 
 Result = TypeVar("Result")
 
@@ -127,7 +128,7 @@ def verify(run_id: str, *, platform: PlatformSource = None) -> Verification:
     async def open_and_verify(connection: Connection) -> Verification:
         if run := await read_run(connection.client, connection.buckets, run_id):
             return await verify_run(run)
-        return await verify_model_copy(
+        return await verify_and_restore_copy(
             await open_model(connection.client, connection.buckets, run_id)
         )
 

@@ -55,3 +55,15 @@ def test_rows_that_several_nights_have_trained_on_count_once(train_night):
     data = {"filter": "day = '{date}' OR (day = '2026-01-01' AND ad < 2)"}
     results = [train_night(day, **data) for day in (3, 4, 5)]
     assert [night.warm_start_run for night in results[1:]] == [n.run_id for n in results[:2]]
+
+
+@pytest.mark.parametrize("has_other_rows", [False, True])
+def test_files_in_a_moved_directory_are_known_by_their_bytes(tmp_path, train_night, has_other_rows):
+    base = train_night(4, train="{date-2..date}.csv")
+    (tmp_path / "moved").mkdir()
+    for day in (3, 4, 5):
+        text = (tmp_path / f"2026-01-0{min(day, 4)}.csv").read_text()
+        text = text.replace("2026", "2027") if has_other_rows or day == 5 else text
+        (tmp_path / f"moved/2026-01-0{day}.csv").write_text(text)
+    result = train_night(5, train="moved/{date-2..date}.csv")
+    assert result.warm_start_run == (base.run_id if has_other_rows else None)

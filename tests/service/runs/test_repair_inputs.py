@@ -10,6 +10,7 @@ from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import RepairError
 from scatterfit.service.connection import Connection, open_connection
+from scatterfit.service.preparation import uploads
 from scatterfit.service.preparation.submission import start_run
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.training import prepare_spec
@@ -56,6 +57,21 @@ def test_run_on_a_frame_is_repaired_until_it_is_pruned(tmp_path, platform):
     assert_repair(result, platform)
     scatterfit.prune(result.run_id, platform=platform)
     assert list_locations(platform, f"runs/{result.run_id}/inputs/") == []
+
+
+def test_repair_uploads_again_what_a_concurrent_prune_has_deleted(tmp_path, platform, monkeypatch):
+    result = scatterfit.train(create_job(tmp_path, 1, registry=None), platform=platform)
+    names = []
+
+    def prune_at_second_file(source, file, compute_file_digest=uploads.compute_file_digest):
+        names.append(file.name)
+        if len(names) == 2:
+            scatterfit.prune(result.run_id, platform=platform)
+        return compute_file_digest(source, file)
+
+    monkeypatch.setattr(uploads, "UPLOAD_CONCURRENCY", 1)
+    monkeypatch.setattr(uploads, "compute_file_digest", prune_at_second_file)
+    assert_repair(result, platform)
 
 
 @pytest.mark.parametrize("role", ["train", "holdout"])

@@ -12,6 +12,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 import scatterfit
+from scatterfit.errors import StoreError
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.schedules import Submission, SubmissionKeys, get_schedule_location
 from scatterfit.protocol.records import encode_record
@@ -150,3 +151,25 @@ def test_refused_repetition_replaces_a_model_that_awaits_approval(nights):
     nights.train_day(2, require_approval=True)
     nights.train_day(2, 0.5)
     assert nights.list_outcomes() == ["refused"]
+
+
+def test_earlier_run_that_awaits_approval_does_not_hide_a_rollback(nights):
+    nights.train_day(2, require_approval=True)
+    asyncio.run(roll_back(nights.train_day(2)))
+    assert nights.list_outcomes() == ["rolled_back"]
+    nights.train_day(2, require_approval=True)
+    assert nights.list_outcomes() == ["awaiting_approval"]
+
+
+def test_reader_of_the_registry_needs_no_access_to_its_markers(nights, monkeypatch):
+    run = nights.train_day(2)
+
+    async def list_permitted_objects(prefix, list_objects=nights.store.list_objects):
+        if "registry/" not in prefix.key:
+            raise StoreError("AccessDenied")
+        return await list_objects(prefix)
+
+    monkeypatch.setattr(nights.store, "list_objects", list_permitted_objects)
+    with pytest.raises(StoreError, match="AccessDenied"):
+        asyncio.run(roll_back(run))
+    assert [entry.number for entry in scatterfit.list_models("job")] == [1, 2]

@@ -1,20 +1,25 @@
 """Measures how much of a job's training input a warm-start chain has already trained on."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import PurePath
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
 from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.input_files import FileSource
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import CorruptObjectError, InvalidInputError, InvalidJobError
 from scatterfit.models.family import get_row_options
 from scatterfit.nightly.warm_start import MAX_REPEATED_SHARE, find_shared_files
+from scatterfit.protocol.inputs import Inputs, compute_file_digest
 from scatterfit.protocol.keys import MODEL_ROOT
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.preparation.compilation import wait_for_imports
@@ -45,7 +50,8 @@ async def compute_repeated_share(job: Job, selection: Selection, base: Run) -> f
     counted_indices: set[int] = set()
     run: Run | None = base
     while run and share <= MAX_REPEATED_SHARE:
-        indices = find_shared_files(selection.train, run)
+        files = await asyncio.to_thread(_restore_moved_names, selection.train, run)
+        indices = find_shared_files(files, run)
         chain.append(_SharedInput(run.spec.job.data, indices, indices - counted_indices))
         added_share = await _measure_share(job, selection, chain, run.client) if indices else 0
         if not added_share and indices <= counted_indices:
@@ -54,6 +60,24 @@ async def compute_repeated_share(job: Job, selection: Selection, base: Run) -> f
         counted_indices |= indices
         run = await _read_promoted_base(run)
     return share
+
+
+def _restore_moved_names(files: Sequence[InputFile], base: Run) -> list[InputFile]:
+    """Give a local file its name in `base`, if that had the same bytes in another directory."""
+    base_files = msgspec.json.decode(base.spec.inputs, type=Inputs).train.files
+    names_by_digest: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
+    for file in filter(lambda file: file.digest, base_files):
+        names_by_digest[PurePath(file.name).name, file.size][file.digest] = file.name
+    base_names = {file.name for file in base_files}
+
+    def restore_name(file: InputFile) -> InputFile:
+        if file.bucket or file.name in base_names:
+            return file
+        if not (names := names_by_digest.get((PurePath(file.name).name, file.size))):
+            return file
+        return replace(file, name=names.get(compute_file_digest(LocalStorage(), file), file.name))
+
+    return list(map(restore_name, files))
 
 
 async def _read_promoted_base(run: Run) -> Run | None:

@@ -105,6 +105,8 @@ async def restore_inputs(connection: Connection, run: Run) -> None:
     datasets = msgspec.json.decode(run.spec.inputs, type=Inputs).list_datasets()
     files = [file for dataset in datasets for file in dataset.files if file.digest]
     results = await map_concurrently(restore_copy, files, UPLOAD_CONCURRENCY)
+    if all(results):  # Until the run is resumed, `prune` may delete the first copies again.
+        results = await map_concurrently(restore_copy, files, UPLOAD_CONCURRENCY)
     if not all(results):
         _logger.warning(
             "note: the store has no intact copy of %s, and the local file is missing or changed",

@@ -5,7 +5,12 @@ import time
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.nightly.promotion import promote_run
-from scatterfit.nightly.verdicts import Promotion, open_registry, write_open_verdict
+from scatterfit.nightly.verdicts import (
+    Promotion,
+    open_registry,
+    read_latest_verdict,
+    write_open_verdict,
+)
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
@@ -24,9 +29,10 @@ async def repair_and_promote(
     except CorruptObjectError as error:
         failures = (str(error),)
     last_number = await open_registry(run).find_last_number()
+    earlier = await read_latest_verdict(run)  # Its incumbent tells since when it has been open.
     verdict = Promotion(
         is_promoted=False,
-        incumbent_number=last_number or None,
+        incumbent_number=earlier.incumbent_number if earlier else last_number or None,
         failures=failures,
         is_final=False,
         time=time.time(),

@@ -1,8 +1,10 @@
 """What `resume` checks: the records, the final version and the registry's copy."""
 
+from contextlib import suppress
+
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.model import KERNEL_VERSION
-from scatterfit.errors import RepairError
+from scatterfit.errors import CorruptObjectError, RepairError, StoreError
 from scatterfit.nightly.registry import RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, open_registry
 from scatterfit.protocol.backups import restore_copies
@@ -15,8 +17,11 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.runs.verification import (
+    RESUME_REMEDY,
+    Verification,
     find_last_round_index,
     has_model_copy,
+    verify_model_copy,
     verify_version,
 )
 
@@ -57,11 +62,23 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
 
 async def restore_registry_copies(run: Run) -> None:
     """Restore the registry's copy of the model from `run`, and the entries that name it."""
-    if await has_model_copy(run):
-        await copy_model(run)
+    if run.is_copy or await has_model_copy(run):
+        await copy_model(run, [] if run.is_copy else None)
         registry = open_registry(run)
         for number in await registry.list_run_numbers(run.spec.run_id):
             await restore_copies(run.client, registry.get_copies(number), RegistryEntry)
+
+
+async def verify_and_restore_copy(copy: Run) -> Verification:
+    """Check the model of a deleted run, and restore its records, which no `resume` can."""
+    result = await verify_model_copy(copy)
+    if not result.is_valid:
+        remedy = ""
+        with suppress(CorruptObjectError, StoreError):
+            await restore_registry_copies(copy)
+            remedy = "; `verify` has restored it from its other copy"
+        result.problems = [problem.replace(RESUME_REMEDY, remedy) for problem in result.problems]
+    return result
 
 
 async def _restore_records(run: Run, control: Control, last_index: int) -> set[int]:

@@ -35,6 +35,7 @@ from scatterfit.protocol.versions import Version, open_version
 from scatterfit.storage.interface import Location
 
 SLICE_CONCURRENCY = 16
+RESUME_REMEDY = "; `resume` restores it from its other copy"
 
 _logger = logging.getLogger(__name__)
 
@@ -164,7 +165,7 @@ async def _read_record(
             problem = str(error)
         _, spare = await find_spare(run.client, copies, location, record_type)
         if spare is None:
-            problems.append(f"{problem}; `resume` restores it from its other copy")
+            problems.append(problem + RESUME_REMEDY)
     return stored
 
 

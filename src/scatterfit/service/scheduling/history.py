@@ -106,10 +106,17 @@ async def describe_dates(
         if date is not None and run_id not in run_ids
     )
     ranks = {run_id: rank for rank, run_id in enumerate(reversed(lineage), start=1)}
+    indices = {status.run_id: index for index, status in enumerate(statuses)}
+    rollback_indices = {
+        status.date: indices[status.run_id]
+        for status in statuses
+        if status.outcome == "rolled_back"
+    }
 
     def rank_status(status: DateStatus) -> tuple[int, bool]:
         """Of several runs of one date, the highest is shown, and of equal ones the newest."""
-        has_model = status.state == "succeeded" and status.outcome != "rolled_back"
+        is_undone = indices[status.run_id] <= rollback_indices.get(status.date, -1)
+        has_model = status.state == "succeeded" and not is_undone
         return ranks.get(status.run_id or "", 0), has_model
 
     ended = sorted((status for status in statuses if status.state != "running"), key=rank_status)

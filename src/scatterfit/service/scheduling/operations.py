@@ -166,6 +166,8 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
             raise InvalidJobError(f"run {run_id} belongs to job {job.name}, not to {name}")
         if job.registry is None:
             raise InvalidJobError(f"the job of run {run_id} has no [registry] table")
+        # If the gate itself promotes the run, only this marker shows that it was chosen.
+        await run.client.create(run.keys.manual_request, b"")
         # The gate finishes first, so that it cannot add an entry for this run after a rollback.
         outcome = await repair_and_promote(
             connection.platform.create_launcher(), run, must_decide=True
@@ -176,4 +178,4 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
 
 
 def _open_registry(connection: Connection, name: str) -> Registry:
-    return Registry(connection.client, connection.buckets[0], name)
+    return Registry(connection.client, connection.buckets[0], name, is_read_only=True)
