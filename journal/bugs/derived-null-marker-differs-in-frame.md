@@ -8,7 +8,9 @@
 
 **Fix:** If such words outnumber the empty values of a sampled batch, missing values in a pandas frame are
 refused, with the remedy. Reading the words as null would break `region = 'NA'`. Refusing after any such word
-would refuse most frames with free text, so a rare word among many empty values still differs.
+would refuse most frames with free text, so a rare word among many empty values still differs. No result can be right there: the columns
+`NULL`, empty, `search` and empty, `NULL`, `search` give equal frames, while `left(x, 3)` is `NUL` in the first row of
+one file and in the second row of the other.
 
 **Test:** `test_pandas_frame_that_has_lost_null_words_is_refused` in
 `tests/data/arrow/test_expression_sources.py`.

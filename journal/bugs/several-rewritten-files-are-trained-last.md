@@ -18,6 +18,16 @@ that both adds and removes files is wrong, so there are these exceptions:
 | An unconditional overwrite in Delta Lake | All files are new |
 | It has expired | The statistics of a time column still move its files |
 
+42 tables of ten daily appends got a deletion, an update, an upsert, a compaction or an overwrite. The correlation of
+a row's day with its position (measured) was never lower than with either earlier order. Without a time column:
+
+| Change | By time of writing, or by statistics | By the log |
+| --- | --- | --- |
+| Iceberg, a deletion from all files | -0.99 | 0.99 |
+| Delta Lake, an update of one old row | 0.66 | 0.99 |
+| Delta Lake, a compaction into five files | -0.79 | 0.95 |
+| Delta Lake, a compaction into one file, whose rows the writer has reordered | -0.58 | -0.58 |
+
 A Delta Lake table without a date partition costs one GET for each of its last 10,000 commits. Listing 10,000 local
 commits of 30 columns took 4.9 to 5.1 s, against 2.6 to 2.9 s with statistics alone and 0.8 to 1.5 s with neither
 (measured on 3 loaded cores). Iceberg costs two manifest lists and the changed manifests for each rewrite.

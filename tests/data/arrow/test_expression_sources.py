@@ -98,7 +98,19 @@ def test_exact_key_precedes_another_letter_case(tmp_path):
     config = inspect_path(path, ["x.a"])
     expected = read_hashes(path, config)[::2]
     assert read_hashes({"x": values}, config) == expected
-    assert read_hashes({"x": values[:1]}, config) == expected[:1]
+    assert [read_hashes({"x": [value]}, config)[0] for value in values] == expected
+
+
+@pytest.mark.parametrize("derived", [{}, {"y": "upper(x.a)"}])
+def test_renamed_sparse_member_is_refused_in_many_distinct_objects(derived, tmp_path):
+    path = write_values(tmp_path, "jsonl", [{"a": "b", "id": 0}, {"id": 1}])
+    config = inspect_path(path, [] if derived else ["x.a"], **derived)
+    renamed = [{"renamed": "b", "id": index} for index in range(40)]
+    with pytest.raises(InvalidInputError, match=r"no column is named 'x\.a'.*'renamed'"):
+        read_hashes({"x": renamed}, config)
+    missing = read_hashes({"x": [None]}, config)
+    for values in ([{"id": i} for i in range(40)], renamed[:1] * 40, [*renamed, {"a": None}]):
+        assert read_hashes({"x": values}, config) == missing * len(values)
 
 
 @pytest.mark.parametrize(

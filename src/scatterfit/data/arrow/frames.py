@@ -4,6 +4,7 @@ import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import date, time, timedelta
+from functools import cache
 from itertools import accumulate
 from types import NoneType
 from typing import Any
@@ -17,13 +18,25 @@ import pyarrow.parquet as pq
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.config.features import FeatureSpec
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.json_objects import select_members
+from scatterfit.data.arrow.json_objects import (
+    find_replacing_keys,
+    has_value,
+    list_object_keys,
+    select_members,
+)
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.features.columns import ObjectPathError, get_features
 from scatterfit.data.features.notations import NULL_MARKERS
 from scatterfit.data.files.local import translate_os_errors
-from scatterfit.data.schema import ColumnFinder, fold_name, list_job_steps, list_source_names
+from scatterfit.data.schema import (
+    ColumnFinder,
+    fold_name,
+    format_names,
+    is_optional,
+    list_job_steps,
+    list_source_names,
+)
 from scatterfit.errors import InvalidInputError
 
 TABLE_NAME = "the table"
@@ -139,18 +152,32 @@ def _convert_members(
         return {}
     required_names = {profile.name for profile in features.profiles if not profile.missing_share}
     finder = ColumnFinder(keys, TABLE_NAME)
+    get_object_keys = cache(lambda: list_object_keys(values))
     arrays = {}
     for name in list_source_names(config, has_label):
         if (path := finder.find_path(name)) and keys[path.column_index] == key:
             is_list = features.column_types.get(name, "").endswith("[]")
-            members = select_members(values, path.field_name, is_list)
+            key_shares = features.json_key_shares.get(name.removesuffix(f".{path.field_name}"), {})
+            members = select_members(values, path.field_name, is_list, key_shares)
             is_absent = all(member is None for member in members)
             if is_absent and (name in required_names or any(map(_is_json_text, values))):
                 # The selector raises an error for a renamed key, and for unparsed objects.
                 batch = pa.record_batch({key: _convert_column(values, [])})
                 ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
+            field = path.field_name or ""
+            if field in key_shares and not (has_value(members) or is_optional(name, config)):
+                _check_renamed_key(name, find_replacing_keys(get_object_keys(), field, key_shares))
             arrays[name] = _convert_objects(members, [])
     return arrays
+
+
+def _check_renamed_key(name: str, new_keys: list[str]) -> None:
+    if new_keys:
+        raise InvalidInputError(
+            f"{TABLE_NAME}: no column is named {name!r}, and its parent has the keys "
+            f"{format_names(new_keys)}, which training did not see. If it was not renamed, pass it "
+            "as None in some row"
+        )
 
 
 def _is_json_text(value: Any) -> bool:

@@ -7,18 +7,51 @@ from typing import Any
 import numpy as np
 
 from scatterfit.data.schema import fold_name
+from scatterfit.data.text.json_keys import list_paths
+
+MIN_ABSENCE_PROBABILITY = 1e-9
+MIN_ABSENT_SHARE = 0.5
+"""The first rows of a file may have a key more often than its other rows."""
 
 
-def select_members(values: Collection[Any], path: str | None, is_list: bool) -> list[Any]:
-    """Return each value's member. Letter case is ignored if no value has it exactly."""
+def select_members(
+    values: Collection[Any], path: str | None, is_list: bool, known_keys: Collection[str]
+) -> list[Any]:
+    """Return each value's member. Letter case is ignored if no value has it exactly.
+
+    It is not if `known_keys`, those of training, have another spelling, which was no member there.
+    """
     members = [_select_member(value, path, is_list, str) for value in values]
-    if _has_value(members):
+    other_keys = (fold_name(key) for key in known_keys if key != path)
+    if has_value(members) or fold_name(path or "") in other_keys:
         return members
     return [_select_member(value, path, is_list, fold_name) for value in values]
 
 
-def _has_value(member: Any) -> bool:
-    return any(map(_has_value, member)) if isinstance(member, list) else member is not None
+def list_object_keys(values: Collection[Any]) -> list[set[str]]:
+    """Return the dotted keys of each distinct value. A request repeats one for its candidates."""
+    objects = {id(value): value for value in values if isinstance(value, Mapping | list | tuple)}
+    try:
+        texts = {_select_member({"": value}, None, False, str) for value in objects.values()}
+    except (TypeError, ValueError):  # Members that the job does not read may be any object.
+        return []
+    return [set(list_paths(json.loads(text)[""])) for text in texts]
+
+
+def find_replacing_keys(
+    paths: list[set[str]], path: str, key_shares: Mapping[str, float]
+) -> list[str]:
+    """Return the keys that training lacked, if too many of `paths` have them instead of `path`."""
+    new_keys = [keys.difference(key_shares) for keys in paths]
+    probability = max(1 - key_shares[path], MIN_ABSENT_SHARE) ** sum(map(bool, new_keys))
+    if probability >= MIN_ABSENCE_PROBABILITY or any(path in keys for keys in paths):
+        return []
+    return sorted(set().union(*new_keys))
+
+
+def has_value(member: Any) -> bool:
+    """Return whether `member` is or contains something other than None."""
+    return any(map(has_value, member)) if isinstance(member, list) else member is not None
 
 
 def _select_member(

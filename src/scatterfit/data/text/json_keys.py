@@ -36,7 +36,7 @@ def find_absent_keys(
         names += list_input_names(list_job_steps(config, has_label))
     expected_names = set(names).difference(find_partition_values(name, names))
     has_content: dict[str, bool] = {}
-    for row in _iterate_rows(head.decode(errors="replace")):
+    for row in iterate_records(head.decode(errors="replace")):
         _add_paths(row, has_content)
         if expected_names <= has_content.keys():
             return ()
@@ -61,12 +61,10 @@ def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ..
     keys.difference_update(find_partition_values(name, names))
     if not keys:
         return ()
-    rows = list(islice(_iterate_rows(head.decode(errors="replace")), FIRST_ROW_COUNT))
+    rows = list(islice(iterate_records(head.decode(errors="replace")), FIRST_ROW_COUNT))
     counts: Counter[str] = Counter()
     for row in rows:
-        paths: dict[str, bool] = {}
-        _add_paths(row, paths)
-        counts.update(keys.intersection(paths))
+        counts.update(keys.intersection(list_paths(row)))
     return tuple(sorted(key for key, count in counts.items() if 2 * count > len(rows)))
 
 
@@ -84,7 +82,7 @@ def list_weight_keys(config: DataConfig) -> list[str]:
     return list_input_names(list_steps(config, [config.weight], has_filter=False))
 
 
-def _iterate_rows(text: str) -> Iterator[object]:
+def iterate_records(text: str) -> Iterator[dict[str, object]]:
     """Yield the valid records. The decoder reports the others."""
     end = 0
     while (start := text.find("{", end)) >= 0:
@@ -95,6 +93,13 @@ def _iterate_rows(text: str) -> Iterator[object]:
             end = separator.end() if separator else len(text)
         else:
             yield row
+
+
+def list_paths(value: object) -> list[str]:
+    """Return the dotted path of each member of a parsed JSON value."""
+    has_content: dict[str, bool] = {}
+    _add_paths(value, has_content)
+    return list(has_content)
 
 
 def _add_paths(row: object, has_content: dict[str, bool]) -> None:

@@ -36,10 +36,6 @@ MAX_SLICE_SIZE = 128 << 20
 _ORIGINS: dict[Format, Origin] = {"parquet": "declared", "jsonl": "json"}
 
 
-class _AbsentColumnError(InvalidInputError):
-    """The filter drops rows only because they lack a column."""
-
-
 class EvaluatedRows(NamedTuple):
     """The rows that the filter keeps of consecutive rows."""
 
@@ -86,7 +82,10 @@ class Evaluator:
             )
 
     def is_dropped_for_absence(self, arrays: Arrays, rows: range, names: Collection[str]) -> bool:
-        """Return whether the filter is null for a row, or false only by conditions on `names`."""
+        """Return whether the filter is null for a row, or false only by conditions on `names`.
+
+        `evaluate_rows` must have succeeded on the same rows.
+        """
         null_steps = [
             s
             if s.name
@@ -97,7 +96,7 @@ class Evaluator:
         checker = dataclasses.replace(evaluator, added_names=names)
         try:
             deque(checker.evaluate_rows(arrays, rows), maxlen=0)
-        except _AbsentColumnError:
+        except InvalidInputError:
             return True
         with suppress(ExpressionError):  # An operand that the filter does not evaluate may fail.
             slices = dataclasses.replace(evaluator, steps=null_steps).evaluate_rows(arrays, rows)
@@ -164,7 +163,7 @@ class Evaluator:
         remainder = " AND ".join(f"({sql})" for sql in other_conditions)
         if failed_names and _evaluate_condition(remainder, arguments, row_count).true_count:
             name = min(failed_names)
-            raise _AbsentColumnError(
+            raise InvalidInputError(
                 f"{self.file_name}: data.filter drops every row, because the file lacks the "
                 f"optional column {name!r}. Give it a default with coalesce({name}, ...), or "
                 "remove such files from the input"

@@ -1,0 +1,43 @@
+"""Records the keys of nested JSON objects, which tell a renamed key from a rare one."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.files.content import HEAD_SIZE, open_content, read_head
+from scatterfit.data.files.reading import map_ahead
+from scatterfit.data.inspection.sampling import DESCRIBED_FILE_COUNT
+from scatterfit.data.schema import fold_name, list_source_names
+from scatterfit.data.text.json_keys import iterate_records, list_paths
+
+MAX_KEY_COUNT = 256
+"""An object with more keys is a map, in which a new key means nothing."""
+
+
+def measure_key_shares(
+    files: Sequence[InputFile], source: FileSource, config: DataConfig
+) -> dict[str, dict[str, float]]:
+    """Return `FeatureSpec.json_key_shares`, from the heads of some of `files`."""
+    columns = {name.partition(".")[0] for name in list_source_names(config, False) if "." in name}
+    columns = {c for c in columns if f"{fold_name(c)}.JSON" in get_features(config).object_paths}
+    if not columns:
+        return {}
+    files = files[:: math.ceil(len(files) / DESCRIBED_FILE_COUNT)]
+    heads = map_ahead(
+        lambda file: open_content(read_head(file, source)).read_head(HEAD_SIZE), files
+    )
+    key_counts = {column: Counter[str]() for column in sorted(columns)}
+    object_counts = Counter[str]()
+    for record in (row for head in heads for row in iterate_records(head.decode(errors="replace"))):
+        for column in columns:
+            paths = list_paths(record.get(column))
+            key_counts[column].update(paths)
+            object_counts[column] += bool(paths)
+    return {
+        column: {key: counts[key] / object_counts[column] for key in sorted(counts)}
+        for column, counts in key_counts.items()
+        if 0 < len(counts) <= MAX_KEY_COUNT and all(map(str.isprintable, counts))
+    }
