@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from random import Random
 from typing import Literal, TypeVar
 
@@ -15,10 +15,11 @@ from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.errors import (
     ObjectExistsError,
     ObjectNotFoundError,
+    StoreError,
     StoreThrottledError,
     StoreUnavailableError,
 )
-from scatterfit.storage.hedging import Hedger
+from scatterfit.storage.hedging import Hedger, observe_slow_transfers
 from scatterfit.storage.interface import Body, Location, ObjectInfo, Store, list_body_parts
 
 Result = TypeVar("Result")
@@ -26,6 +27,8 @@ Result = TypeVar("Result")
 MAX_BACKOFF_SECONDS = 2.0
 MAX_CONFIRMATION_COUNT = 8
 BATCH_TIMEOUTS_SECONDS = (10, 30, 120)
+MAX_ADVANCING_TRANSFER_COUNT = 2
+"""A request's later transfers are no progress, since the store may reject each at its end."""
 
 
 class StoreClient:
@@ -45,6 +48,7 @@ class StoreClient:
         self.pending_request_count = 0
         """The requests that are in flight, or that wait for a retry."""
         self._retried_errors: dict[object, str] = {}
+        self._last_transfer_time = -math.inf
         self._downloads = Hedger(p95_latency_seconds=0.075, adaptation_rate=0.08)
         self._uploads = Hedger(p95_latency_seconds=0.095, adaptation_rate=0.4)
 
@@ -68,7 +72,7 @@ class StoreClient:
             return data
 
         size = expected_size if byte_range is None else len(byte_range)
-        return await self.retry(lambda: self._downloads.send(send_request, size))
+        return await self.retry(lambda: self._downloads.send(send_request, location, size))
 
     async def get_confirmed(
         self, location: Location, byte_range: range, *, if_match: str | None = None
@@ -110,7 +114,7 @@ class StoreClient:
 
         async def create_once() -> bool:
             try:
-                await self._uploads.send(send_request, size)
+                await self._uploads.send(send_request, location, size)
             except ObjectExistsError:
                 if await self._head_once(location) is None:
                     raise StoreUnavailableError(f"conflicting write of {location.key}") from None
@@ -126,7 +130,7 @@ class StoreClient:
             with self._count_request("put"):
                 await self.store.put(location, data)
 
-        await self.retry(lambda: self._uploads.send(send_request, len(data)))
+        await self.retry(lambda: self._uploads.send(send_request, location, len(data)))
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         """Return the objects under `prefix`, sorted by key. They are not altered in transit.
@@ -146,7 +150,9 @@ class StoreClient:
             keys_by_bucket.setdefault(bucket, []).append(key)
 
         async def delete_keys(bucket: str, keys: list[str]) -> None:
-            await self._retry_batch(lambda: self.store.delete(bucket, keys))
+            await self._retry_batch(
+                lambda: self.store.delete(bucket, keys), Location(bucket, keys[0])
+            )
             self.usage.requests.delete += 1 + len(keys) // 1000
 
         await gather(delete_keys(bucket, keys) for bucket, keys in keys_by_bucket.items())
@@ -163,12 +169,21 @@ class StoreClient:
         backoff_seconds = 0.05
         attempt_count = 0
         token = object()
+        transferring_attempts: set[int] = set()
+
+        def record_transfer() -> None:
+            transferring_attempts.add(attempt_count)
+            if len(transferring_attempts) <= MAX_ADVANCING_TRANSFER_COUNT:
+                self._last_transfer_time = get_monotonic_time()
+                self._retried_errors.pop(token, None)
+
         self.pending_request_count += 1
         try:
             while True:
                 attempt_count += 1
                 try:
-                    return await request()
+                    with observe_slow_transfers(record_transfer):
+                        return await request()
                 except StoreUnavailableError as error:
                     self.usage.requests.throttled += isinstance(error, StoreThrottledError)
                     if backoff_seconds > 1:
@@ -191,8 +206,7 @@ class StoreClient:
 
     def has_transferred_since(self, start_time: float) -> bool:
         """Return whether a long request has moved bytes since then, and no request is failing."""
-        progress_time = max(self._downloads.last_progress_time, self._uploads.last_progress_time)
-        return progress_time >= start_time and not self._retried_errors
+        return self._last_transfer_time >= start_time and not self._retried_errors
 
     @contextmanager
     def _count_request(self, kind: Literal["get", "put"]) -> Iterator[None]:
@@ -205,17 +219,30 @@ class StoreClient:
             setattr(requests, kind, getattr(requests, kind) - 1)
             raise
 
-    async def _retry_batch(self, request: Callable[[], Awaitable[Result]]) -> Result:
+    async def _retry_batch(
+        self, request: Callable[[], Awaitable[Result]], probed_location: Location
+    ) -> Result:
         """Like `retry`, for a request of unknown length. One that hangs is sent again.
 
         The earlier attempts continue, because a listing of many pages may be nearly complete.
+        They fail if a HEAD of `probed_location`, whose duration is known, gets no response either.
         """
+
+        async def probe_and_repeat() -> Result:
+            async def send_probe() -> None:
+                with suppress(StoreError), self._count_request("get"):
+                    await self.store.head(probed_location)
+
+            await self._downloads.send(send_probe, probed_location, 0)
+            return await request()
 
         async def send_request() -> Result:
             attempts: list[asyncio.Future[Result]] = []
             try:
                 for timeout in (*BATCH_TIMEOUTS_SECONDS, None):
-                    attempts.append(asyncio.ensure_future(request()))
+                    attempts.append(
+                        asyncio.ensure_future(probe_and_repeat() if attempts else request())
+                    )
                     await asyncio.wait(attempts, timeout=timeout, return_when="FIRST_COMPLETED")
                     if any(attempt.done() for attempt in attempts):
                         break
@@ -227,7 +254,8 @@ class StoreClient:
         return await self.retry(send_request)
 
     async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
-        objects = await self._retry_batch(lambda: self.store.list_objects(prefix))
+        directory = Location(prefix.bucket, prefix.key.removesuffix("/"))
+        objects = await self._retry_batch(lambda: self.store.list_objects(prefix), directory)
         self.usage.requests.list += 1 + len(objects) // 1000
         return objects
 
@@ -239,7 +267,7 @@ class StoreClient:
             except ObjectNotFoundError:
                 return None
 
-        return await self._downloads.send(send_request, 0)
+        return await self._downloads.send(send_request, location, 0)
 
 
 def _select_majority(listings: Iterable[list[ObjectInfo]]) -> list[ObjectInfo]:

@@ -1,6 +1,5 @@
 """A running emulator, which has the APIs of AWS and also meters each run."""
 
-import asyncio
 import dataclasses
 import math
 import time
@@ -13,20 +12,27 @@ from msgspec.structs import replace
 from scatterfit.config.emulator import EmulatorConfig, list_bucket_names
 from scatterfit.config.platform import is_loopback_endpoint
 from scatterfit.core.billing import Usage, sum_usage
-from scatterfit.core.concurrency import get_core_count
+from scatterfit.core.concurrency import get_core_count, run_in_daemon_thread
 from scatterfit.emulator.client import fetch_function_usage, get_run_usage
 from scatterfit.emulator.functions.ledger import FunctionUsage, InvocationRecord, compute_usage
 from scatterfit.errors import BucketNotFoundError, EmulatorError
 from scatterfit.planner.environment import Environment
 from scatterfit.platforms.aws.platform import AwsPlatform
 from scatterfit.platforms.interface import FleetReport
-from scatterfit.protocol.failures import QUOTA_FAILURE, TimedFailure, create_invocation_failure
+from scatterfit.protocol.failures import (
+    QUOTA_FAILURE,
+    Failure,
+    TimedFailure,
+    create_invocation_failure,
+)
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import read_unreported_usage
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+
+NO_HOST_FAILURE = Failure("quota", "invocations wait because no worker machine is connected")
 
 
 class EmulatedPlatform(AwsPlatform):
@@ -49,7 +55,7 @@ class EmulatedPlatform(AwsPlatform):
 
     async def read_usage(self, run: Run) -> Usage:
         """Return the metered usage. The requests to an external store come from the reports."""
-        metered = await asyncio.to_thread(get_run_usage, self.config, run.spec.run_id)
+        metered = await run_in_daemon_thread(get_run_usage, self.config, run.spec.run_id)
         if metered.is_store_metered:
             return metered.usage
         return await add_reported_usage(run, metered.invocations)
@@ -67,7 +73,7 @@ class EmulatedPlatform(AwsPlatform):
 
     async def fetch_fleet_report(self, run_id: str) -> FleetReport | None:
         try:
-            usage = await asyncio.to_thread(self._fetch_function_usage, run_id)
+            usage = await run_in_daemon_thread(self._fetch_function_usage, run_id)
         except EmulatorError:  # The state of a run follows from the store alone.
             return None
         failures = [
@@ -76,7 +82,8 @@ class EmulatedPlatform(AwsPlatform):
             if record.end_time and (error := record.error_message)
         ]
         if usage.queued_count:
-            failures.append(TimedFailure(time.time(), QUOTA_FAILURE))
+            failure = QUOTA_FAILURE if usage.has_live_host else NO_HOST_FAILURE
+            failures.append(TimedFailure(time.time(), failure))
         launch_epochs = frozenset(record.launch_epoch for record in usage.invocations)
         return FleetReport(
             usage.running_count + usage.queued_count,
