@@ -4,14 +4,13 @@
 
 **Symptom:** With credentials for only `clicks/data/`, replaced files are trained on.
 
-**Cause:** A refused listing counted only if the files had the names of an Iceberg writer.
+**Cause:** A refused listing counts only if the files have the names of an Iceberg writer.
 
-**Fix:** `add_files` can register any name, so the layout decides: a Parquet file in `data/` or in its
-`key=value` directories is refused if the `metadata/` beside it may not be listed. Plain Parquet logs in that
-layout give such credentials the same responses, and are refused too, with the permission to add. Files below
-another directory, such as `data/clicks/`, are accepted unless they have a writer's names, because that is a usual
-layout of plain logs. A table whose files were added from there is still missed, as it is if they lie outside
-its root.
+**Status:** open. The names that Trino and Athena write are refused too, but `add_files` can register any name.
+Refusing every Parquet file in `data/` and its `key=value` directories was built, and stopped this case. It was
+undone, because it also refused plain logs such as `data/dt=DAY/part-0.parquet` under a policy for `data/`, which is
+far more common. The two inputs give these credentials the same responses.
 
-**Test:** `test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed` in
+**Test:** `test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed`, one case of which is expected to fail, and
+`test_plain_file_needs_no_listing_of_the_metadata` in
 `tests/service/preparation/test_table_selection.py`.

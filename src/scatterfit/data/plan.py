@@ -44,9 +44,9 @@ class Stream:
     """The concatenation of ranges."""
 
     def __init__(self, ranges: Sequence[FileRange], durations: Mapping[FileRange, int]) -> None:
-        self.ranges = ranges
+        self.ranges = [file_range for file_range in ranges if file_range.size]
         self.size = sum(file_range.size for file_range in ranges)
-        self._offsets = [0, *accumulate(durations.get(r, r.size) for r in ranges)]
+        self._offsets = [0, *accumulate(durations.get(r, r.size) for r in self.ranges)]
 
     def list_ranges(self, start: Fraction, end: Fraction) -> list[FileRange]:
         """Return the ranges between two positions from 0 to 1."""

@@ -24,6 +24,7 @@ from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.serving_input import iterate_input_batches
 from tests.data.arrow.test_expression_parity import train_model
+from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage, list_rows
 
 TIMES = [datetime.datetime(2026, 2, 20, 7) + datetime.timedelta(days) for days in range(0, 40, 5)]
@@ -183,6 +184,33 @@ def test_warm_start_keeps_the_values_of_a_derived_feature(text, base_values, val
     configs = (base, inspect_values(text, values, base))
     expected, rows = (list_rows(iterate_input_batches({"x": [123]}, config)) for config in configs)
     assert rows[0][1:] == expected[0][1:]
+
+
+@pytest.mark.parametrize(
+    ("derived", "base_type", "new_type", "value", "expected"),
+    [
+        ({"y": "x > 5"}, "DECIMAL(5,2)", "DECIMAL(12,2)", 1299, True),
+        ({"y": "x > 5"}, "DECIMAL(5,2)", "DOUBLE", 5.001, True),
+        ({"y": "x > 5"}, "INTEGER", "DOUBLE", 5.5, True),
+        ({"y": "x[1]"}, "INTEGER[]", "BIGINT[]", [2**40], 2**40),
+        ({"y": "x // 2"}, "INTEGER", "DOUBLE", 7, 3),
+        ({"z": "x + 1", "y": "z || '_'"}, "INTEGER", "DOUBLE", 7, "8_"),
+    ],
+)
+def test_warm_start_adopts_a_wider_type_that_changes_no_value(
+    derived, base_type, new_type, value, expected
+):
+    job_config = DataConfig(train=(), categorical=("y",), derived=derived)
+    config = None
+    for name in (base_type, new_type):
+        query = f"SELECT 1 AS label, {[7] if '[' in name else 7}::{name} AS x"
+        storage = MemoryStorage(encode_table(duckdb.connect().sql(query).to_arrow_table()))
+        config = inspect_files(storage.files, job_config, storage, base=config)[0].config
+    (row,) = list_rows(iterate_input_batches({"x": [value]}, config))
+    (expected_row,) = list_rows(
+        iterate_input_batches({"y": [expected]}, replace(config, derived={}))
+    )
+    assert row[1:] == expected_row[1:]
 
 
 def test_warm_start_refuses_types_that_change_a_derived_feature():

@@ -4,6 +4,7 @@ import datetime
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow.csv
 import pytest
 
@@ -34,6 +35,22 @@ def test_frame_that_has_lost_a_spelling_is_refused(tmp_path, values, read_file):
     frame = pd.read_csv(path, dtype=str, keep_default_na=False)
     for rows in (frame, frame.replace("", None), frame.astype("category")):
         np.testing.assert_array_equal(model.predict(rows), model.predict(path))
+
+
+@pytest.mark.parametrize(
+    "create_frame",
+    [
+        pl.DataFrame,
+        pytest.param(
+            pyarrow.table,
+            marks=pytest.mark.xfail(strict=True, reason="pyarrow.csv reads NA as that table"),
+        ),
+    ],
+)
+def test_row_with_a_missing_value_is_scored_alone(tmp_path, create_frame):
+    model = train_model(tmp_path, write_log(tmp_path / "log.csv", ["NA", None, "US"]))
+    expected = model.predict(create_frame({"value": ["US", None]}))[1]
+    assert model.predict(create_frame({"value": [None]}))[0] == expected
 
 
 def test_model_of_typed_input_accepts_a_frame_of_missing_values(tmp_path):

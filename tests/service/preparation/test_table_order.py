@@ -140,11 +140,21 @@ def test_restored_file_keeps_its_position():
 
 @pytest.mark.parametrize("is_delta", [True, False])
 def test_hour_of_the_day_orders_only_the_files_of_one_commit(is_delta):
-    rows = pa.table({"row_id": [2, 0, 1, 5, 3, 4], "hour": [23, 2, 10] * 2})
+    row_ids = [23, 2, 10, 47, 26, 34]
+    rows = create_rows(row_ids, has_time=True).append_column("hour", [[23, 2, 10] * 2])
     table = None if is_delta else create_iceberg_table("table", rows.schema, ["hour"])
     for day_rows in (rows[:3], rows[3:]):
         if is_delta:
             write_deltalake("table", day_rows, mode="append", partition_by=["hour"])
         else:
             table.append(day_rows)
-    assert read_row_ids("table") == list(range(6))
+    assert read_row_ids("table") == sorted(row_ids)
+
+
+@pytest.mark.parametrize("has_time", [True, False])
+@pytest.mark.parametrize("commits", [[[23, 2, 10]], [[2], [23], [10], [2]], [[2, 10], [2, 10]]])
+def test_table_of_one_day_is_read_by_hour(commits, has_time):
+    for hours in commits:
+        rows = create_rows(hours, has_time).append_column("hour", [hours])
+        write_deltalake("table", rows, mode="append", partition_by=["hour"])
+    assert read_row_ids("table") == sorted(hour for hours in commits for hour in hours)

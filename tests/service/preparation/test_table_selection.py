@@ -263,8 +263,9 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
     "name",
     [
         f"0110/20260301_120000_00001_abcde-{uuid.UUID(int=1)}.parquet",
-        "a.parquet",
-        "dt=1/a.parquet",
+        pytest.param(
+            "a.parquet", marks=pytest.mark.xfail(strict=True, reason="it equals a plain input")
+        ),
     ],
 )
 def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
@@ -273,8 +274,8 @@ def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
     assert len(list_restricted_prefix(name, name)) == 1
 
 
-@pytest.mark.parametrize("name", ["a.csv", "clicks/a.parquet", "clicks/dt=1/a.parquet"])
-def test_file_outside_the_layout_of_iceberg_needs_no_listing_of_the_metadata(name):
+@pytest.mark.parametrize("name", ["part-0.parquet", "dt=1/part-0.parquet", "clicks/dt=1/a.parquet"])
+def test_plain_file_needs_no_listing_of_the_metadata(name):
     assert len(list_restricted_prefix(name, "")) == 1
 
 

@@ -14,7 +14,7 @@ from scatterfit.errors import InvalidInputError
 
 
 def check_lossy_types(
-    batches: Iterable[pa.RecordBatch], config: DataConfig, is_pandas: bool
+    batches: Iterable[pa.RecordBatch], config: DataConfig, library: str
 ) -> Iterator[pa.RecordBatch]:
     """Yield `batches`, unless a column has one of its `ValueRules.lossy_types`."""
     column_rules = {
@@ -25,12 +25,12 @@ def check_lossy_types(
     for batch in batches:
         for name in batch.schema.names if column_rules else ():
             rules = column_rules.get(fold_name(name))
-            if rules and (problem := _describe_loss(batch[name], rules, is_pandas)):
+            if rules and (problem := _describe_loss(batch[name], rules, library)):
                 raise InvalidInputError(f"the table: column {name!r} {problem}")
         yield batch
 
 
-def _describe_loss(array: pa.Array, rules: ValueRules, is_pandas: bool) -> str | None:
+def _describe_loss(array: pa.Array, rules: ValueRules, library: str) -> str | None:
     values = get_plain_values(array)
     kind = values.type
     is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind)
@@ -40,8 +40,9 @@ def _describe_loss(array: pa.Array, rules: ValueRules, is_pandas: bool) -> str |
             f"has type {kind}, which loses spellings that the training text distinguishes, such as "
             "007 and 7, True and true, or 0x1a and 26; read it as strings"
         )
-    if "null" not in rules.lossy_types or not values.null_count:
-        return None
+    if "null" not in rules.lossy_types or not values.null_count or library == "polars":
+        return None  # Polars reads no word as null.
+    is_pandas = library == "pandas"
     markers = pa.array(rules.kept_notations, pa.string())
     if kind in STRING_TYPES and (not is_pandas or pc.is_in(values, markers.cast(kind)).true_count):
         return None  # Only pandas converts the markers among strings, and then all of them.

@@ -171,7 +171,5 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
         batches = read_frame(table, TABLE_NAME, config, has_label=False)
         converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
         if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
-            batches = check_lossy_types(
-                batches, config, type(table).__module__.startswith("pandas")
-            )
+            batches = check_lossy_types(batches, config, type(table).__module__.partition(".")[0])
         yield from converter.convert_batches(batches, 0, 0)

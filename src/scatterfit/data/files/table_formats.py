@@ -42,9 +42,8 @@ ICEBERG = TableFormat(
     "Iceberg",
     f"metadata/{ICEBERG_METADATA_NAME}",
     "metadata/",
-    # Any name in Iceberg's layout, and elsewhere those of its own writers, Trino and Athena.
-    file_pattern=r"data/(?:(?:[^/=]*=[^/]*/)*|(?:.*/)?(?:\d{5}-\d+|\d{8}_\d{6}_\w+)-[0-9a-f-]{36})"
-    r"[^/]*\.parquet",
+    # The names of Iceberg's own writers, and those of Trino and Athena.
+    file_pattern=r"data/(?:.*/)?(?:\d{5}-\d+|\d{8}_\d{6}_\w+)-[0-9a-f-]{36}[^/]*\.parquet",
 )
 # Of several formats with the same root, the first one counts: the others are derived from it.
 TABLE_FORMATS = (

@@ -2,9 +2,10 @@
 
 import re
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Hashable, Sequence
 from functools import cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 
 from scatterfit.data.files.patterns import get_natural_sort_key
 from scatterfit.data.files.snapshots import LiveFile, ValueRange
@@ -38,11 +39,25 @@ def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
     )
     if has_date_partition(files):
         return ordered
-    ordered.sort(key=lambda file: file.origin_order or file.commit_order)
-    names = ordered[0].ranges if ordered else ()
-    columns = [[file.ranges[name] for file in ordered if name in file.ranges] for name in names]
-    columns = [ranges for ranges in columns if len(ranges) == len(files) and _follows_time(ranges)]
-    return _move_rewritten_files(ordered, max(columns, key=_is_ascending)) if columns else ordered
+    committed = sorted(ordered, key=lambda file: file.origin_order or file.commit_order)
+    names = committed[0].ranges if committed else ()
+    columns = [[file.ranges[name] for file in committed if name in file.ranges] for name in names]
+    columns = [ranges for ranges in columns if len(ranges) == len(files)]
+    hours = [hour for hour, _ in groupby(times[file.name] for file in committed)]
+    if len(hours) > 1 and not _has_several_days(hours, columns):
+        return ordered
+    columns = list(filter(_follows_time, columns))
+    return (
+        _move_rewritten_files(committed, max(columns, key=_is_ascending)) if columns else committed
+    )
+
+
+def _has_several_days(hours: Sequence[Hashable], columns: list[list[ValueRange]]) -> bool:
+    """Return whether most hours return while a time ascends. A backfill repeats only some."""
+    counts = Counter(hours).values()
+    return 2 * sum(count > 1 for count in counts) > len(counts) and any(
+        _is_ascending(ranges) and ranges[0].upper < ranges[-1].lower for ranges in columns
+    )
 
 
 def has_date_partition(files: Sequence[LiveFile]) -> bool:

@@ -7,7 +7,7 @@ warm start, a feature keeps the types of the base, because they decide its value
 
 import re
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from functools import reduce
 from itertools import islice, product
 
@@ -47,7 +47,8 @@ COMPARED_ROW_COUNT = 64
 Sample = Mapping[str, tuple[pa.Array, Origin]]
 
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
-_INTEGER_TYPE = re.compile(r"\w*INT(EGER)?")
+_WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
+_NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
 _NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
 _ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
 
@@ -93,6 +94,38 @@ def infer_types(
         features = next(valid_trials, trials[0]) if len(trials) > 1 else trials[0]
         if inherited and features != trials[0]:
             _check_equal_values(needed, trials[0], features, failures)
+    return _widen_types(steps, features, failures, config.column_types) if base else features
+
+
+def _widen_types(
+    steps: list[Step],
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+    fixed_names: Collection[str],
+) -> FeatureSpec:
+    """Replace inherited types by wider declared ones, if no sampled derived value changes."""
+
+    def compute_values(spec: FeatureSpec) -> list[list[object]]:
+        samples = (failure.sample for failure in failures)
+        slices = (rows for s in samples for rows in _evaluate_sample(steps, spec, s, _list_rows(s)))
+        return [rows.arrays[s.name].to_pylist() for rows in slices for s in steps if s.name]
+
+    for step, name in ((s, name) for s in steps if s.name for name in s.direct_input_names):
+        types = features.expression_types[step.key]
+        declared = features.column_types[name]
+        samples = (failure.sample[name] for failure in failures)
+        if (
+            types[name].name == declared
+            or name in fixed_names
+            or not all(map(_NUMBER_TYPE.fullmatch, (types[name].name, declared)))
+            or not all(origin == "declared" and len(a) > a.null_count for a, origin in samples)
+            or unify_types(types[name].name, declared) != declared
+        ):
+            continue
+        widened = {step.key: types | {name: replace(types[name], name=declared)}}
+        trial = replace(features, expression_types=features.expression_types | widened)
+        if any(values := compute_values(features)) and values == compute_values(trial):
+            features = trial
     return features
 
 
@@ -134,8 +167,8 @@ def _inherit_types(
     types = {}
     for name, candidates in options.items():
         is_open = name in config.column_types or NULL_TYPE in features.column_types[name]
-        # The width of an integer changes no value, and rows outside the sample may need it.
-        is_open |= all(_INTEGER_TYPE.fullmatch(t.name) for t in (candidates[0], base_types[name]))
+        # The width of a number changes no value, and rows outside the sample may need it.
+        is_open |= len({_WIDTH.sub("", t.name) for t in (candidates[0], base_types[name])}) == 1
         matches = (other for other in candidates if is_open or other.name == base_types[name].name)
         types[name] = next(matches, base_types[name])
     return types
