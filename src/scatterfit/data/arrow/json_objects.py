@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
+from scatterfit.data.json_paths import list_paths
 from scatterfit.data.schema import fold_name
-from scatterfit.data.text.json_keys import list_paths
 
 MIN_ABSENCE_PROBABILITY = 1e-9
 MIN_ABSENT_SHARE = 0.5

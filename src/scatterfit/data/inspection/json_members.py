@@ -10,8 +10,9 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.content import HEAD_SIZE, open_content, read_head
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.inspection.sampling import DESCRIBED_FILE_COUNT
+from scatterfit.data.json_paths import list_paths
 from scatterfit.data.schema import fold_name, list_source_names
-from scatterfit.data.text.json_keys import iterate_records, list_paths
+from scatterfit.data.text.json_keys import iterate_records
 
 MAX_KEY_COUNT = 256
 """An object with more keys is a map, in which a new key means nothing."""

@@ -8,6 +8,7 @@ from itertools import islice
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
+from scatterfit.data.json_paths import add_paths, list_paths
 from scatterfit.data.schema import (
     find_partition_values,
     format_names,
@@ -37,7 +38,7 @@ def find_absent_keys(
     expected_names = set(names).difference(find_partition_values(name, names))
     has_content: dict[str, bool] = {}
     for row in iterate_records(head.decode(errors="replace")):
-        _add_paths(row, has_content)
+        add_paths(row, has_content)
         if expected_names <= has_content.keys():
             return ()
     empty_parents = tuple(f"{path}." for path, is_filled in has_content.items() if not is_filled)
@@ -93,24 +94,3 @@ def iterate_records(text: str) -> Iterator[dict[str, object]]:
             end = separator.end() if separator else len(text)
         else:
             yield row
-
-
-def list_paths(value: object) -> list[str]:
-    """Return the dotted path of each member of a parsed JSON value."""
-    has_content: dict[str, bool] = {}
-    _add_paths(value, has_content)
-    return list(has_content)
-
-
-def _add_paths(row: object, has_content: dict[str, bool]) -> None:
-    """Record each dotted path of `row`, and whether its value has ever been other than empty."""
-    pending = [("", row)]
-    for prefix, value in pending:
-        if isinstance(value, list):
-            pending += ((prefix, item) for item in value)
-        elif isinstance(value, dict):
-            for key, member in value.items():
-                path = prefix + key
-                is_filled = any(member) if isinstance(member, list) else bool(member)
-                has_content[path] = has_content.get(path, False) or is_filled
-                pending.append((f"{path}.", member))
