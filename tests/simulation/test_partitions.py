@@ -89,3 +89,27 @@ def test_a_partitioned_worker_is_evicted_although_an_earlier_claim_is_deleted(se
     )
     world = simulate_and_check(SCENARIO, *faults, seed=seed, shard_count=2, workload=Workload())
     assert count_evictions(world) > 0
+
+
+def test_a_partitioned_worker_makes_room_for_the_peers_that_are_queued_behind_it():
+    fault = Fault("partition", methods=("start",), bucket="logs-0")
+    world = simulate_and_check(SCENARIO, fault, concurrency_quota=1, round_count=2)
+    assert world.functions.started[0].end_time < SCENARIO.limits.stall_timeout_seconds / 2
+
+
+@pytest.mark.parametrize(
+    "quota",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it looks like an outage"))],
+)
+def test_a_run_outlasts_a_worker_that_cannot_reach_the_records(quota):
+    fault = Fault("partition", bucket="bucket-0", at_seconds=6, seconds=120)
+    world = simulate_and_check(SCENARIO, fault, shard_count=2, concurrency_quota=quota)
+    (worker,) = (runtime for runtime in world.functions.started if runtime.unreachable_bucket)
+    assert worker.end_time < 6 + SCENARIO.limits.stall_timeout_seconds + 15
+
+
+def test_logs_that_are_held_after_some_workers_have_read_them_evict_nobody():
+    for start_seconds in (1.1, 1.2, 1.3, 1.4, 1.5, 1.6):
+        held_bucket = HeldBucket("logs-0", start_seconds, start_seconds + 30)
+        world = simulate_and_check(SCENARIO, shard_count=12, round_count=2, held_bucket=held_bucket)
+        assert count_evictions(world) == 0
