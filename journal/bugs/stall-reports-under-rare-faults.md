@@ -27,7 +27,7 @@ the default timeout. The bound is 150.
 | The second store machine is paused | Not recorded, and `status` hung for over 150 s | 147, and `status` names the bucket within 60 s |
 | The only worker machine is killed | Not measured | 143 |
 
-No stall is recorded while a bucket is down, because that bucket may hold the evidence of progress. Hanging and
+[Another fix](second-bucket-outage-records-no-stall.md) records the stall while a bucket is down. Hanging and
 failing claim writes stalled after 63 s or less, with a store error as the reason (simulated). The stall that came 1 s
 late under load did not reproduce with five such clusters on three cores, apart from the delays above.
 

@@ -13,7 +13,7 @@ from scatterfit.config.platform import StoreConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
-from scatterfit.errors import StoreUnavailableError
+from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.service.preparation import listing
 from scatterfit.storage.client import StoreClient
@@ -172,3 +172,21 @@ def test_two_different_errors_alter_neither_a_listing_nor_a_size(altered_indices
     client = StoreClient(UnprotectedStore(), Random(0))
     assert asyncio.run(client.list_objects(Location("main", "a/"))) == [info]
     assert asyncio.run(listing._find_object(client, "s3://main/a/log")).size == info.size
+
+
+def test_refused_listing_is_repeated_once():
+    class UnprotectedStore(MemoryStore):
+        def needs_confirmation(self, bucket):
+            return True
+
+        async def list_objects(self, prefix):
+            if refusals:
+                raise StoreError(refusals.pop(0))
+            return []
+
+    client = StoreClient(UnprotectedStore(), Random(0))
+    refusals = ["The continuation token provided is incorrect"]
+    assert asyncio.run(client.list_objects(Location("main", "a/"))) == []
+    refusals = ["AccessDenied"] * 2
+    with pytest.raises(StoreError, match="AccessDenied"):
+        asyncio.run(client.list_objects(Location("main", "a/")))

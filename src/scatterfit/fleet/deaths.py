@@ -81,9 +81,13 @@ class DeathWatcher:
                 await self._replace_workers(run, [invocation for invocation, _ in deaths])
 
     async def _stall_launch(self, run: Run, reason: str) -> None:
-        """A worker that has started takes over the other indices, so its run continues."""
+        """A worker that has started takes over the other indices, so its run continues.
+
+        So does a run whose restart has failed, which the watchdog repeats.
+        """
         control = await find_latest_control(run)
-        if await run.client.list_objects(run.keys.get_liveness_prefix(control.launch_epoch)):
+        prefix = run.keys.get_liveness_prefix(control.launch_epoch)
+        if control.restart_count or await run.client.list_objects(prefix):
             await write_failure(run.client, run.keys, Failure("invocation", reason))
         elif control.state == "running" and not run.is_finished():
             now = self.get_wall_time()

@@ -7,8 +7,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.fleet.children import Children
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.failures import Failure, list_latest_messages, read_failures, write_failure
-from scatterfit.protocol.garbage import list_directory
-from scatterfit.protocol.progress import read_round_start_time
+from scatterfit.protocol.progress import list_available_outputs, read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Task
 
@@ -19,11 +18,13 @@ FAILURE_INTERVAL_SECONDS = 4.0
 async def describe_stall(run: Run, control: Control, cause: str) -> str:
     round_index = run.get_open_round_index()
     step = run.topology.get_first_step(round_index)
-    present = set(await list_directory(run, f"rounds/{round_index:04}"))
+    listings = await list_available_outputs(run, f"rounds/{round_index:04}")
+    present = {info.key for listing in listings.values() for info in listing}
     missing = [
         str(index)
         for index in run.topology.shards
-        if run.keys.get_output(Task(round_index, step, index), control.generation) not in present
+        if run.keys.get_output(Task(round_index, step, index), control.generation).key
+        not in present
     ]
     if len(missing) > MAX_LISTED_SHARD_COUNT:
         missing[MAX_LISTED_SHARD_COUNT:] = [f"and {len(missing) - MAX_LISTED_SHARD_COUNT} more"]

@@ -8,9 +8,10 @@ to `MAX_COMPUTATION_GRACE_SECONDS` after the timeout.
 
 import asyncio
 import math
+from functools import partial
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import gather, get_monotonic_time, map_concurrently
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time, map_concurrently
 from scatterfit.errors import CorruptObjectError, StoreError
 from scatterfit.protocol.claims import Heartbeat
 from scatterfit.protocol.control import Control
@@ -27,6 +28,8 @@ MAX_COMPUTATION_GRACE_SECONDS = 20.0
 MAX_CLOCK_ERROR_SECONDS = 2.0
 """`Last-Modified` has a resolution of one second, and the write takes time too."""
 CLOCK_TIMEOUT_SECONDS = 3.0
+PROBE_COUNT = 6
+MIN_BUCKET_TIMEOUT_SECONDS = 3.0
 
 
 class _TimedHeartbeat(NamedTuple):
@@ -94,12 +97,43 @@ async def read_round_start_time(run: Run, control: Control) -> float:
     return max(time if info is None else info.modified_time for time, info in pairs)
 
 
+async def list_available_outputs(run: Run, *directories: str) -> dict[Location, list[ObjectInfo]]:
+    """Return the listing of each prefix of striped `directories`, unless its bucket is down.
+
+    The bucket of the records comes first, so an outage of the whole store omits nothing.
+    """
+    prefixes = [prefix for name in directories for prefix in run.keys.list_striped_prefixes(name)]
+    first = [prefix for prefix in prefixes if prefix.bucket == run.keys.spec.bucket]
+    others = [prefix for prefix in prefixes if prefix not in first]
+    start_time = get_monotonic_time()
+    listings = await map_concurrently(run.client.list_objects, first)
+    timeout_seconds = MIN_BUCKET_TIMEOUT_SECONDS + 2 * (get_monotonic_time() - start_time)
+    results = await map_concurrently(partial(_list_if_available, run, timeout_seconds), others)
+    pairs = zip(first + others, [*listings, *results], strict=True)
+    return {prefix: listing for prefix, listing in pairs if listing is not None}
+
+
+async def _list_if_available(
+    run: Run, timeout_seconds: float, prefix: Location
+) -> list[ObjectInfo] | None:
+    """Return None if neither the listing nor any of several HEADs is answered in time."""
+    directory = Location(prefix.bucket, prefix.key.removesuffix("/"))
+    async with TaskScope() as scope:
+        listing = scope.start(run.client.list_objects(prefix))
+        requests: list[asyncio.Task[object]] = [listing]
+        for _ in range(PROBE_COUNT):
+            await asyncio.wait([listing], timeout=timeout_seconds / PROBE_COUNT)
+            if any(request.done() for request in requests):
+                return await listing
+            requests.append(scope.start(run.client.head(directory)))
+    return None
+
+
 async def read_output_time(run: Run) -> float:
     """Return the time of the latest stored output of the open round, or minus infinity."""
     round_index = run.get_unconfirmed_round_index()
     directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
-    prefixes = (prefix for name in directories for prefix in run.keys.list_striped_prefixes(name))
-    listings = await map_concurrently(run.client.list_objects, prefixes)
+    listings = (await list_available_outputs(run, *directories)).values()
     return max((info.modified_time for infos in listings for info in infos), default=-math.inf)
 
 

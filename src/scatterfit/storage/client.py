@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from random import Random
 from typing import Literal, TypeVar
 
@@ -282,7 +283,15 @@ class StoreClient:
     async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
         # The probe needs no existing key, but the empty one cannot be requested.
         directory = Location(prefix.bucket, prefix.key.removesuffix("/") or "-")
-        objects = await self._retry_batch(lambda: self.store.list_objects(prefix), directory)
+        request = partial(self.store.list_objects, prefix)
+        try:
+            objects = await self._retry_batch(request, directory)
+        except StoreError as error:
+            is_refusal = not isinstance(error, StoreUnavailableError)
+            if not (is_refusal and self.store.needs_confirmation(prefix.bucket)):
+                raise
+            # A continuation token may have been altered in transit.
+            objects = await self._retry_batch(request, directory)
         self.usage.requests.list += 1 + len(objects) // 1000
         return objects
 

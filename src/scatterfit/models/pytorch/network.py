@@ -23,6 +23,7 @@ from scatterfit.models.pytorch.global_state import (
     apply_settings,
     read_settings,
     seed_random_state,
+    use_one_thread,
 )
 from scatterfit.models.pytorch.tasks import TASKS, convert_class_labels
 from scatterfit.models.pytorch.tensor_groups import has_shared_storage, separate_storages
@@ -191,7 +192,8 @@ def create_network_factory(
 def load_tensors(network: Network, tensors: dict[str, NDArray[Any]]) -> None:
     """Load a `state_dict` and any non-persistent buffers, and select evaluation mode."""
     module = network.module
-    with translate_errors("loading the state_dict"):
+    # OpenMP hangs in a forked process if the parent has started its threads.
+    with translate_errors("loading the state_dict"), use_one_thread():
         # Other strides select other kernels, which would change the bits of an old export.
         if network.config.pinned is not msgspec.UNSET or has_shared_storage(module):
             separate_storages(module)

@@ -1,9 +1,9 @@
 """The worker's main loop: one round after another, until the result is committed."""
 
-from collections import Counter
 from typing import NoReturn
 
 from scatterfit.errors import DamagedVersionError, VersionPrunedError
+from scatterfit.protocol.control import read_control
 from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import RoundKind
@@ -25,7 +25,6 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
     """Serve the open round until the invocation ends with a `WorkerExit` or an error."""
     run = worker.run
     runtime = worker.runtime
-    corruption_counts: Counter[int] = Counter()
     while await _has_open_round(worker):
         worker.claim_manager.release_superseded()
         worker.progress.reset_idle_time()
@@ -41,9 +40,7 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
             if not await is_superseded(run, error):
                 raise
         except RoundCorrupted as error:
-            corruption_counts[current.outputs.round_index] += 1
-            corruption_count = corruption_counts[current.outputs.round_index]
-            await _abandon_generation(worker, current.outputs, corruption_count, str(error))
+            await _abandon_generation(worker, current.outputs, str(error))
         # The exception and its frames form a cycle, which may hold a slice.
         del current
         runtime.free_unreachable_objects()
@@ -61,11 +58,13 @@ async def _has_open_round(worker: WorkerContext) -> bool:
     return not run.is_finished()
 
 
-async def _abandon_generation(
-    worker: WorkerContext, outputs: RoundOutputs, corruption_count: int, cause: str
-) -> None:
+async def _abandon_generation(worker: WorkerContext, outputs: RoundOutputs, cause: str) -> None:
     """Outputs are written once, so the fleet repeats a corrupt round under new keys."""
-    if corruption_count > MAX_GENERATIONS_PER_ROUND:
+    # The count starts at the last commit or resume, and comes from the store to survive handovers.
+    parent = await worker.run.get_commit(outputs.round_index - 1)
+    start = await read_control(worker.run, worker.supervisor.control.start_epoch)
+    first_generation = max(parent.manifest.generation, start.generation if start else 0)
+    if outputs.generation - first_generation >= MAX_GENERATIONS_PER_ROUND:
         await worker.supervisor.stall_run(f"objects are corrupt in every generation: {cause}")
     if await worker.run.read_commit(outputs.round_index) is None:
         await worker.supervisor.start_next_generation(outputs.generation, cause)
