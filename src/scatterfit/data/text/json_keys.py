@@ -8,6 +8,7 @@ from itertools import islice
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
+from scatterfit.data.json_paths import add_paths, list_paths
 from scatterfit.data.schema import (
     find_partition_values,
     format_names,
@@ -36,8 +37,8 @@ def find_absent_keys(
         names += list_input_names(list_job_steps(config, has_label))
     expected_names = set(names).difference(find_partition_values(name, names))
     has_content: dict[str, bool] = {}
-    for row in _iterate_rows(head.decode(errors="replace")):
-        _add_paths(row, has_content)
+    for row in iterate_records(head.decode(errors="replace")):
+        add_paths(row, has_content)
         if expected_names <= has_content.keys():
             return ()
     empty_parents = tuple(f"{path}." for path, is_filled in has_content.items() if not is_filled)
@@ -61,12 +62,10 @@ def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ..
     keys.difference_update(find_partition_values(name, names))
     if not keys:
         return ()
-    rows = list(islice(_iterate_rows(head.decode(errors="replace")), FIRST_ROW_COUNT))
+    rows = list(islice(iterate_records(head.decode(errors="replace")), FIRST_ROW_COUNT))
     counts: Counter[str] = Counter()
     for row in rows:
-        paths: dict[str, bool] = {}
-        _add_paths(row, paths)
-        counts.update(keys.intersection(paths))
+        counts.update(keys.intersection(list_paths(row)))
     return tuple(sorted(key for key, count in counts.items() if 2 * count > len(rows)))
 
 
@@ -84,7 +83,7 @@ def list_weight_keys(config: DataConfig) -> list[str]:
     return list_input_names(list_steps(config, [config.weight], has_filter=False))
 
 
-def _iterate_rows(text: str) -> Iterator[object]:
+def iterate_records(text: str) -> Iterator[dict[str, object]]:
     """Yield the valid records. The decoder reports the others."""
     end = 0
     while (start := text.find("{", end)) >= 0:
@@ -95,17 +94,3 @@ def _iterate_rows(text: str) -> Iterator[object]:
             end = separator.end() if separator else len(text)
         else:
             yield row
-
-
-def _add_paths(row: object, has_content: dict[str, bool]) -> None:
-    """Record each dotted path of `row`, and whether its value has ever been other than empty."""
-    pending = [("", row)]
-    for prefix, value in pending:
-        if isinstance(value, list):
-            pending += ((prefix, item) for item in value)
-        elif isinstance(value, dict):
-            for key, member in value.items():
-                path = prefix + key
-                is_filled = any(member) if isinstance(member, list) else bool(member)
-                has_content[path] = has_content.get(path, False) or is_filled
-                pending.append((f"{path}.", member))
