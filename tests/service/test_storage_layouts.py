@@ -136,3 +136,28 @@ def test_a_run_fails_if_its_counts_contradict_the_sampled_click_rate(tmp_path, m
     assert message in result.reason
     with pytest.raises(InvalidInputError, match=message):
         scatterfit.train_reference(job)
+
+
+@pytest.mark.parametrize(("position", "shuffle"), [(0.97, None), (0.97, False), (0.3, None)])
+def test_a_run_fails_if_the_sample_missed_late_clicks(tmp_path, monkeypatch, position, shuffle):
+    for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
+        monkeypatch.setattr(f"scatterfit.data.inspection.sampling.{name}", value)
+    table = generate_rows(200_000, seed=0)
+    positions = np.linspace(0, 1, len(table))
+    positions[np.flatnonzero(table["clicked"].to_numpy())[::15]] = position
+    write_logs(tmp_path, {"logs": table.take(np.argsort(positions, kind="stable"))}, ["csv"])
+    data = {"train": tmp_path / "logs", "label": "clicked", "categorical": ["ad", "site"]}
+    job = {
+        "data": data | {"shuffle": shuffle},
+        "model": {"parameter_count": 100_000},
+        "training": {"tune": False, "shard_count": 1, "round_count": 4},
+        "emulator": INSTANT_EMULATOR,
+    }
+    result = scatterfit.train(job)
+    if (position, shuffle) != (0.97, None):
+        assert result.state == "succeeded", result.reason
+        return
+    assert (result.state, result.exit_status) == ("failed", 2)
+    assert "that the sample missed is sorted by the label" in result.reason
+    with pytest.raises(InvalidInputError, match="that the sample missed is sorted by the label"):
+        scatterfit.train_reference(job)

@@ -96,6 +96,8 @@ def order_rows(
     )
     if order.interleaves_labels:
         groups = 2 * groups + (rows.labels != 0)
+    if order.final_run_length:
+        groups[-order.final_run_length :] += groups.max() + 1
     generator = _create_generator([order.seed])
     indices = np.argsort(periods, kind="stable").astype(np.uint32)
     for period in np.split(indices, np.bincount(periods).cumsum()):

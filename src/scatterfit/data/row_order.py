@@ -24,6 +24,8 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     ranges: tuple[tuple[FileRange, int | None, int], ...] = ()
     """Ascending ranges that cover whole files. Each has a subgroup, such as its label, and a
     duration, which replaces its size as its share of that subgroup's positions."""
+    final_run_length: int = 0
+    """The number of rows at the end of a small input that are a group of their own."""
     shuffles_blocks: bool = False
     """Whether the blocks of each group are permuted. In a resident input, a block is a row."""
     seed: int = 0
@@ -33,15 +35,20 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_mixed(self) -> bool:
         """Whether the order differs from file order."""
-        has_groups = self.interleaves_labels or self.file_groups or self.ranges
-        return bool(has_groups or self.shuffles_blocks or self.file_periods)
+        return bool(self._has_groups or self.shuffles_blocks or self.file_periods)
+
+    @property
+    def _has_groups(self) -> bool:
+        return any((self.interleaves_labels, self.file_groups, self.ranges, self.final_run_length))
 
     def describe(self) -> str:
         """Return the order and its reason in one line."""
         text = "file order"
         if self.shuffles_blocks:
             text = "shuffled"
-        elif self.interleaves_labels or self.file_groups or self.ranges:
+        elif self.final_run_length:
+            text = f"last {self.final_run_length:,} rows interleaved"
+        elif self._has_groups:
             text = "labels interleaved" if self.interleaves_labels else "partitions interleaved"
         if self.file_periods:
             text += f" within each of {len(set(self.file_periods)):,} periods"

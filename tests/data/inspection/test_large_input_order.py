@@ -1,11 +1,18 @@
-"""The order of inputs that are too large for a count or a scan of their labels."""
+"""Runs of clicks that no scan of all labels separates: impure ones, or those of a large input."""
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
-from scatterfit.errors import InvalidInputError
 from tests.data.inspection import test_sample_coverage
-from tests.data.inspection.test_sample_coverage import ORDER_CHOICE, generate_table, inspect_tables
+from tests.data.inspection.test_order_choice import read_rounds
+from tests.data.inspection.test_sample_coverage import (
+    ENCODERS,
+    ORDER_CHOICE,
+    generate_table,
+    inspect_tables,
+    list_round_rates,
+)
 
 large_input = test_sample_coverage.large_input
 
@@ -15,25 +22,53 @@ def inspect_late_file(click_rate):
     return inspect_tables({f"part-{i}": part for i, part in enumerate(parts)}, "csv").dataset
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a block with a majority of clicks counts"
-)
 def test_late_file_with_a_minority_of_clicks_is_mixed(large_input):
     assert inspect_late_file(0.3).order.is_mixed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without a scan, only runs of one label count"
-)
 def test_impure_late_file_is_mixed_if_the_labels_cannot_be_scanned(large_input, monkeypatch):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     assert inspect_late_file(0.9).order.is_mixed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="appended late clicks give the same probe"
-)
 def test_short_final_run_of_clicks_is_accepted(large_input, monkeypatch):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     table = pa.concat_tables([generate_table(400_000, 0.1), generate_table(260, 1)])
     assert not inspect_tables({"part": table}, "csv").dataset.order.is_mixed
+
+
+@pytest.mark.parametrize("encoding", ENCODERS)
+@pytest.mark.parametrize("click_rate", [0.3, 1])
+def test_final_run_is_followed_across_files(large_input, monkeypatch, encoding, click_rate):
+    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 500_000)
+    monkeypatch.setattr(f"{test_sample_coverage.SAMPLING}.SAMPLE_COUNT", 32)
+    # In so small an input, a random sample can hit the run too.
+    monkeypatch.setattr(f"{ORDER_CHOICE}.are_labels_sorted", lambda labels: False)
+    monkeypatch.setattr("scatterfit.data.inspection.label_runs.FIRST_MARGIN_ROW_COUNT", 8192)
+    monkeypatch.setattr("scatterfit.data.inspection.label_runs.MIN_FILE_PART_COUNT", 64)
+    table = pa.concat_tables([generate_table(600_000, 0.005), generate_table(9000, click_rate)])
+    tables = {f"part-{i}": table.slice(i * 101_000, 101_000) for i in range(7)}
+    inspection = inspect_tables(tables, encoding)
+    assert inspection.dataset.size > 500_000
+    rounds = [labels for labels, _ in read_rounds(inspection.dataset, inspection.sampler.source, 5)]
+    clicks = table["clicked"].to_numpy()
+    assert (sum(map(len, rounds)), sum(map(sum, rounds))) == (len(clicks), clicks.sum())
+    assert list(map(np.mean, rounds)) == pytest.approx([clicks.mean()] * 5, rel=0.3)
+
+
+@pytest.mark.parametrize("click_rate", [0.3, 0.9])
+def test_impure_late_clicks_of_a_small_input_are_spread(click_rate):
+    table = pa.concat_tables([generate_table(200_000, 0.01), generate_table(2000, click_rate)])
+    inspection = inspect_tables({"part": table}, "csv")
+    assert inspection.dataset.order.final_run_length == pytest.approx(2000, abs=128)
+    expected_rate = table["clicked"].to_numpy().mean()
+    assert list_round_rates(inspection) == pytest.approx([expected_rate] * 5, rel=0.15)
+
+
+@pytest.mark.parametrize("click_rate", [0.001, 0.02, 0.1, 0.3])
+@pytest.mark.parametrize("final_factor", [0, 1, 2])
+def test_ordinary_change_of_the_final_click_rate_keeps_file_order(click_rate, final_factor):
+    rates = click_rate * np.where(np.arange(20_000) < 19_000, 1, final_factor)
+    for seed in range(5):
+        table = generate_table(len(rates), rates, seed)
+        assert not inspect_tables({"part": table}, "csv").dataset.order.is_mixed

@@ -156,10 +156,7 @@ def test_impure_late_clicks_are_mixed_without_a_scan(large_input, monkeypatch):
     assert inspect_tables(tables, "csv").dataset.order.is_mixed
 
 
-PURE_BURST = pytest.mark.xfail(strict=True, reason="appended late clicks give the same last rows")
-
-
-@pytest.mark.parametrize("click_rate", [0.7, pytest.param(1, marks=PURE_BURST)])
+@pytest.mark.parametrize("click_rate", [0.7, 1])
 def test_a_final_burst_of_clicks_does_not_cause_a_refusal(large_input, monkeypatch, click_rate):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     table = pa.concat_tables([generate_table(200_000, 0.02), generate_table(150, click_rate)])

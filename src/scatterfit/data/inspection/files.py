@@ -69,7 +69,7 @@ def inspect_samples(
         raise create_empty_input_error(files, config)
     dataset = Dataset(
         files=tuple(files),
-        config=replace(config, train=(), holdout=()),
+        config=config,
         options=options,
         summary=summarize_samples(samples, columns),
         is_exact=sampler.is_exact,
@@ -84,4 +84,5 @@ def inspect_samples(
         if is_countable(dataset):
             dataset, concentrated_share = count_rows(dataset, sampler.source)
         dataset = choose_order(dataset, samples, concentrated_share, order_seed, sampler.source)
+    dataset = replace(dataset, config=replace(config, train=(), holdout=()))
     return Inspection(dataset, rows, samples, sampler)

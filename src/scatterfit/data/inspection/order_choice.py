@@ -14,10 +14,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from scatterfit.config.job import list_patterns
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import detect_grouping
 from scatterfit.data.inspection.label_alignment import align_labels
+from scatterfit.data.inspection.label_runs import RunSeparator
 from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_files
 from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
 from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
@@ -88,7 +90,7 @@ def _choose_order(
         dataset, is_label_sorted = _detect_label_order(
             dataset, samples, concentrated_share, source, allows_impure
         )
-    is_sorted_in_files = is_label_sorted and not label_keys
+    is_sorted_in_files = (is_label_sorted or bool(dataset.order.ranges)) and not label_keys
     periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
     groups = number_partitions(partitions)
     cells = np.unique([groups, 0 * groups if periods is None else periods], axis=1)
@@ -114,7 +116,8 @@ def _choose_order(
         periods = np.arange(len(groups))
     groups = label_groups if is_shuffled else groups
     interleaves_labels = is_label_sorted or bool(dataset.order.ranges)
-    reasons = ["rows are grouped by the label"] * interleaves_labels
+    has_label_groups = interleaves_labels or bool(dataset.order.final_run_length)
+    reasons = ["rows are grouped by the label"] * has_label_groups
     reasons += [f"files are partitioned by {', '.join(map(repr, other_keys))}"] * bool(other_keys)
     reasons.append("data.shuffle = true" if config.shuffle else grouping.reason)
     order = replace(
@@ -126,7 +129,12 @@ def _choose_order(
         reason="; ".join(filter(None, reasons)),
     )
     if not order.is_mixed:
-        if periods is not None and _has_recurring_periods(dataset.files, periods):
+        has_stated_order = len(list_patterns(config.train)) > 1
+        if (
+            periods is not None
+            and not has_stated_order
+            and _has_recurring_periods(dataset.files, periods)
+        ):
             reason = "the dates of the paths recur"
             order = replace(order, file_periods=tuple(periods.tolist()), reason=reason)
         return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
@@ -169,16 +177,24 @@ def _detect_label_order(
     and may miss one label altogether, so a doubt is settled by counting all rows."""
     labels = np.concatenate([sample.rows.labels for sample in exclude_probes(samples)])
     is_sorted = are_labels_sorted(labels) or concentrated_share >= MIN_CONCENTRATED_SHARE
-    is_sorted = is_sorted or (
-        not dataset.is_exact and _has_concentrated_samples(samples, allows_impure)
-    )
+    has_runs = not dataset.is_exact and _has_concentrated_samples(samples, allows_impure)
     is_constant = np.count_nonzero(labels) in (0, len(labels))
-    if dataset.is_exact or not (is_sorted or is_constant or has_label_gap(labels)):
-        return dataset, is_sorted
-    if dataset.size > MAX_SCANNED_SIZE:
-        if is_sorted:
+    if not dataset.is_exact and (is_sorted or has_runs or is_constant or has_label_gap(labels)):
+        if dataset.size <= MAX_SCANNED_SIZE:
+            dataset, is_sorted = _scan_labels(dataset, is_sorted or has_runs, source, allows_impure)
+        elif is_sorted or (has_runs and is_constant):
             raise _create_order_error(dataset, "the label", MAX_SCANNED_SIZE)
-        return dataset, False
+    if is_sorted or dataset.order.ranges:
+        return dataset, is_sorted
+    has_pure_runs = has_runs and _has_concentrated_samples(samples, allows_impure=False)
+    order = RunSeparator(dataset, source).separate_runs(samples, has_pure_runs)
+    return replace(dataset, order=order), False
+
+
+def _scan_labels(
+    dataset: Dataset, is_sorted: bool, source: FileSource, allows_impure: bool
+) -> tuple[Dataset, bool]:
+    """Like `_detect_label_order`, from all rows."""
     ranges = scan_files(dataset, range(len(dataset.files)), source, allows_impure=allows_impure)
     row_count = sum(scanned.row_count for scanned in ranges)
     positive_count = sum(scanned.positive_count for scanned in ranges)
