@@ -12,8 +12,8 @@
 - Each retry postponed the report by up to 15 s, even if it was blocked at once, and staggered ones added up.
 - A task that outlasts the lifetime postponed it for three or four lifetimes instead of two.
 
-**Fix:** Any claim of the open round that has a predecessor marks a retry, except for work that was under way
-before a reclaim. A retry counts only if it has advanced in the second half of its busy time. The successor of a
+**Fix:** Any claim of the open round that has a predecessor marks a retry. A worker that finds its own index
+taken counts all that it began since its last check as a retry. A retry counts only if it has advanced in the second half of its busy time. The successor of a
 successor that finished no task does not count.
 
 A retry's heartbeat has the key of the first attempt's, and so erased that progress. With the stricter rules, a

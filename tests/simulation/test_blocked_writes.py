@@ -56,6 +56,18 @@ def test_a_queued_worker_that_replaces_an_earlier_takeover_is_a_retry():
     simulate_stall(block_writes("result.json"), concurrency_quota=1)
 
 
+@pytest.mark.parametrize("quota", [2, 1000], ids=["reclaimed", "replaced"])
+def test_a_worker_that_wakes_in_the_round_of_its_takeover_repeats_a_task(quota):
+    pause = Fault("pause", "0002/0/contribution-0001", seconds=36)
+    simulate_stall(block_writes("0002/0/slice-0001"), pause, concurrency_quota=quota)
+
+
+def test_the_successor_of_a_blocked_worker_skips_the_stored_tasks():
+    world = simulate_stall(block_writes("0002/0/slice-0000"), shard_count=1)
+    assert len({write.agent for write in list_writes(world, "0002/0/slice")}) > 1
+    assert len({write.agent for write in list_writes(world, "0002/0/contribution")}) == 1
+
+
 def test_the_work_after_a_reclaim_is_a_retry():
     pause = Fault("pause", "0001/0/contribution-0001", seconds=36)
     simulate_stall(block_writes("0003/0/contribution-0001"), pause, concurrency_quota=2)

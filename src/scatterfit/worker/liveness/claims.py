@@ -53,6 +53,7 @@ class ClaimManager:
         """Set while a round is serving the indices in `held`."""
         self._children = children
         self._claim_times: dict[int, float] = {}
+        self._confirmation_time = -math.inf
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._is_handing_over = False
@@ -186,16 +187,23 @@ class ClaimManager:
 
         It is alive, so it claims its own index again after a takeover or a rejected eviction.
         """
+        start_time = get_monotonic_time()
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
+            if latest.kind != "handover" and worker_index == self.own_index:
+                # What has begun since the last check may repeat the other holder's work.
+                await self._run.find_latest_commit()
+                round_index = self._run.get_unconfirmed_round_index()
+                self._retry_start_times.setdefault(round_index, self._confirmation_time)
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
             is_evicted = latest.is_eviction and latest.round_index > self._won_round_index
             if not is_spurious_takeover or is_evicted or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
-            await self._run.find_latest_commit()  # The claim states the open round.
             await self._create_claim(worker_index, latest, "reclaim")
             latest = await self.claims.find_latest(worker_index)
+        if worker_index == self.own_index:
+            self._confirmation_time = start_time
         return True
 
     async def _claim_and_replace(
@@ -238,9 +246,7 @@ class ClaimManager:
         has_won = await self.claims.create(claim)
         if has_won:
             self._claim_times[worker_index] = start_time
-            if kind == "reclaim":  # The work that is under way remains what it was.
-                self._retry_start_times.setdefault(claim.round_index, start_time)
-            elif has_predecessor:
+            if has_predecessor and kind != "reclaim":
                 self._retry_start_times[claim.round_index] = -math.inf
             self.held[worker_index] = claim
             self._superseded_indices.discard(worker_index)

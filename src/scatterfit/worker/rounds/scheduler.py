@@ -33,7 +33,10 @@ class ShardScheduler:
         self._round_index = outputs.round_index
         control = worker.supervisor.control
         is_relaunched = control.launch_epoch > 0 and control.launch_round_index == self._round_index
-        self.is_repeat = is_relaunched or not worker.claim_manager.has_joined
+        has_joined_early = (
+            worker.invocation.is_predecessor_starved and not worker.progress.has_started_task
+        )
+        self.is_repeat = is_relaunched or has_joined_early or not worker.claim_manager.has_joined
         """Whether another invocation may be doing the same tasks, or have done them."""
         self._start_time = get_monotonic_time()
         self.row_phase_end_time = self._start_time
