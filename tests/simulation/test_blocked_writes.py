@@ -57,9 +57,9 @@ def test_a_queued_worker_that_replaces_an_earlier_takeover_is_a_retry():
 
 
 @pytest.mark.parametrize("quota", [2, 1000], ids=["reclaimed", "replaced"])
-def test_a_worker_that_wakes_in_the_round_of_its_takeover_repeats_a_task(quota):
-    pause = Fault("pause", "0002/0/contribution-0001", seconds=36)
-    simulate_stall(block_writes("0002/0/slice-0001"), pause, concurrency_quota=quota)
+def test_a_worker_that_returns_in_the_round_of_its_takeover_repeats_a_task(quota):
+    cut_off = Fault("cut_off", "0002/0/contribution-0001", seconds=30)
+    simulate_stall(block_writes("0002/0/slice-0001"), cut_off, concurrency_quota=quota)
 
 
 def test_the_successor_of_a_blocked_worker_skips_the_stored_tasks():
