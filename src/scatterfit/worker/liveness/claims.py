@@ -53,7 +53,7 @@ class ClaimManager:
         """Set while a round is serving the indices in `held`."""
         self._children = children
         self._claim_times: dict[int, float] = {}
-        self._confirmation_time = -math.inf
+        self._confirmation_times: dict[int, float] = {}
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._is_handing_over = False
@@ -190,11 +190,12 @@ class ClaimManager:
         start_time = get_monotonic_time()
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
-            if latest.kind != "handover" and worker_index == self.own_index:
+            if worker_index == self.own_index and not self._is_handing_over:
                 # What has begun since the last check may repeat the other holder's work.
                 await self._run.find_latest_commit()
                 round_index = self._run.get_unconfirmed_round_index()
-                self._retry_start_times.setdefault(round_index, self._confirmation_time)
+                check_time = self._confirmation_times.get(round_index, -math.inf)
+                self._retry_start_times.setdefault(round_index, check_time)
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
             is_evicted = latest.is_eviction and latest.round_index > self._won_round_index
             if not is_spurious_takeover or is_evicted or self._is_handing_over:
@@ -203,7 +204,7 @@ class ClaimManager:
             await self._create_claim(worker_index, latest, "reclaim")
             latest = await self.claims.find_latest(worker_index)
         if worker_index == self.own_index:
-            self._confirmation_time = start_time
+            self._confirmation_times[self._run.get_unconfirmed_round_index()] = start_time
         return True
 
     async def _claim_and_replace(

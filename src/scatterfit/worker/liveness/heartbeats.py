@@ -2,7 +2,7 @@
 
 import asyncio
 
-from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.protocol.claims import Heartbeat, Utilization
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
@@ -83,7 +83,7 @@ class HeartbeatWriter:
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         # A worker that was replaced during a pause exits, and postpones no stall of its successors.
-        await self._supervisor.refresh()
+        await gather([self._supervisor.refresh(), self._claim_manager.refresh()])
         is_retry, is_advancing = self._classify_attempt()
         idle_seconds = self._progress.get_seconds_since_advance() if is_advancing else None
         # Retries that are blocked as soon as they start must not add up to a long delay.
