@@ -2,6 +2,7 @@
 
 import decimal
 import io
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +13,7 @@ from pyarrow import csv, parquet
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.bin_choice import choose_bins
 from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.clocks import find_clock_names
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection import files
@@ -96,12 +98,34 @@ def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp
         features = choose_features(values, features)
         assert len(set(hash_values(features, values))) >= 32
         expected += hash_values(features, values)
+        features = choose_features(values, features)  # The range lasts for a second night.
     values = np.append(nights, np.nan)
     expected += hash_values(choose_features(nights[0]), [np.nan])
     assert hash_values(features, values) == expected
     (tmp_path / "rows.csv").write_text("\n".join(["value", *map(str, values)]))
     batches = iterate_input_batches(tmp_path / "rows.csv", replace(CONFIG, features=features))
     assert [value for batch in batches for value in batch.hashes[:, 0].tolist()] == expected
+
+
+def test_counter_gets_further_bins_only_once_its_range_recurs():
+    features = None
+    bin_counts = []
+    for start in (100, 110, 120, 130, 140, 140):
+        values = start + 10 * FRACTIONS
+        features = choose_features(values, features)
+        bin_counts.append(len(set(hash_values(features, values))))
+    assert [min(count, 32) for count in bin_counts] == [32, 32, 1, 1, 1, 32]
+
+
+@pytest.mark.parametrize(("holdout_start", "expected"), [(120, ("value",)), (110, ()), (None, ())])
+def test_moved_field_is_a_clock_only_if_its_holdout_moves_on(holdout_start, expected):
+    features = choose_features(110 + 10 * FRACTIONS, choose_features(100 + 10 * FRACTIONS))
+
+    def create_rows(start):
+        return SimpleNamespace(hashes=np.c_[hash_values(features, start + 10 * FRACTIONS)])
+
+    holdout_rows = holdout_start and create_rows(holdout_start)
+    assert find_clock_names(features, create_rows(110), holdout_rows) == expected
 
 
 def encode_rows(values, write_table):

@@ -46,22 +46,34 @@ def choose_bins(
 
 
 def _extend_bins(field: Field, column: NDArray[np.float32]) -> Field:
-    """Divide an outermost inherited bin that has most of the sample. All bins keep their hashes."""
+    """Divide an outermost inherited bin that has most of the sample. All bins keep their hashes.
+
+    A field that had also moved in the base must repeat that range first. A counter never does, and
+    its later values would get the weight of a few last rows.
+    """
     distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
     values = distinct.astype(np.float64)
     weights = np.minimum(counts, np.sort(counts)[:-1].max(initial=0))  # Without a default like 0.
+    min_merged_count = max(MIN_TAIL_ROW_COUNT, weights.sum() / 2)
+    for is_inside in (values < field.boundaries[0], values >= field.boundaries[-1]):
+        if weights[is_inside].sum() - weights[is_inside].max(initial=0) >= min_merged_count:
+            moved_values = np.repeat(values[is_inside], weights[is_inside])
+            start, median, end = np.quantile(moved_values, [0.05, 0.5, 0.95]).tolist()
+            if not field.moved_range or field.moved_range[0] <= median <= field.moved_range[1]:
+                added = _compute_boundaries(values[is_inside], counts[is_inside], QUANTILE_COUNT)
+                field = _add_boundaries(field, added)
+            return replace(field, moved_range=(start, end))
+    return replace(field, moved_range=())
 
-    def divide_bin(is_inside: NDArray[np.bool_]) -> tuple[float, ...]:
-        merged_count = weights[is_inside].sum() - weights[is_inside].max(initial=0)
-        if merged_count < max(MIN_TAIL_ROW_COUNT, weights.sum() / 2):
-            return ()
-        return _compute_boundaries(values[is_inside], counts[is_inside], QUANTILE_COUNT)
 
-    lower = divide_bin(values < field.boundaries[0])
-    boundaries = (*lower, *field.boundaries, *divide_bin(values >= field.boundaries[-1]))
+def _add_boundaries(field: Field, added: tuple[float, ...]) -> Field:
+    boundaries = tuple(sorted((*field.boundaries, *added)))
+    lower_count = sum(boundary < field.boundaries[0] for boundary in added)
     if len(boundaries) > MAX_BOUNDARY_COUNT:
         return field
-    return replace(field, boundaries=boundaries, first_bin_index=field.first_bin_index - len(lower))
+    return replace(
+        field, boundaries=boundaries, first_bin_index=field.first_bin_index - lower_count
+    )
 
 
 def _choose_field_bins(field: Field, column: NDArray[np.float32], part_count: int) -> Field:
