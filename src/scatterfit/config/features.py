@@ -65,6 +65,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
     first_bin_index: int = 0
     """Negative if a warm start has added lower `boundaries`, so that old bins keep their index."""
+    moved_range: tuple[float, ...] = ()
+    """The range of the sample's values in an outermost inherited bin, if that had most of them."""
     has_provisional_bins: bool = False
     """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()
@@ -134,6 +136,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     object_paths: tuple[str, ...] = ()
     """Where training had maps, JSON, NaN or words for null, which Python objects do not tell from
     structs and nulls. Examples are `user.tags.MAP`, `user.JSON`, `prices.[].NaN` and `os.NULL`."""
+    json_key_shares: dict[str, dict[str, float]] = {}
+    """By column of JSON objects, the share of the sampled ones that have each dotted key."""
     delimiters: tuple[str, ...] = ()
     """Unless `data.quoting` is standard, those of the sampled training files. If there are any,
     a file to score with another delimiter has standard quoting."""
