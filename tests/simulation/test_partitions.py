@@ -113,3 +113,13 @@ def test_logs_that_are_held_after_some_workers_have_read_them_evict_nobody():
         held_bucket = HeldBucket("logs-0", start_seconds, start_seconds + 30)
         world = simulate_and_check(SCENARIO, shard_count=12, round_count=2, held_bucket=held_bucket)
         assert count_evictions(world) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a worker whose read of an input hangs writes no heartbeat")
+def test_a_held_bucket_of_outputs_causes_no_takeover():
+    changes = {"shard_count": 12, "bucket_count": 8, "max_one_level_shard_count": 1}
+    scenario = replace(SCENARIO, round_count=5, workload=Workload(train_seconds=1), **changes)
+    for seed in range(40):
+        held_bucket = HeldBucket("bucket-5", 3 + seed / 4, 33 + seed / 4)
+        world = simulate(replace(scenario, seed=seed, held_bucket=held_bucket))
+        assert not list_writes(world, "claim-1")
