@@ -6,8 +6,9 @@
 
 **Cause:** A last block in which clicks were the majority counted as sorted labels.
 
-**Fix:** As for a [campaign with a high rate](high-rate-campaign-refuses-logs.md). Logs whose last 128 rows are
-all clicks are still refused, since a probe of their end cannot tell them from appended late clicks.
+**Fix:** The client [measures the run](../late-clicks.md) by reading the rows before the end. A short one keeps file
+order, and a long one is read beside the other rows. A first fix ignored only impure runs, and still refused logs
+whose last 128 rows were all clicks.
 
 **Test:**
 `tests/data/inspection/test_sample_coverage.py::test_a_final_burst_of_clicks_does_not_cause_a_refusal`.

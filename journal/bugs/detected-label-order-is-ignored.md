@@ -8,6 +8,6 @@
 
 **Fix:** A range or a file in which the rarer label is the majority, at 32 times its overall odds, is read as that
 label's stream. If the runs are shorter than a scanned range, the windows are permuted. A late file in which clicks
-remain the minority is not detected, since it looks like a placement with a high click rate.
+remain the minority is [another case](impure-late-clicks-trained-last.md).
 
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_late_clicks_are_spread_over_the_rounds`.

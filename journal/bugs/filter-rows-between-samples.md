@@ -8,10 +8,12 @@ between the samples was refused.
 **Cause:** The sample had few units, and nothing followed its second attempt.
 
 **Fix:** Heads cover the days. If the filter treats the heads of whole units unlike their rest, only the whole units
-count. If under 1/128 of the sampled rows are kept, all rows are read up to 1 GiB, or up to 8 GiB if none is kept.
-Above that, a filter that keeps no sampled row is still refused.
+count. If under 1/128 of the sampled rows are kept, all rows are read up to 1 GiB, or at any size if none is kept. If
+they exceed 256 MiB, the search starts again and keeps every 31st row. A first fix stopped at 8 GiB, and refused valid jobs above.
+
+The cost is that a misspelled filter is refused only after one pass over the input, since nothing else tells it from a
+selective one. A note says so before the pass. A scheduled submission may time out instead of naming the filter.
 
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
-`tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`.
-
-**Status:** Open above 8 GiB. `test_rows_of_a_filter_are_found_in_a_very_large_input` is expected to fail.
+`tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,
+`tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_in_a_very_large_input`.

@@ -80,20 +80,26 @@ class Payloads:
 
 
 def _encode_header(header: Header) -> bytes:
-    """Statistics become a JSON array if they exceed 64 bits, or if their names do not fit."""
+    """Statistics become an array if they exceed 64 bits, or if their names do not fit."""
     with suppress(OverflowError):
         encoded = msgspec.msgpack.encode(header)
         if PREFIX.size + len(encoded) <= HEADER_SIZE:
             return encoded
     identity, coverage, *rest = msgspec.to_builtins(header, builtin_types=[bytes])
-    totals = msgspec.json.encode(msgspec.structs.astuple(header.coverage.statistics))
+    totals = [
+        total.to_bytes(1 + total.bit_length() // 8, signed=True)
+        if isinstance(total, int)
+        else total
+        for total in msgspec.structs.astuple(header.coverage.statistics)
+    ]
     return msgspec.msgpack.encode([identity, [*coverage[:-1], totals], *rest])
 
 
 def _parse_header(encoded: Buffer) -> Header:
     identity, coverage, *rest = msgspec.msgpack.decode(encoded)
-    if isinstance(coverage[-1], bytes):
-        coverage[-1] = Statistics(*msgspec.json.decode(coverage[-1]))
+    if isinstance(coverage[-1], list):
+        totals = (int.from_bytes(t, signed=True) if type(t) is bytes else t for t in coverage[-1])
+        coverage[-1] = Statistics(*totals)
     return msgspec.convert([identity, coverage, *rest], Header)
 
 

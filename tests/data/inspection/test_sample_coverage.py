@@ -149,7 +149,6 @@ def test_rare_sorted_labels_are_refused_if_they_cannot_be_scanned(
         inspect_tables(tables, encoding)
 
 
-@pytest.mark.xfail(strict=True, reason="samples cannot tell impure late clicks from a burst")
 def test_impure_late_clicks_are_mixed_without_a_scan(large_input, monkeypatch):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     tables = {"a": generate_table(200_000, 0.005), "b": generate_table(500, 0.9)}

@@ -130,11 +130,7 @@ def _choose_order(
     )
     if not order.is_mixed:
         has_stated_order = len(list_patterns(config.train)) > 1
-        if (
-            periods is not None
-            and not has_stated_order
-            and _has_recurring_periods(dataset.files, periods)
-        ):
+        if periods is not None and not has_stated_order and _has_recurring_dates(dataset.files):
             reason = "the dates of the paths recur"
             order = replace(order, file_periods=tuple(periods.tolist()), reason=reason)
         return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
@@ -247,10 +243,15 @@ def _find_periods(
     return _rank_values(dates)
 
 
-def _has_recurring_periods(files: Sequence[InputFile], periods: NDArray[np.int64]) -> bool:
-    """Return whether file order returns to a date, as in paths such as `REGION/DATE.parquet`."""
-    sequence = [period for period, _ in groupby(periods[[file.size > 0 for file in files]])]
-    return len(sequence) > len(set(sequence))
+def _has_recurring_dates(files: Sequence[InputFile]) -> bool:
+    """Return whether the paths return to a full date, as `REGION/DATE.parquet` does.
+
+    Numbers of days may start again, and a table states its own order.
+    """
+    dates = parse_path_dates([file.name for file in files if file.size]) or []
+    if files[0].table_key or not all(len(date) == 4 and date[2] for date in dates):
+        return False
+    return len(list(groupby(dates))) > len(set(dates))
 
 
 def _rank_values(values: Sequence[tuple[Any, ...]]) -> NDArray[np.int64]:
