@@ -32,6 +32,7 @@ if TYPE_CHECKING:
     from simulation.world import World
 
 INVOKER_IMPORT_SECONDS = 0.2
+MAX_STARTUP_SECONDS = 2.0
 REAL_BATCH_FRACTION = 0.1
 """The part of `Workload.train_seconds` that each batch of a real job takes."""
 _UNKNOWN_TASK = Task(0, Step.MANIFEST, 0)
@@ -79,6 +80,8 @@ class SimulatedRuntime(Process):
         self.report: InvocationReport | None = None
         self.has_died: asyncio.Future[bool] = world.loop.create_future()
         self.clock_offset_seconds = self.cut_off_end_time = self._charged_seconds = 0.0
+        self.has_lifelong_task = False
+        """Whether one task consumed rows from the start until the last second of the lifetime."""
         self.unreachable_bucket: str | None = None
         self._serial_lock = asyncio.Lock()
         self._invoker_lock = asyncio.Lock()
@@ -156,6 +159,7 @@ class SimulatedRuntime(Process):
         task = _ROW_TASK.get()
         received: list[Item] = []
         async with self._serial_lock:
+            is_prompt = self.loop.now < self.handler_start_time + MAX_STARTUP_SECONDS
             async for batch in batches:
                 fraction = batch.round_fraction if isinstance(batch, Batch) else REAL_BATCH_FRACTION
                 if not received:
@@ -163,5 +167,6 @@ class SimulatedRuntime(Process):
                 limits.observe_rows(task, attempt_index, start_time := self.loop.now)
                 await self.processor.consume(workload.train_seconds * fraction)
                 limits.observe_rows(task, attempt_index, start_time)
+                self.has_lifelong_task |= is_prompt and self.get_remaining_seconds() < 1
                 received.append(batch)
             return await self.run_blocking(lambda: function(iter(received)))

@@ -35,3 +35,12 @@ def test_successors_do_not_restart_the_timeout_of_a_claim_whose_clock_was_ahead(
 def test_lifetimes_that_end_in_a_task_do_not_stall_a_round_that_advances(seed):
     changes = {"workload": Workload(train_seconds=6), "limits": LimitsConfig(max_attempt_count=3)}
     simulate_and_check(SCENARIO, seed=seed, shard_count=5, **changes)
+
+
+@pytest.mark.parametrize(("train_seconds", "expected"), [(6, False), (12, True)])
+def test_the_checker_allows_a_stall_only_if_one_task_takes_a_lifetime(train_seconds, expected):
+    workload = Workload(input_bytes=100 * 128, train_seconds=train_seconds)
+    history = simulate(
+        replace(SCENARIO, workload=workload, fault_end_seconds=0, max_resume_count=1)
+    ).history
+    assert (history.may_stall, bool(history.stall_reasons)) == (expected, expected)
