@@ -6,7 +6,7 @@
 
 **Cause:** The statistics are exact integers with 24 fractional bits, and a MessagePack integer has 64 bits.
 
-**Fix:** Statistics that do not fit are stored as a JSON array, which has no such limit and is shorter without
+**Fix:** Statistics that do not fit are stored as an array of byte strings, which has no such limit and is shorter without
 the names. Other headers keep their bytes. The running weights of the set-aside rows wrap around too, but only
 their differences are used, and those stay exact.
 
