@@ -126,19 +126,15 @@ def test_planned_memory_includes_the_footers_of_the_holdout():
     assert profile_inputs(Inputs(logs, holdout)).train.decoded_size == 300 << 20
 
 
-@pytest.mark.xfail(strict=True, reason="only the page headers at the start of a chunk are checked")
 def test_late_page_that_cannot_be_split_is_limited(monkeypatch):
     monkeypatch.setattr(parquet_page_sizes, "MAX_WHOLE_PAGE_SIZE", 100_000)
-    monkeypatch.setattr(parquet_page_sizes, "CHECKED_SIZE", 1000)
+    monkeypatch.setattr(parquet_page_sizes, "HEADER_READ_SIZE", 1000)
     table = pa.table({"label": [0, 1] * 1500, "site": [*map(str, range(2999)), "x" * 200_000]})
     content = encode_table(table, compression="lz4", use_dictionary=False, data_page_size=1000)
     with pytest.raises(InvalidInputError, match="has a page of"):
         read_file_range(MemoryStorage(content), CONFIG)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the layout is that of a typical file"
-)
 def test_layout_has_the_largest_footer():
     table = pa.concat_tables([TABLE] * 50)
     typical, large = (encode_table(table, row_group_size=size) for size in (1000, 1))

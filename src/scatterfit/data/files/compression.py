@@ -11,6 +11,8 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.errors import InvalidInputError
 
 MAGIC_SIZE = 10
+MAX_USUAL_WINDOW_SIZE = 8 << 20
+"""That of zstd without `--long` or `--ultra`."""
 
 _INPUT_SIZES = {"gzip": 128 << 10, "zstd": 4 << 10}
 """The bytes for one call of a decompressor. They expand to at most about 128 MiB."""
@@ -39,6 +41,18 @@ class Piece(NamedTuple):
 def detect_compression(prefix: Buffer) -> str | None:
     """Return the name of the compression that the first bytes of a file indicate."""
     return next((name for name, magic in _MAGIC_PATTERNS.items() if magic.match(prefix)), None)
+
+
+def get_large_window_size(prefix: Buffer) -> int:
+    """Return the window size of a file's first zstd frame, or 0 unless it is unusually large."""
+    if detect_compression(prefix) != "zstd":
+        return 0
+    import zstandard
+
+    with suppress(zstandard.ZstdError):  # Decompression reports it.
+        size = zstandard.get_frame_parameters(prefix).window_size
+        return size if size > MAX_USUAL_WINDOW_SIZE else 0
+    return 0
 
 
 def decompress_blocks(blocks: Iterable[Buffer], name: str) -> Iterator[Piece]:

@@ -12,7 +12,12 @@ from weakref import WeakKeyDictionary
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.files.compression import Piece, decompress_blocks, detect_compression
+from scatterfit.data.files.compression import (
+    Piece,
+    decompress_blocks,
+    detect_compression,
+    get_large_window_size,
+)
 from scatterfit.data.files.reading import CONCURRENCY, FileReader
 
 FIRST_READ_SIZE = 128 << 10
@@ -140,9 +145,14 @@ class SequentialContent:
     """A compressed file or a pipe, which can be decoded only from its start."""
 
     def __init__(
-        self, file: InputFile, blocks: Iterable[Buffer], stored: StoredBlocks | None = None
+        self,
+        file: InputFile,
+        blocks: Iterable[Buffer],
+        stored: StoredBlocks | None = None,
+        window_size: int = 0,
     ) -> None:
         self.file = file
+        self.window_size = window_size
         self.name = file.name
         self._stored = stored
         self._head_pieces: deque[Buffer] = deque()
@@ -229,7 +239,7 @@ def open_content(reader: FileReader) -> Content:
         return PlainContent(reader)
     stored = StoredBlocks(reader, len(head))
     blocks = chain([head], stored.iterate_data(len(head)))
-    return SequentialContent(file, blocks, stored)
+    return SequentialContent(file, blocks, stored, get_large_window_size(head))
 
 
 def stream_content(file: InputFile, source: FileSource, end: int) -> Content:
@@ -239,4 +249,4 @@ def stream_content(file: InputFile, source: FileSource, end: int) -> Content:
     data = stored.peek_data()
     if detect_compression(data) is None:
         return PlainContent(FileReader(file, source, bytes(data[:HEAD_SIZE])), stored)
-    return SequentialContent(file, stored.iterate_data(0), stored)
+    return SequentialContent(file, stored.iterate_data(0), stored, get_large_window_size(data))

@@ -21,6 +21,7 @@ an `open_cursor` with the signature of the one here, and is imported only if a f
 
 MAX_OPEN_FOOTER_SIZE = 24 << 20
 """Decoding a footer takes about twenty times its stored size."""
+MAX_OPEN_WINDOW_SIZE = 512 << 20
 
 _SIGNATURE_SIZE = 64
 
@@ -48,16 +49,19 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The stored bytes of the metadata that each cursor decodes."""
     page_size: int = 0
     """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
+    window_size: int = 0
+    """The bytes of an unusually large zstd window, which each cursor holds."""
     delimiter: str | None = None
     """None unless the file is delimited text."""
 
     @property
     def decoded_size(self) -> int:
-        """The memory of a cursor besides its downloads: the footer and the large pages."""
-        return 10 * self.footer_size + 2 * self.page_size
+        """The memory of a cursor besides its downloads: the footer, large pages or the window."""
+        return 10 * self.footer_size + 2 * self.page_size + self.window_size
 
     def limit_concurrency(self, max_count: int) -> int:
         """Return how many cursors may be open at a time."""
+        max_count = min(max_count, MAX_OPEN_WINDOW_SIZE // max(1, self.window_size))
         return max(1, min(max_count, MAX_OPEN_FOOTER_SIZE // max(1, self.footer_size)))
 
 

@@ -24,6 +24,9 @@ from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
 from scatterfit.errors import InvalidInputError
 
+MAX_EXPANSION_ERROR = 5
+"""The part of a window beyond the file's content takes no memory, but that size is an estimate."""
+
 _ZEROED_BLOCK = bytes(4096)
 """The smallest block of the usual file systems."""
 _ZEROED_END = bytes(16)
@@ -80,12 +83,14 @@ class TextCursor:
         head = content.read_head(FIRST_READ_SIZE)[self._schema.header_size :]
         is_seekable = isinstance(content, PlainContent) and not self._schema.is_sequential
         expansion = content.estimate_expansion() if isinstance(content, SequentialContent) else 1
+        window_size = content.window_size if isinstance(content, SequentialContent) else 0
         return Layout(
             format=self._schema.format,
             row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / expansion,
             unit_size=0 if is_seekable else self._size,
             expansion=expansion,
             is_streamed=True,
+            window_size=min(window_size, round(MAX_EXPANSION_ERROR * expansion * self._size)),
             delimiter=None if self._schema.format == "jsonl" else self._schema.delimiter,
         )
 

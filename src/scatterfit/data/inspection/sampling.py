@@ -10,6 +10,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from heapq import nlargest
 from itertools import accumulate, chain
 from operator import attrgetter
 
@@ -69,6 +70,7 @@ SEARCH_STRIDE_FACTOR = 31
 ROW_GROUP_CONCURRENCY = 8
 """Each open row group holds a footer and a page of every column."""
 
+_SIZE_NAMES = ("footer_size", "page_size", "window_size")
 _logger = logging.getLogger(__name__)
 
 
@@ -164,9 +166,18 @@ class Sampler:
         indices = [bisect_right(self._offsets, offset) - 1 for offset in offsets]
         self._describe_files(indices[-1:], request)  # Its footer limits the concurrency.
         layouts = list(map(self._describe_files(indices, request).__getitem__, indices))
+        if any(layout.footer_size for layout in layouts):  # A large footer makes its file large.
+            sizes = {index: file.size for index, file in enumerate(self.files) if file.size}
+            self._describe_files(nlargest(DESCRIBED_FILE_COUNT, sizes, sizes.__getitem__), request)
         typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
-        return replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
+        typical = replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
+        return self._add_memory_sizes(typical)
+
+    def _add_memory_sizes(self, typical: Layout) -> Layout:
+        """A worker must be able to open each of the described files."""
+        largest = max(self._file_layouts.values(), key=attrgetter("decoded_size", *_SIZE_NAMES))
+        return replace(typical, **{name: getattr(largest, name) for name in _SIZE_NAMES})
 
     def _check_uncompressed_size(self) -> None:
         limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
@@ -224,7 +235,7 @@ class Sampler:
         if not self._are_heads_typical:
             units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
         unit_samples = scale_samples(units, unit_samples)
-        self.layout = average_layouts(self.layout, units, unit_samples)
+        self.layout = self._add_memory_sizes(average_layouts(self.layout, units, unit_samples))
         return list(chain.from_iterable(unit_samples))
 
     def _choose_units(self, request: RowRequest, effort: float, row_count: float) -> list[Unit]:

@@ -63,9 +63,10 @@ def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ..
     if not keys:
         return ()
     rows = list(islice(iterate_records(head.decode(errors="replace")), FIRST_ROW_COUNT))
+    prefixes = {key.rsplit(".", count)[0] for key in keys for count in range(key.count(".") + 1)}
     counts: Counter[str] = Counter()
     for row in rows:
-        counts.update(keys.intersection(list_paths(row)))
+        counts.update(keys.intersection(list_paths({k: row[k] for k in prefixes & row.keys()})))
     return tuple(sorted(key for key, count in counts.items() if 2 * count > len(rows)))
 
 

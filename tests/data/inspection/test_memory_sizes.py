@@ -1,0 +1,30 @@
+"""The planned memory covers what a cursor holds of the most demanding file."""
+
+import pyarrow as pa
+import pytest
+import zstandard
+
+from scatterfit.planner.inputs import profile_dataset
+from tests.data.formats import encode_table
+from tests.data.inspection.test_sample_coverage import encode_csv, generate_table, inspect_contents
+
+
+@pytest.mark.parametrize(
+    ("window_log", "row_count", "expected_mb"), [(21, 600_000, 0), (24, 600_000, 16), (27, 1000, 0)]
+)
+def test_long_zstd_window_is_planned(window_log, row_count, expected_mb):
+    parameters = zstandard.ZstdCompressionParameters(window_log=window_log)
+    stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    text = encode_csv(generate_table(row_count))
+    contents = {"a": text, "b": stream.compress(text) + stream.flush(), "c": text}
+    assert profile_dataset(inspect_contents(contents).dataset).decoded_size >> 20 == expected_mb
+
+
+@pytest.mark.xfail(strict=True, reason="the file is neither sampled nor among the largest")
+def test_large_footer_of_a_small_file_is_planned():
+    table = generate_table(100)
+    typical = encode_table(pa.concat_tables([table] * 50), compression="none", use_dictionary=False)
+    unusual = encode_table(table, row_group_size=1)
+    contents = {f"part-{index}": unusual if index == 200 else typical for index in range(401)}
+    layout = inspect_contents(contents).dataset.layout
+    assert layout.footer_size == int.from_bytes(unusual[-8:-4], "little")
