@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Iterator
 from itertools import chain
+from weakref import WeakKeyDictionary
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
@@ -17,8 +18,10 @@ from scatterfit.data.files.content import (
     SequentialContent,
     StoredBlocks,
 )
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import Schema
 from scatterfit.data.text.detection import read_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
@@ -32,6 +35,7 @@ _ZEROED_BLOCK = bytes(4096)
 _ZEROED_END = bytes(16)
 _LINE_FEED = re.compile(b"\n")
 _ROW_END = re.compile(rb"[\r\n}](?:(?<!\})[\r\n]*|\s*(?=\{))")  # A leading set scans faster.
+_schemas = WeakKeyDictionary[FileReader, tuple[RowRequest, Schema]]()
 
 
 class TextCursor:
@@ -40,7 +44,7 @@ class TextCursor:
     def __init__(self, content: Content, request: RowRequest, start: int, end: int) -> None:
         self._content = content
         self._request = request
-        self._schema = read_schema(content, request.config, request.is_prediction)
+        self._schema = _read_cached_schema(content, request)
         self._parser = create_parser(content.name, self._schema, request.config, request.columns)
         self._is_line_based = self._schema.quoting == "none" and not self._schema.is_sequential
         self._text = memoryview(b"")
@@ -187,6 +191,17 @@ class TextCursor:
         if self._line_number is None:
             return f"row at byte offset {self._offset + offset}"
         return f"line {self._line_number + count_line_feeds(self._text[:offset])}"
+
+
+def _read_cached_schema(content: Content, request: RowRequest) -> Schema:
+    """The cursors of a file's shuffled blocks share its `FileReader`."""
+    reader = content.reader if isinstance(content, PlainContent) else None
+    if reader and (cached := _schemas.get(reader)) and cached[0] is request:
+        return cached[1]
+    schema = read_schema(content, request.config, request.is_prediction)
+    if reader:
+        _schemas[reader] = request, schema
+    return schema
 
 
 def _has_zero_fill(text: memoryview, is_final: bool) -> bool:
