@@ -9,8 +9,10 @@ import pytest
 import scatterfit
 from scatterfit.errors import WorkerImageError
 from scatterfit.nightly.promotion import promote_run
+from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.runs import promotion
+from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.scheduling import operations
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import compare_stored_metrics, create_finished_run, promote_night
@@ -68,3 +70,17 @@ def test_superseded_run_is_refused_after_its_repair(monkeypatch):
         return await promotion.repair_and_promote(RecordingLauncher(), older)
 
     assert asyncio.run(damage_and_promote()).failures == SUPERSEDED
+
+
+def test_gate_does_not_restart_a_cancelled_repair():
+    async def cancel_and_promote():
+        run, _ = await create_open_runs()
+        location = run.keys.get_output(Task(run.spec.round_count, Step.SLICE, 0), 0)
+        await run.client.put(location, b"corrupt")
+        assert (await resume_run(RecordingLauncher(), run)).replay
+        cancellation = await cancel_run(RecordingLauncher(), run)
+        verdict = await asyncio.wait_for(promotion.repair_and_promote(RecordingLauncher(), run), 30)
+        assert not verdict.is_final
+        assert await find_latest_control(run) == cancellation
+
+    asyncio.run(cancel_and_promote())

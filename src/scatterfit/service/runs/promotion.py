@@ -11,6 +11,7 @@ from scatterfit.nightly.verdicts import (
     read_latest_verdict,
     write_open_verdict,
 )
+from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
@@ -38,5 +39,7 @@ async def repair_and_promote(
         time=time.time(),
     )
     await write_open_verdict(run, verdict)
+    if not must_decide and (await find_latest_control(run)).state == "cancelled":
+        return verdict  # Only a user restarts a cancelled repair.
     await follow_replay(launcher, run, await resume_run(launcher, run))
     return await promote_run(run, compare_runs, time.time(), must_decide)
