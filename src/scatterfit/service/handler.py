@@ -1,29 +1,34 @@
 """The function's entry point. A worker's cold start imports nothing else from `service`."""
 
-import os
 import time
-from pathlib import Path
 from typing import Any
 
 import msgspec
 import uvloop
 
+from scatterfit.models.pytorch.user_code import has_imported_builder
+from scatterfit.service.runtime_restart import read_interpreter_age, restart_runtime
 from scatterfit.worker import handler
 
-
-def _read_process_age() -> float:
-    start_ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
-    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
-
-
-_start_seconds = iter([_read_process_age()])
+_start_seconds = iter([read_interpreter_age()])
 """The import of this module ends the cold start, which is billed to the first invocation."""
+_previous_run_id: str | None = None
+"""The run of the previous invocation, if that was a worker."""
+
+
+def _isolate_user_code(run_id: str | None, is_warm: bool) -> None:
+    """A builder can patch any library, so only workers of its run may reuse its interpreter."""
+    global _previous_run_id
+    if is_warm and has_imported_builder() and (run_id is None or run_id != _previous_run_id):
+        restart_runtime()
+    _previous_run_id = run_id
 
 
 def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, the watchdog, a scheduled submission or a promotion, and describe the exit."""
     start_seconds = next(_start_seconds, 0.0)
     invocation = payload.get("invocation")
+    _isolate_user_code(None if invocation is None else invocation["run_id"], not start_seconds)
     if invocation is None:
         from scatterfit.service.events import ServiceEvent, handle_action
 

@@ -43,6 +43,8 @@ class Invocation:
     """An injected fault: the process is killed this long after the invocation started."""
     clock_offset_seconds: float = 0.0
     """An injected fault: the error of the environment's wall clock."""
+    deadline: float | None = None
+    """The epoch time at which the lifetime ends. None until the runtime has got the event."""
 
 
 class Environment:
@@ -124,13 +126,19 @@ class Environment:
             self.enforce_cpu_share()
 
     async def wait_for_invocation(self) -> Invocation:
-        """Serve the runtime's `next` request, which also ends the answered invocation."""
+        """Serve the runtime's `next` request, which also ends the answered invocation.
+
+        As in AWS's runtime interface emulator, an unanswered invocation is delivered again.
+        """
+        if self._current and self._current[0].deadline is not None and self._result is None:
+            return self._current[0]
         if self._result is not None:
             self.enforce_memory_limit()
         if self._result is not None and self._process is not None:
             self._process.set_suspended(True)
             self._finish_invocation(self._result)
         invocation = await self._undelivered.get()
+        invocation.deadline = time.time() + self.function.lifetime_seconds
         self._set_timeout(self.function.lifetime_seconds)
         return invocation
 

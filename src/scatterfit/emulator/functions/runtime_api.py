@@ -1,7 +1,6 @@
 """Lambda's Runtime API. Each environment has its own loopback port, which identifies it."""
 
 import re
-import time
 
 from scatterfit.emulator.functions.environment import Environment, Result, create_failure
 from scatterfit.emulator.functions.ledger import Outcome
@@ -31,7 +30,8 @@ async def handle_runtime_request(environment: Environment, request: Request) -> 
 async def _deliver_invocation(environment: Environment) -> Response:
     invocation = await environment.wait_for_invocation()
     function = environment.function
-    deadline = time.time() + environment.clock_offset_seconds + function.lifetime_seconds
+    assert invocation.deadline is not None
+    deadline = invocation.deadline + environment.clock_offset_seconds
     arn = f"arn:aws:lambda:us-east-1:000000000000:function:{function.name}"
     headers = {
         "Content-Type": "application/json",

@@ -25,6 +25,7 @@ _added_directories: dict[str, frozenset[str]] = {}
 """The entry that was added to `sys.path`, with the modules that were imported before it."""
 _imported_digests: dict[str, str] = {}
 """The source digest of each module when a builder that uses it was last imported."""
+_imported_paths: set[str] = set()
 _import_lock = threading.RLock()
 
 
@@ -114,6 +115,7 @@ def import_builder(import_path: str, directory: str | None) -> Callable[..., Any
     were edited. Those from the directory of an earlier call may have the same names.
     """
     with _import_lock:
+        _imported_paths.add(import_path)
         _unload_directories()
         if directory is not None and directory not in sys.path:
             _added_directories[directory] = frozenset(sys.modules)
@@ -125,6 +127,11 @@ def import_builder(import_path: str, directory: str | None) -> Callable[..., Any
         ):
             builder: Callable[..., Any] = pkgutil.resolve_name(import_path)
     return builder
+
+
+def has_imported_builder() -> bool:
+    """Return whether `import_builder` may have run user code in this interpreter."""
+    return bool(_imported_paths)
 
 
 def _get_search_path(directory: str | None) -> list[str]:
