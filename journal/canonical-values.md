@@ -19,7 +19,7 @@ and `datetime`, and a test compares both on 30,000 mutated values.
 | Booleans | `true` is `1` | `1` as `true` would change the hash of every integer field. A type per column in the spec would depend on the sample |
 | Numbers | Move decimal digits | Conversion to float64 merges identifiers above 2⁵³ |
 | `12345e67` | Text. An exponent needs a point or a sign | Reading it as a number merges `0e123456` with `0e654321` |
-| Binary fractions | Round to 7 digits if there are more than 12 and the number is below 100,000 | Rounding every fraction merges analytics identifiers such as `1234567890.1234567891` |
+| Binary fractions | Round to [the nearest float32](bugs/canonical-text-merges-or-splits-rare-values.md) if there are more than 12 digits and the number is below 100,000 | Rounding every fraction merges analytics identifiers such as `1234567890.1234567891` |
 | Null markers | Exact letter case, as in pandas | Ignoring case makes `none`, `na` and `nat` missing |
 | Binary UUIDs | Decided by the value | Polars and pandas can drop the UUID annotation, so the type would differ between readers |
 | `01/02/2024`, Unicode normalization | Left as text | The order of day and month is ambiguous, and no reader in the test changes these texts |

@@ -7,8 +7,17 @@ digest.
 
 **Cause:** All builders of a process share one `torch` package.
 
-**Status:** open. PyTorch's settings are scoped to a module, but arbitrary patches cannot be listed and undone. That
-needs one process per run, which Lambda offers only after an error.
+**Fix:** A function's process that has imported a builder executes its own command again when it gets any event other
+than a worker of the same run. The new interpreter asks the Runtime API for the next event, and gets the unanswered one.
+AWS's runtime interface emulator does that (`lambda/rapi/handler/invocationnext.go`), and so does ours. It was not tried
+on Lambda. The cost is one cold start for such an event.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run`, which is
-expected to fail.
+Two other designs were rejected. Exiting after each such invocation counts as a function error. Restarting after the
+response would make every successor within one run import PyTorch again. The scoping of PyTorch's settings stays,
+because the caller's process needs it.
+
+**Status:** open in the caller's own process, where `train_reference`, `predict` and an attached client import a builder
+like any other module, and between the two models of one gate.
+
+**Test:** `tests/models/pytorch/test_worker_isolation.py`. For the open case,
+`tests/models/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.

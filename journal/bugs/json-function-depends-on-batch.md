@@ -8,7 +8,7 @@
 
 **Fix:** Inspection records the columns that came from JSON, and each of their dicts is serialized alone. A
 typed struct is serialized without null members. Its reader has already merged null with absent, and integers
-with floats, which cannot be undone.
+with floats, which cannot be undone: `[{"a": null}, {"a": 1}]` and `[{}, {"a": 1}]` give equal Arrow tables.
 
 **Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/arrow/test_expression_sources.py`.
 

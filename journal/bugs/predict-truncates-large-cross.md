@@ -7,7 +7,7 @@ reversed.
 
 **Cause:** `predict` uses the first 2²⁰ combinations without an error. Training allows 1,024.
 
-**Status:** open. No fix was tried. Shorten the lists as for training.
+**Fix:** Such a row is refused with its number, the cross and the limit. Scoring all combinations has no bound on memory:
+three lists of 2,000 elements would need 32 GB of hashes.
 
-**Test:** `tests/models/test_serving_limits.py::test_cross_of_long_lists_does_not_depend_on_their_order`,
-expected to fail.
+**Test:** `tests/models/test_serving_limits.py::test_cross_of_long_lists_does_not_depend_on_their_order`.

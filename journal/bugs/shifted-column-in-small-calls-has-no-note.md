@@ -7,7 +7,7 @@
 
 **Cause:** Each call is checked alone, and needs 100 rows.
 
-**Status:** open. No fix was tried. An error would be wrong, because a new value is valid input. Check a new
-producer with a larger batch.
+**Fix:** A loaded model keeps the hashes of small calls until it has 100 rows, and checks them together. An error would
+be wrong, because a new value is valid input.
 
-**Test:** `tests/models/test_serving_limits.py::test_shifted_column_is_noted_in_small_calls`, expected to fail.
+**Test:** `tests/models/test_serving_limits.py::test_shifted_column_is_noted_in_small_calls`.

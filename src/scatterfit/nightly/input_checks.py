@@ -11,7 +11,7 @@ from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.model import Statistics, sum_statistics
-from scatterfit.data.features.notations import get_categorical_rules
+from scatterfit.data.features.notations import VERSION_NOTATIONS, get_categorical_rules
 from scatterfit.data.schema import fold_name
 
 MIN_EXPECTED_VALUE_COUNT = 50
@@ -84,7 +84,8 @@ def _list_profile_presences(features: FeatureSpec) -> dict[str, Presence]:
         profile.name: Presence(
             1 - profile.missing_share,
             profile.row_count,
-            includes_markers=bool(get_categorical_rules(features, profile.name).kept_notations),
+            includes_markers=get_categorical_rules(features, profile.name).kept_notations
+            not in ((), VERSION_NOTATIONS[3]),
         )
         for profile in features.profiles
     }

@@ -1,4 +1,7 @@
-"""Replaces the interpreter of a function's process. See journal/pinned-modules.md."""
+"""Replaces the interpreter of a function's process.
+
+See journal/bugs/builder-patches-reach-other-runs.md.
+"""
 
 import os
 import sys

@@ -1,19 +1,25 @@
 """Distinct values have distinct hashes, and equal values have equal ones in every container."""
 
 import uuid
+from decimal import Decimal
 
+import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from tests.data.arrow.test_expression_sources import inspect_path, read_hashes
 from tests.data.arrow.test_expression_types import write_values
+from tests.data.features.test_canonical_values import SPECIFICATION, hash_array, hash_token
 from tests.data.features.test_inherited_notations import inspect_night, list_hashes
+from tests.data.features.test_value_rules import train_model
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="such a number is rounded to 7 digits, like a float32",
+    reason="both have the same float32, which must equal each of them",
 )
 def test_unseen_number_with_13_digits_is_distinct_from_a_trained_one(tmp_path):
     values = ["12345.67890123", "12345.67890124"]
@@ -22,9 +28,6 @@ def test_unseen_number_with_13_digits_is_distinct_from_a_trained_one(tmp_path):
     assert first != second
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="16 printable bytes may also be a string"
-)
 def test_binary_uuid_of_printable_bytes_equals_its_text(tmp_path):
     values = [bytes(range(16)), b"0123456789abcdef"]
     texts = [str(uuid.UUID(bytes=value)) for value in values]
@@ -51,13 +54,80 @@ def test_json_function_has_one_result_for_json_and_its_struct(values, expression
     assert read_hashes(pa.table({"x": values}), config) == read_hashes(path, config)[::2]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the text is rounded to 7 digits, and this float32 has 8",
-)
 def test_float32_equals_its_text_as_a_double(tmp_path):
     values = pa.array([0.89680123], pa.float32())
     path = tmp_path / "logs.csv"
     config = inspect_night(path, [str(values[0].as_py())])
     assert list_hashes(config, pa.table({"value": values})) == list_hashes(config, path)
+
+
+def test_long_fraction_has_one_hash_in_every_precision():
+    random = np.random.default_rng(0)
+    doubles = random.uniform(-1, 1, 3000) * 10.0 ** random.integers(-20, 0, 3000)
+    is_long = np.vectorize(lambda value: float(f"{value:.12g}") != float(value))
+    doubles = doubles[is_long(doubles) & is_long(doubles.astype(np.float32))]
+    assert len(doubles) > 2990
+    floats = doubles.astype(np.float32)
+    texts = list(map(str, doubles))
+    expected = [hash_token(3, np.format_float_positional(value).encode()) for value in floats]
+    for values in (doubles, floats, floats.astype(np.float64), texts):
+        assert hash_array(pa.array(values)) == expected
+
+
+def test_any_uuid_has_one_hash_as_bytes_and_as_text():
+    random = np.random.default_rng(0)
+    texts = ["".join(random.choice(list("\n 07azAZ.é€"), 16)) for _ in range(2000)]
+    values = [text.encode()[:16] for text in texts]
+    texts = [str(uuid.UUID(bytes=value)) for value in values]
+    expected = [hash_token(3, SPECIFICATION["canonicalize_text"](text).encode()) for text in texts]
+    assert len(set(expected)) == len(values)
+    for column in (values, texts, list(map(str.upper, texts))):
+        assert hash_array(pa.array(column)) == expected
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize(
+    ("suffix", "value", "token"),
+    [
+        *((suffix, 1 / 3, "0.3333333") for suffix in ("csv", "jsonl", "parquet")),
+        ("csv", "7 days", "7 days"),
+        ("parquet", Decimal(1) / 3, "0.3333333"),
+        ("csv", *[str(uuid.UUID(bytes=b"0123456789abcdef"))] * 2),
+    ],
+)
+def test_earlier_version_and_its_chain_keep_their_tokens(tmp_path, version, suffix, value, token):
+    path = tmp_path / f"logs.{suffix}"
+    config = inspect_night(path, [value])
+    config = replace(config, features=replace(config.features, version=version))
+    for _ in range(3):
+        assert list_hashes(config, path) == [[hash_token(0, token.encode())]]
+        config = inspect_night(path, [value], config)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_chain_of_version_3_keeps_numbers_apart_that_its_rounding_merges(tmp_path, suffix):
+    path = tmp_path / f"logs.{suffix}"
+    values = ["1.0000001000001", "1.0000004000001"]
+    base = inspect_night(path, ["a"])
+    config = inspect_night(path, values, replace(base, features=replace(base.features, version=3)))
+    first, second = list_hashes(config, path)
+    assert first != second
+
+
+@pytest.mark.parametrize("role", ["categorical", "numeric"])
+@pytest.mark.parametrize(("unit", "limit"), [("D", 200), ("s", 10**6), ("ns", 10**15)])
+def test_duration_has_one_prediction_in_a_frame_and_its_csv_file(tmp_path, role, unit, limit):
+    counts = [0, None, *np.random.default_rng(0).integers(-limit, limit, 38)]
+    frame = pd.DataFrame({"label": [0, 1] * 200, "value": pd.to_timedelta(counts * 10, unit)})
+    frame.to_parquet(tmp_path / "log.parquet")
+    frame.to_csv(tmp_path / "log.csv", index=False)
+    model = train_model(tmp_path, tmp_path / "log.parquet", **{role: ["value"]})
+    np.testing.assert_array_equal(model.predict(tmp_path / "log.csv"), model.predict(frame))
+
+
+def test_kept_long_fraction_has_one_hash_with_and_without_an_exponent(tmp_path):
+    values = [0.3, 0.1 + 0.2, 1e-5 / 3, 1e-9 / 3]
+    path = tmp_path / "logs.csv"
+    config = inspect_night(path, list(map(str, values)))
+    hashes = list_hashes(config, {"value": values})
+    assert hashes == list_hashes(config, path) and hashes[0] != hashes[1]

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.data.features import column_kernels, notations
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
-from scatterfit.data.features.notations import VERSION_1
+from scatterfit.data.features.notations import VERSION_1, VERSION_MASK
 from scatterfit.data.features.profiles import hash_text
 
 _PADDING = np.zeros(8, np.uint8)
@@ -76,14 +76,14 @@ def hash_categories(hash_key: int, array: pa.Array, mask: int = 0) -> HashedValu
         return _hash_text(hash_key, array, mask)
     _check_spelling(array, mask)
     if mask & notations.LONG_INTEGER and (pa.types.is_integer(kind) or pa.types.is_floating(kind)):
-        return _hash_text(hash_key, array, mask & notations.CLASS_MASK)
+        return _hash_text(hash_key, array, mask & (notations.CLASS_MASK | VERSION_MASK))
     if pa.types.is_floating(kind):
-        return _hash_floats(hash_key, array, mask & (notations.LONG_FRACTION | VERSION_1)), None
+        return _hash_floats(hash_key, array, mask & (notations.LONG_FRACTION | VERSION_MASK)), None
     if pa.types.is_boolean(kind) and not mask & (notations.BOOLEAN_WORD | VERSION_1):
         array = array.cast(pa.int8())
     if not pa.types.is_integer(array.type):
         is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
-        return _hash_text(hash_key, array, mask & VERSION_1 if is_typed else mask)
+        return _hash_text(hash_key, array, mask & VERSION_MASK if is_typed else mask)
     hashes = _hash_integers(hash_key, view_numbers(array).astype(np.int64), kind != pa.uint64())
     if array.null_count:
         hashes[_get_null_mask(array)] = hash_text(hash_key, b"")

@@ -1,5 +1,6 @@
 """Hashes the selected columns of a table into rows, and finds the malformed ones."""
 
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import pairwise
@@ -220,20 +221,20 @@ class RowHasher:
         return self._bin_hashes[name] if name in self._bin_hashes else self._hash_shared(name)
 
     def _hash_list_field(self, field: Field) -> HashLists:
-        """`MAX_LIST_LENGTH` bounds a worker's memory. A row to predict is never too long."""
-        has_label = self._context.has_label
+        """`MAX_LIST_LENGTH` bounds a worker's memory. Only a cross limits a row to predict."""
+        serving_limit = MAX_BATCH_LIST_VALUE_COUNT if field.members else sys.maxsize
+        max_length = MAX_LIST_LENGTH if self._context.has_label else serving_limit
         if field.kind == "cross":
             members = list(map(self._hash_list_member, sort_members(field)))
-            max_length = MAX_LIST_LENGTH if has_label else MAX_BATCH_LIST_VALUE_COUNT
             lists = cross_lists(field.hash_key, members, max_length)
             lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
         else:
             self._convert_column(field.name, _check_not_serialized)
             lists = self._hash_lists(field.name, field.hash_key)
             lengths = lists.lengths
-        rows = np.flatnonzero((lengths > MAX_LIST_LENGTH) & has_label)
+        rows = np.flatnonzero(lengths > max_length)
         subject = f"the {'cross' if field.members else 'list'} {field.name!r}"
-        limit = f"more than the limit of {MAX_LIST_LENGTH} per row"
+        limit = f"more than the limit of {max_length} per row"
         self.failures.append(
             RowFailure(
                 rows, lambda index: f"{subject} has {lengths[rows[index]]:.0f} values, {limit}"

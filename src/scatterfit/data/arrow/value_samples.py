@@ -10,7 +10,7 @@ from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, get_st
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
 from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
-from scatterfit.data.features.notations import WHOLE_NUMBER
+from scatterfit.data.features.notations import WHOLE_NUMBER, get_value_mask
 from scatterfit.data.schema import ColumnPath, find_partition_values
 
 
@@ -40,7 +40,8 @@ def sample_values(
             values = pa.concat_arrays([values, pa.nulls(1, values.type)])
         if pa.types.is_timestamp(values.type):
             values = values.view(pa.timestamp(values.type.unit))
-        records = classify_strings(*get_strings(values), len(values))
+        mask = get_value_mask(features, name, refuses_lists=False)
+        records = classify_strings(*get_strings(values), len(values), mask)
         if file_format == "jsonl":  # JSON has one type of number, in which 7.0 is 7.
             is_whole = records[:, 0] & WHOLE_NUMBER != 0
             records[is_whole, 2] = records[is_whole, 1]

@@ -9,12 +9,18 @@ from numpy import uint64
 
 from scatterfit.data.features import notations
 from scatterfit.data.features.notations import MISSING_NOTATIONS
-from scatterfit.data.features.number_kernels import MAX_NUMBER_SIZE, classify_number, write_number
+from scatterfit.data.features.number_kernels import (
+    MAX_NUMBER_SIZE,
+    classify_number,
+    has_exponent,
+    write_number,
+)
 from scatterfit.data.features.time_kernels import (
     INSTANT,
     NANOSECONDS_PER_SECOND,
     NOT_A_TIME,
     parse_time,
+    write_duration,
     write_time,
 )
 from scatterfit.data.features.value_kernels import (
@@ -53,6 +59,7 @@ OUTPUT_SIZE = 4 * MAX_NUMBER_SIZE
 _UUID_SIZE = 36
 _UUID_BYTE_COUNT = 16
 _UUID_HYPHEN_OFFSETS = (8, 13, 18, 23)
+_UUID_BYTE_OFFSETS = np.array([0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34])
 
 
 @inline_kernel
@@ -79,6 +86,27 @@ def hash_short_value(hash_key: int, word: uint64, size: int) -> tuple[uint64, bo
 
 
 @inline_kernel
+def _parse_hexadecimal_digit(address: int) -> int:
+    digit = load_byte(address)
+    return int((digit & 15) + 9 * (digit >> 6))
+
+
+@kernel
+def _may_be_printable_uuid(start: int, end: int) -> bool:
+    """Return True for the text of any UUID whose bytes are UTF-8 and at least `0x20`."""
+    if end - start != _UUID_SIZE:
+        return False
+    previous = 0
+    for index in range(_UUID_BYTE_COUNT):
+        byte = _parse_hexadecimal_digit(start + _UUID_BYTE_OFFSETS[index]) << 4
+        is_continuation = byte & 0xC0 == 0x80
+        if (byte < _SPACE) | (previous < 0x80 if is_continuation else previous >= 0xC0):
+            return False
+        previous = byte
+    return True
+
+
+@inline_kernel
 def _is_evidently_canonical(start: int, end: int) -> bool:
     """Recognize most names and identifiers of more than 8 bytes, a word at a time."""
     size = end - start
@@ -93,12 +121,16 @@ def _is_evidently_canonical(start: int, end: int) -> bool:
         capitals |= (word << uint64(1)) & ~(word << uint64(2))
     if bits & _HIGH_BITS or (size == _UUID_SIZE and capitals & _HIGH_BITS):
         return False
+    if size == _UUID_SIZE and _may_be_printable_uuid(start, end):
+        return False
     if non_digits == 0:
         return bool(initial != _ZERO)
-    # No number or time starts with a letter or has two among its first 8 bytes.
+    # No number or time starts with a letter, and only a duration has two among its first 8 bytes.
     word = load_word(start)
     letters = (word << uint64(1)) & _HIGH_BITS
-    return bool(letters & uint64(0x80) or letters & (letters - uint64(1)))
+    if letters & uint64(0x80) or not letters & (letters - uint64(1)):
+        return bool(letters & uint64(0x80))
+    return bool(load_byte(start + (count_trailing_zeros(letters) >> 3) - 1) != _SPACE)
 
 
 @kernel
@@ -156,6 +188,19 @@ def _write_uuid(start: int, end: int, output: int) -> int:
 
 
 @kernel
+def _decode_printable_uuid(start: int, end: int, output: int) -> tuple[int, int]:
+    """Return the bytes of a UUID if `hash_binary_value` reads them as text, or else the token."""
+    if not (_may_be_printable_uuid(start, end) and _write_uuid(start, end, output)):
+        return start, end
+    for index in range(_UUID_BYTE_COUNT):
+        address = start + _UUID_BYTE_OFFSETS[index]
+        byte = 16 * _parse_hexadecimal_digit(address) + _parse_hexadecimal_digit(address + 1)
+        store_byte(output + index, byte)
+    output_end = output + _UUID_BYTE_COUNT
+    return trim_spaces(output, output_end) if _is_utf8(output, output_end) else (start, end)
+
+
+@kernel
 def _classify_text(start: int, end: int) -> int:
     """Return the class of a token that has no canonical text other than itself."""
     last_space = last_slash = last_comma = last_colon = 0
@@ -192,13 +237,17 @@ def write_canonical_text(start: int, end: int, output: int, mask: int) -> tuple[
     if output_end:
         return output, output_end, notations.UUID
     if load_byte(start) <= _NINE:
-        output_end = write_number(start, end, output)
+        output_end = write_number(start, end, output, mask)
         if output_end:
             return output, output_end, classify_number(start, end, output, output_end)
         kind, seconds, nanoseconds = parse_time(start, end)
         if kind != NOT_A_TIME:
             flags = notations.TIME | notations.INSTANT * (kind == INSTANT)
             return output, write_time(kind, seconds, nanoseconds, output), flags
+        number = output + 2 * MAX_NUMBER_SIZE
+        number_end = write_duration(start, end, number)
+        if number_end and not mask & notations.VERSION_3:
+            return output, write_number(number, number_end, output, mask), notations.TIME
     may_be_list = load_byte(start) | 0x20 == _OPENING_BRACE
     needs_class = may_be_list or mask & (notations.NAMED_ZONE | notations.PHRASE) != 0
     return start, end, (_classify_text(start, end) if needs_class else 0)
@@ -211,10 +260,14 @@ def _hash_canonical_text(hash_key: int, mask: int, start: int, end: int) -> uint
     start, end = trim_spaces(start, end)
     if not _is_utf8(start, end):
         return INVALID_TEXT
+    if end - start == _UUID_SIZE and not mask & (notations.UUID | notations.VERSION_3):
+        start, end = _decode_printable_uuid(start, end, allocate_stack(_UUID_SIZE))
     output, output_end, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), mask)
     if flags & mask & notations.CLASS_MASK:
         return REFUSED_VALUE
-    if flags & mask:
+    # Python and Arrow switch to scientific notation at different magnitudes.
+    is_long = flags & notations.LONG_FRACTION != 0 and not mask & notations.VERSION_3
+    if flags & mask and not (is_long and has_exponent(start, end)):
         return hash_token(hash_key, start, end)
     return hash_token(hash_key, output, output_end)
 
@@ -269,6 +322,10 @@ def _parse_other_number(start: int, end: int) -> tuple[float, bool]:
     kind, seconds, nanoseconds = parse_time(start, end)
     if kind != NOT_A_TIME:
         return seconds + nanoseconds / NANOSECONDS_PER_SECOND, True
+    number = allocate_stack(MAX_NUMBER_SIZE)
+    number_end = write_duration(start, end, number)
+    if number_end:
+        return parse_number(number, number_end)
     value, flags = _parse_keyword(start, end)
     return (value if flags else np.nan), flags != 0
 

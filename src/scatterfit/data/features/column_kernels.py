@@ -89,7 +89,7 @@ def hash_strings(
 
 
 @kernel
-def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
+def _describe_token(start: int, end: int, mask: int) -> tuple[int, uint64, uint64]:
     """The hashes have 64 bits, because 32 would collide among the values of a sample."""
     word = truncate_word(load_word(start), end - start)
     if word & uint64(0xDFFF) == _HEXADECIMAL_PREFIX:
@@ -97,7 +97,7 @@ def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
     if word & _LETTER_BITS and hash_short_value(0, word, end - start)[1]:
         return 0, uint64(0), uint64(0)  # A word that has no other spelling.
     start, end = trim_spaces(start, end)
-    first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), CLASS_MASK)
+    first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), mask)
     if flags & FRACTION and load_byte(end - 2) == _POINT:
         flags |= ONE_DECIMAL
     canonical = hash_token(0, first, last) << uint64(32) | hash_token(1, first, last)
@@ -106,9 +106,9 @@ def _describe_token(start: int, end: int) -> tuple[int, uint64, uint64]:
 
 @kernel
 def classify_strings(
-    offsets: NDArray[np.int64], data: NDArray[np.uint8], max_count: int
+    offsets: NDArray[np.int64], data: NDArray[np.uint8], max_count: int, mask: int
 ) -> NDArray[uint64]:
-    """Return the first `max_count` of `ValueSample.records`."""
+    """Return the first `max_count` of `ValueSample.records`, in the feature version of `mask`."""
     base = int(np.int64(data.ctypes.data))
     recent_keys = np.zeros(_CACHE_SIZE, uint64)
     records = np.empty((min(max_count, len(offsets) - 1), 3), uint64)
@@ -119,7 +119,8 @@ def classify_strings(
         key = hash_token(0, start, end)
         if recent_keys[key % uint64(_CACHE_SIZE)] != key + uint64(1):
             recent_keys[key % uint64(_CACHE_SIZE)] = key + uint64(1)
-            records[count, 0], records[count, 1], records[count, 2] = _describe_token(start, end)
+            record = _describe_token(start, end, mask | CLASS_MASK)
+            records[count, 0], records[count, 1], records[count, 2] = record
             count += 1
             if count == max_count:
                 break

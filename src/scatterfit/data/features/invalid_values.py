@@ -36,6 +36,6 @@ def describe_invalid_text(value: bytes, location: str) -> str:
         text = value.decode()
     except UnicodeDecodeError:
         return f"invalid UTF-8 {value!r:.60} in {location}; convert the file to UTF-8"
-    flags = classify_strings(*create_string_column(value), 1)[0, 0]
+    flags = classify_strings(*create_string_column(value), 1, 0)[0, 0]
     cause = next(cause for flag, cause in _CAUSES.items() if flags & flag)
     return f"{text!r:.60} in {location} {cause}"

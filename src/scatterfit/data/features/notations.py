@@ -3,6 +3,8 @@
 A value keeps its spelling if its notation is in the mask, and is refused if its class is.
 """
 
+from msgspec.structs import replace
+
 from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
 
 # Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
@@ -23,6 +25,7 @@ _NAMES = (
     *("padded_integer", "whole_number", "fraction", "long_fraction"),
     *("boolean_letter", "boolean_word", "time", "uuid"),
     *(marker.decode() for marker in MISSING_NOTATIONS),
+    "version_3",
 )
 NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
 """The flag of each name in `ValueRules.kept_notations`."""
@@ -37,7 +40,10 @@ ONE_DECIMAL = 1 << 61
 """Only samples have these two flags: of a value such as `0x1a`, and of one such as `2.9`."""
 VERSION_1 = 1 << 62
 """In a mask, selects the rules of feature version 1, which have no canonical text."""
-VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N",)}
+VERSION_3 = NOTATIONS["version_3"]
+"""In a mask, rounds long fractions to 7 digits, and hashes UUIDs and durations as text."""
+VERSION_MASK = VERSION_1 | VERSION_3
+VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N", "version_3"), 3: ("version_3",)}
 """The `kept_notations` with which a column hashes like an earlier feature version."""
 
 REFUSED_CLASSES: dict[ValueKind, int] = {
@@ -51,9 +57,9 @@ REFUSED_CLASSES: dict[ValueKind, int] = {
 
 def get_categorical_rules(features: FeatureSpec, name: str) -> ValueRules:
     """Return the rules of the column `name` in the terms of the current feature version."""
-    if features.version in VERSION_NOTATIONS:
-        return ValueRules(kept_notations=VERSION_NOTATIONS[features.version])
-    return features.get_value_rules(name)
+    rules = features.get_value_rules(name)
+    names = VERSION_NOTATIONS.get(features.version, ())
+    return replace(rules, kept_notations=tuple(sorted({*rules.kept_notations, *names})))
 
 
 def get_value_mask(features: FeatureSpec, name: str, refuses_lists: bool) -> int:

@@ -67,6 +67,8 @@ class ShiftDetector:
 
     def __init__(self, features: FeatureSpec) -> None:
         self._features = features
+        self._unchecked_rows: list[RowBatch] = []
+        """Those of earlier calls, which were too few. Concurrent calls may drop some of them."""
         arrays = [np.frombuffer(profile.frequent_hashes, "<u4") for profile in features.profiles]
         self._frequent_indices = np.arange(len(arrays)).repeat(list(map(len, arrays)))
         hashes = np.concatenate([np.empty(0, np.uint32), *arrays])
@@ -96,7 +98,10 @@ class ShiftDetector:
             _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
 
     def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
-        """Yield the rows to predict, and then note the shifts of evenly spaced ones among them."""
+        """Yield the rows to predict, and then note the shifts of evenly spaced ones among them.
+
+        Calls with fewer than `MIN_ROW_COUNT` rows are checked together once they have that many.
+        """
         kept: list[RowBatch] = []
         stride = 1
         row_count = 0
@@ -109,6 +114,9 @@ class ShiftDetector:
             if (start := -first_row % stride) < batch.row_count:
                 kept.append(select_rows(batch, slice(start, None, stride)))
             yield batch
+        if 0 < row_count < MIN_ROW_COUNT:
+            kept = [concatenate_batches([*self._unchecked_rows, *kept])]
+            self._unchecked_rows = kept if kept[0].row_count < MIN_ROW_COUNT else []
         if kept:
             self.note_shifts(concatenate_batches(kept), "the rows to predict")
 

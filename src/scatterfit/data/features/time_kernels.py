@@ -1,4 +1,4 @@
-"""Kernels that parse dates, instants and times of day, and write their canonical text.
+"""Kernels that parse dates, instants, times of day and durations, and write their text.
 
 A position is a memory address. A scan that fails returns `_FAILED`, and so does every later one.
 """
@@ -16,6 +16,7 @@ _FAILED = 2**62
 _SPACE, _PLUS, _MINUS, _POINT, _COMMA, _SLASH, _COLON, _ZERO = b" +-.,/:0"
 _LETTER_T, _LETTER_Z, _OPENING_BRACKET, _CLOSING_BRACKET = b"TZ[]"
 _UTC = uint64(int.from_bytes(b"UTC", "little"))
+_DAYS = uint64(int.from_bytes(b" days", "little"))
 _SECONDS_PER_DAY = 86_400
 _DAYS_PER_ERA = 146_097
 """The Gregorian calendar repeats after 400 years. The arithmetic starts each year in March."""
@@ -161,6 +162,34 @@ def _write_digits(position: int, value: int, size: int, suffix: int) -> int:
         value //= 10
     store_byte(position + size, suffix)
     return position + size + 1
+
+
+@kernel
+def write_duration(start: int, end: int, output: int) -> int:
+    """Write the seconds of a token such as pandas's `-1 days +23:59:58.5`. Return the end, or 0."""
+    first_digit = _skip_byte(start, end, _MINUS)
+    position = first_digit
+    while position - first_digit < 6 and _has_digit(position, end):
+        position += 1
+    if position == first_digit or truncate_word(load_word(position), 5) != _DAYS:
+        return 0
+    days = _scan_digits(first_digit, end, position - first_digit, 999_999)[0]
+    position += 5
+    seconds = nanoseconds = 0
+    if _peek_byte(position, end) == _SPACE:
+        position = _skip_byte(position + 1, end, _PLUS)
+        if _peek_byte(position + 2, end) != _COLON:
+            return 0
+        seconds, nanoseconds, position = _scan_time(position, end)
+    if position != end:
+        return 0
+    seconds += _SECONDS_PER_DAY * (days if first_digit == start else -days)
+    store_byte(output, _MINUS if seconds < 0 else _PLUS)
+    if seconds < 0 < nanoseconds:
+        seconds += 1
+        nanoseconds = NANOSECONDS_PER_SECOND - nanoseconds
+    output = _write_digits(output + 1, abs(seconds), 11, _POINT)
+    return _write_digits(output, nanoseconds, 9, _SPACE) - 1
 
 
 @kernel

@@ -214,7 +214,8 @@ class TextParser(Parser):
         for field, source in zip(self.columns.features.fields, self._schema.fields, strict=True):
             is_numeric = field.kind == "numeric"
             max_count = MAX_CLASSIFIED_COUNT if is_numeric else sys.maxsize
-            records = classify_strings(*strings[source], max_count)
+            mask = get_value_mask(self.columns.features, field.name, refuses_lists=False)
+            records = classify_strings(*strings[source], max_count, mask)
             file_name = "" if isinstance(source, str) else self._file_name
             yield ValueSample(field.name, is_numeric, file_name, records)
 
