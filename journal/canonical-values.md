@@ -24,8 +24,8 @@ and `datetime`, and a test compares both on 30,000 mutated values.
 | Binary UUIDs | Decided by the value | Polars and pandas can drop the UUID annotation, so the type would differ between readers |
 | `01/02/2024`, Unicode normalization | Left as text | The order of day and month is ambiguous, and no reader in the test changes these texts |
 
-The first version of the cross-format test used the UUID `5555…`, whose 16 bytes are the text `UUUU…`. That
-ambiguity remains. It cannot occur in ASCII for a standard UUID, whose ninth byte is at least `0x80`.
+The first version of the cross-format test used the UUID `5555…`, whose 16 bytes are the text `UUUU…`. Such
+a UUID has the token of that text. This cannot occur in ASCII for a standard UUID, whose ninth byte is at least `0x80`.
 
 ## Speed
 

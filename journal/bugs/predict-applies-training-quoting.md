@@ -12,4 +12,7 @@ delimiter has standard quoting. The bug stays open for a standard file with a tr
 monitor"` are a literal value of the training log, and `24" monitor` if pandas wrote them. A first fix decided from the
 content, and [misread training files](predict-overrides-declared-quoting.md).
 
+With `quoting = "backslash"`, doubled quotes are read correctly, and only a quoted value with a backslash differs:
+`"a\\b,c"` has one backslash if Spark wrote it, and two if pandas did.
+
 **Test:** `tests/data/text/test_serving_quoting.py`, with an expected failure for the open case.

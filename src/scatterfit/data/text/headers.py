@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from scatterfit.config.data import DataConfig, Quoting
-from scatterfit.data.schema import MAX_ROW_SIZE, fold_name
+from scatterfit.data.schema import MAX_ROW_SIZE, fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 
@@ -64,6 +64,12 @@ def apply_column_names(
     header, matched_count = select_header(candidates, [key for key in names if not key.isdigit()])
     if 2 * matched_count > min(len(names), len(header.names)):
         return header
+    used_names = {fold_name(key) for key in list_source_names(config, not is_prediction)}
+    # One value may equal a name by chance.
+    if sum(not key.isdigit() for key in used_names) > 1:
+        for row in candidates:
+            if used_names.issubset(map(fold_name, row.names)):
+                return row
     unlabeled_names = [key for key in names if fold_name(key) != fold_name(config.label)]
     for layout in [names, unlabeled_names] if is_prediction else [names]:
         rows = [row for row in candidates if len(row.names) == len(layout)]
