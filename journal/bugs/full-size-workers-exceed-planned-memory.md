@@ -8,7 +8,9 @@ the prediction.
 **Cause:** Unknown. A fragmented heap is suspected: on 560 million rows, the heap grew from 50 to 111 MB.
 
 **Status:** open. The planner's [margin](../worker-memory.md) covers the measured difference, but a
-`workers.memory_mb` that a job sets near the prediction does not. No further reproduction or fix was tried,
-since the full size needs a cluster.
+`workers.memory_mb` that a job sets near the prediction does not. The size of a task does not explain it: two workers
+that trained 140 million rows in four rounds peaked at 1,199 MB, against a predicted 1,266 MB, while their heaps grew
+from 72 to at most 133 MB (one run, 8 distinct files, a link of 400 MB/s). Hedged downloads and a prefetch buffer that
+fills at long barriers are untested suspects, since both need a loaded cluster.
 
 **Test:** none.

@@ -9,9 +9,15 @@ value.
 
 **Fix:** A row of TSV is malformed if it has several lines and each of them has all columns. The error names
 `data.quoting`. Reading the lines as rows was rejected, because the same bytes may be one value, whose author
-could then inject rows. CSV is unchanged, because its writers quote, and commas are common in text.
+could then inject rows.
 
-**Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/text/test_damaged_text.py`.
+DuckDB, pandas and Arrow all merge such rows of CSV silently: each read 21 of 23. Commas are common in text, so a row of
+CSV is malformed only if it has three or more lines, each with all columns and the label `0` or `1`. The cost is that a
+valid value which embeds such rows is refused too.
 
-For the open case, `test_rows_between_stray_quotes_of_csv_are_read_or_counted` in
-`tests/data/text/test_ambiguous_quotes.py` is expected to fail.
+**Status:** Open for CSV if the quotes are in adjacent rows, or the labels have another form. With the header
+`label,a,b`, the lines `1,2,"large` and `0,4,55"` are two rows, but `1,2,"price` and `1,000,000"` are one.
+
+**Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/text/test_damaged_text.py`, and
+`tests/data/text/test_ambiguous_quotes.py`, where `test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted` is
+expected to fail.

@@ -6,15 +6,36 @@ from msgspec.structs import replace
 from scatterfit.data.text import boundaries
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
+from tests.data.inspection.test_sample_coverage import inspect_contents
 from tests.data.text.test_damaged_text import CONFIG, SKIPPING_CONFIG, read_text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the same bytes are also one quoted value"
-)
 def test_rows_between_stray_quotes_of_csv_are_read_or_counted():
     rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,3,y\n0,4,55"\n', SKIPPING_CONFIG)
     assert len(rows) + skipped_count == 3
+
+
+@pytest.mark.parametrize("line_end", [b"\n", b"\r\n"])
+@pytest.mark.parametrize("condition", [None, "a > 0"])
+def test_rows_between_stray_quotes_of_csv_are_an_error(line_end, condition):
+    text = b'a,b,label\n2,"large,1\n\n3,y,0\n4,55",0\n'.replace(b"\n", line_end)
+    with pytest.raises(InvalidInputError, match=r"line 2: .* data\.quoting"):
+        inspect_contents({"part": text}, replace(CONFIG, filter=condition, features=None))
+
+
+@pytest.mark.parametrize(
+    "value",
+    [b"price\n1,000,000", b"Dear all\nred, green, blue\n4, Main St, York", b"x\n0,1,2\n0,1"],
+)
+def test_quoted_lines_that_only_resemble_rows_are_one_value(value):
+    rows, skipped_count = read_text(b'label,a,b\n1,2,"' + value + b'"\n', SKIPPING_CONFIG)
+    assert (len(rows), skipped_count) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="a value whose second line is 1,000,000 has the same form")
+def test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted():
+    rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,4,55"\n', SKIPPING_CONFIG)
+    assert len(rows) + skipped_count == 2
 
 
 @pytest.mark.xfail(

@@ -66,6 +66,8 @@ class Dialect(NamedTuple):
     column_count: int
     skips_empty_rows: bool
     """Whether a row of only delimiters is a blank line, as it is if it lacks the label."""
+    label_index: int
+    """The column of the label, or -1."""
 
 
 class Separators(NamedTuple):
@@ -204,23 +206,35 @@ def _unquote_row(
 
 @kernel
 def _are_lines_rows(start: int, end: int, dialect: Dialect) -> bool:
-    """Return whether each line up to the line feed at `end` is blank or a whole row of TSV.
+    """Return whether each line up to the line feed at `end` is blank or a whole row.
 
-    Many writers of TSV do not quote, and then two stray quotes enclose the rows between them.
+    If a writer does not quote, two stray quotes enclose the rows between them. Unlike tabs, other
+    delimiters are common in text, so their rows also need a label of 0 or 1, and one of them must
+    be wholly between the quotes.
     """
-    if dialect.delimiter != _TAB or dialect.column_count == 1:
+    is_tsv = dialect.delimiter == _TAB
+    if dialect.column_count == 1 or not (is_tsv or dialect.label_index >= 0):
         return False
-    column_count = 1
-    line_start = start
+    column_count = row_count = 0
+    token_start = start
     for address in range(start, end + 1):
-        column_count += int(load_byte(address) == _TAB)
-        if load_byte(address) == _LINE_FEED:
-            is_blank = load_byte(line_start) in (_LINE_FEED, _CARRIAGE_RETURN)
-            if column_count != dialect.column_count and not is_blank:
+        byte = load_byte(address)
+        if byte != dialect.delimiter and byte != _LINE_FEED:
+            continue
+        size = address - token_start
+        size -= int(size > 0 and load_byte(address - 1) == _CARRIAGE_RETURN)
+        if size or column_count or byte != _LINE_FEED:
+            is_label = size == 1 and (load_byte(token_start) - _ZERO) >> 1 == 0
+            if column_count == dialect.label_index and not (is_tsv or is_label):
                 return False
-            column_count = 1
-            line_start = address + 1
-    return True
+            column_count += 1
+        if byte == _LINE_FEED and column_count:
+            if column_count != dialect.column_count:
+                return False
+            column_count = 0
+            row_count += 1
+        token_start = address + 1
+    return is_tsv or row_count > 2
 
 
 @inline_kernel

@@ -1,0 +1,13 @@
+# The planned memory omitted zstd windows
+
+**Found by:** a model that examined the [refusal of larger windows](zstd-long-window-refused.md).
+
+**Symptom:** On eight partitions that were compressed as by `--long=27`, a worker took 1,444 MB instead of the predicted 511 MB.
+
+**Cause:** Each open file holds its window of up to 128 MiB.
+
+**Fix:** A window above 8 MiB counts like a Parquet footer: in the plan, the cursor cache and the client's concurrency.
+The prediction is then 2,687 MB, since it allows each stream two open files, so such jobs pay for more memory than they use.
+Only the first frame of a sampled file is examined.
+
+**Test:** `test_long_zstd_window_is_planned` in `tests/data/inspection/test_memory_sizes.py`.
