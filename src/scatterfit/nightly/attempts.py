@@ -18,4 +18,7 @@ async def claim_attempt(
         delay = min(FIRST_RETRY_SECONDS * 2 ** min(len(attempts) - 1, 32), max_retry_seconds)
         if now < max(info.modified_time for info in attempts) + delay:
             return False
-    return await client.create(Location(prefix.bucket, f"{prefix.key}{len(attempts):04}"), b"")
+    marker = Location(prefix.bucket, f"{prefix.key}{len(attempts):04}")
+    token = client.random.randbytes(8)
+    # A hedged or retried write can lose to its own first request.
+    return await client.create(marker, token) or await client.get(marker) == token
