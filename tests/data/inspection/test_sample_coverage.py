@@ -149,17 +149,13 @@ def test_rare_sorted_labels_are_refused_if_they_cannot_be_scanned(
         inspect_tables(tables, encoding)
 
 
-@pytest.mark.xfail(strict=True, reason="samples cannot tell impure late clicks from a burst")
 def test_impure_late_clicks_are_mixed_without_a_scan(large_input, monkeypatch):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     tables = {"a": generate_table(200_000, 0.005), "b": generate_table(500, 0.9)}
     assert inspect_tables(tables, "csv").dataset.order.is_mixed
 
 
-PURE_BURST = pytest.mark.xfail(strict=True, reason="appended late clicks give the same last rows")
-
-
-@pytest.mark.parametrize("click_rate", [0.7, pytest.param(1, marks=PURE_BURST)])
+@pytest.mark.parametrize("click_rate", [0.7, 1])
 def test_a_final_burst_of_clicks_does_not_cause_a_refusal(large_input, monkeypatch, click_rate):
     monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
     table = pa.concat_tables([generate_table(200_000, 0.02), generate_table(150, click_rate)])
@@ -305,10 +301,18 @@ def test_clicks_in_the_middle_of_a_very_large_file_are_found(large_input):
     assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="No sample has a kept row")
-def test_rows_of_a_filter_are_found_in_a_very_large_input(large_input, monkeypatch):
+@pytest.mark.parametrize("encoding", ENCODERS)
+@pytest.mark.parametrize(("max_size", "sampled_count"), [(1 << 20, 310), (1000, 10)])
+def test_rows_of_a_filter_are_found_in_a_very_large_input(
+    large_input, monkeypatch, caplog, encoding, max_size, sampled_count
+):
     monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
-    monkeypatch.setattr(f"{SAMPLING}.MAX_DEEP_SIZE", 0)
+    monkeypatch.setattr(f"{SAMPLING}.MAX_KEPT_SIZE", max_size)
     tables = {"part": generate_table(200_000, second=np.arange(200_000))}
-    config = replace(CONFIG, filter="second BETWEEN 100001 AND 100300")
-    assert inspect_tables(tables, "csv", config).rows.row_count == 300
+    config = replace(CONFIG, filter="second BETWEEN 100001 AND 100310")
+    inspection = inspect_tables(tables, encoding, config)
+    assert inspection.dataset.summary.row_count == 310
+    assert inspection.rows.row_count == sampled_count
+    assert "data.filter keeps none of" in caplog.text
+    with pytest.raises(InvalidInputError, match=r"data\.filter keeps no row$"):
+        inspect_tables(tables, encoding, replace(config, filter="second < 0"))
