@@ -37,21 +37,23 @@ MIN_CROSS_SHARE = 0.002
 MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
 EPOCH_COUNTS = (1, 2, 4, 8)
-MAX_AGGREGATED_EPOCH_COUNT = 32
+MAX_AGGREGATED_EPOCH_COUNTS = {"fm": 32, "linear": 32, "dcn": 8}
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
 MAX_THREAD_COUNT = 4
 """Each has a table of up to 100 MB, also in the function that submits a scheduled job."""
 
 
-def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
+def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection, is_warm_start: bool) -> Inputs:
     """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
     epoch_count = _count_aggregated_epochs(job, inputs.train, inspection.rows)
+    if epoch_count > 1:
+        job = replace(job, training=replace(job.training, epoch_count=epoch_count))
+    if not is_warm_start:
+        inputs = _run_trials(job, inputs, inspection)
     if epoch_count <= 1:
-        return _run_trials(job, inputs, inspection)
-    job = replace(job, training=replace(job.training, epoch_count=epoch_count))
-    inputs = _run_trials(job, inputs, inspection)
-    tuned = inputs.tuned or TunedSettings(row_count=inspection.rows.row_count)
+        return inputs
+    tuned = inputs.tuned or job.training.tuned or TunedSettings(row_count=inspection.rows.row_count)
     return Inputs(inputs.train, inputs.holdout, replace(tuned, epoch_count=epoch_count))
 
 
@@ -61,12 +63,12 @@ def _count_aggregated_epochs(job: Job, train: Dataset, rows: RowBatch) -> int:
     No trial can choose them, since each scored row is a combination that training has not seen.
     The lightest row gets at most the weight of one step in all epochs together.
     """
-    is_open = job.training.tune and job.model.type in TUNED_TYPES and not _fixes_epochs(job)
+    is_open = job.training.tune and not _fixes_epochs(job)
     if not (is_open and train.is_exact and is_aggregated(rows, get_features(train.config))):
         return 1
     assert rows.weights is not None
     step_count = int(train.summary.unit_weight / float(rows.weights[rows.weights > 0].min()))
-    return min(step_count, MAX_AGGREGATED_EPOCH_COUNT)
+    return min(step_count, MAX_AGGREGATED_EPOCH_COUNTS.get(job.model.type, 1))
 
 
 def _fixes_epochs(job: Job) -> bool:
