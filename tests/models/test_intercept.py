@@ -75,6 +75,12 @@ def test_offset_follows_a_lasting_step_in_the_last_days(levels, holdout_level):
     assert fit.offset + MODEL_ERROR == pytest.approx(levels[-1], abs=0.1)
 
 
+@pytest.mark.xfail(strict=True, reason="a click rate that really falls gives the same logs")
+def test_offset_ignores_labels_that_mature_over_several_days():
+    levels, holdout_level = (np.log(-np.expm1((days - 15) / 3)) for days in (DAYS, 14.5))
+    assert fit_levels(0, levels, holdout_level).offset + MODEL_ERROR == pytest.approx(0, abs=0.2)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_small_holdout_does_not_override_a_trend(seed):
     fit = fit_levels(seed, 0.03 * DAYS, 0.42, holdout_count=1000)

@@ -116,6 +116,18 @@ def test_fit_sees_late_labels_in_a_directory_for_each_region(monkeypatch, tmp_pa
     assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.04)
 
 
+def test_small_logs_that_end_on_a_busy_weekend_have_not_diverged():
+    def generate_rows(seed):
+        random = np.random.default_rng(seed)
+        rows = pd.DataFrame(random.integers(0, 10, (20_000, 3)), columns=FEATURES[:3])
+        levels = 1 + 0.7 * (np.linspace(0, 14, len(rows)) % 7 >= 5)
+        return rows.assign(label=random.random(len(rows)) < levels * (0.24 + rows.id_0 % 2 * 0.12))
+
+    job = create_job(generate_rows(0), generate_rows(1), shard_count=4)
+    job["data"]["categorical"] = FEATURES[:3]
+    assert scatterfit.train_reference(job).metrics.normalized_entropy < 0.99
+
+
 def generate_visits(row_count, seed):
     random = np.random.default_rng(seed)
     users = random.integers(0, 4000, row_count)
@@ -177,13 +189,14 @@ def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path
 
 
 @pytest.mark.parametrize("shuffle", [False, True])
-@pytest.mark.parametrize("case", ["trend", "old step", "recent fall", "past sale"])
+@pytest.mark.parametrize("case", ["trend", "old step", "recent fall", "last hours", "past sale"])
 def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
     days = np.linspace(0, 14, 50_000)
     rates = {
         "trend": 0.2 + 0.01 * days,
         "old step": 0.3 - 0.12 * (days > 4),
         "recent fall": 0.3 - 0.18 * (days > 13),
+        "last hours": 0.3 - 0.15 * (days > 13.55),
         "past sale": 0.2 + 0.2 * (abs(days - 9.5) < 1.5),
     }[case]
     labels = np.random.default_rng(0).random(len(days)) < rates

@@ -128,25 +128,19 @@ class Evaluator:
     def combine_shards(self, model: Model, payloads: Sequence[Buffer]) -> FinalEvaluation:
         """Raises `ModelError` if the model has diverged, or `InvalidInputError` for the holdout."""
         shards = [msgspec.msgpack.decode(payload, type=ShardEvaluation) for payload in payloads]
-        totals = sum_first_epoch(self.history, self.training)
-        losses = [shard.sample_loss for shard in shards if shard.sample_loss]
-        check_final_model(losses, self.history, self.training)
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
-        if self.data.holdout_fraction and not holdout_row_count:
-            raise InvalidInputError("data.holdout_fraction selects no row: raise it")
-        self._check_overlap(shards, holdout_row_count / max(totals.row_count, 1))
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
-        if len(rows := self._order_scored_rows([shard.scored_rows for shard in shards])):
-            holdout = sum_totals(sums)
-            fit = self._fit_intercept(rows, holdout)
-            clock_rows = self._order_scored_rows([shard.clock_rows for shard in shards])
-            if fit and (clock_fit := self._fit_intercept(clock_rows, holdout)):
-                if holdout_row_count:
-                    fit = choose_clock_fit(fit, clock_fit, holdout)
-                elif is_last_bin_transient(rows, clock_rows, totals.positive_count):
-                    fit = clock_fit
-            offset = fit.offset if fit else 0.0
+        holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
+        fit = self._choose_fit(shards, holdout) if holdout else None
+        offset = fit.offset if fit else 0.0
+        losses = [shard.sample_loss for shard in shards if shard.sample_loss]
+        check_final_model(losses, self.history, self.training, offset)
+        if self.data.holdout_fraction and not holdout_row_count:
+            raise InvalidInputError("data.holdout_fraction selects no row: raise it")
+        row_count = sum_first_epoch(self.history, self.training).row_count
+        self._check_overlap(shards, holdout_row_count / max(row_count, 1))
+        if holdout:
             holdout = holdout.shift_logits(offset)
             segments = combine_segments(
                 lambda parts: derive_metrics(sum_totals(parts).shift_logits(offset)),
@@ -159,6 +153,19 @@ class Evaluator:
         segments = combine_segments(model.compute_metrics, segment_sums, columns)
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
         return FinalEvaluation(model.compute_metrics(sums), bins, segments, None)
+
+    def _choose_fit(
+        self, shards: Sequence[ShardEvaluation], holdout: LogitTotals
+    ) -> InterceptFit | None:
+        rows = self._order_scored_rows([shard.scored_rows for shard in shards])
+        clock_rows = self._order_scored_rows([shard.clock_rows for shard in shards])
+        fit = self._fit_intercept(rows, holdout)
+        if not (fit and (clock_fit := self._fit_intercept(clock_rows, holdout))):
+            return fit
+        if any(shard.holdout_row_count for shard in shards):
+            return choose_clock_fit(fit, clock_fit, holdout)
+        positive_count = sum_first_epoch(self.history, self.training).positive_count
+        return clock_fit if is_last_bin_transient(rows, clock_rows, positive_count) else fit
 
     def _fit_intercept(self, rows: NDArray[Any], holdout: LogitTotals) -> InterceptFit | None:
         return fit_intercept(

@@ -31,6 +31,8 @@ MAX_ITERATION_COUNT = 30
 DEVIATION_COUNT = 3
 IMMATURE_RATIO = 0.7
 """Labels are incomplete if the last cell has less than this of the last quarter's level."""
+STEEP_DECLINE_RATIO = 0.45
+"""A last cell with less of the last window's level is no step, unless the rate more than halves."""
 MAX_GRADUAL_CHANGE = 0.1
 """A larger change of the click rate between adjacent windows may be the start of a weekend."""
 EXTRAPOLATED_WINDOW_COUNT = 0.25
@@ -129,7 +131,7 @@ def is_last_bin_transient(
         return False
     if _count_mature_cells(cells) < CELL_COUNT:  # Unlike a past step, late labels keep falling.
         expected = cells.expected[-1] * (1 + _list_changes(cells)[-1])
-        return bool(cells.observed[-1] <= IMMATURE_RATIO * expected)
+        return bool(cells.observed[-1] <= STEEP_DECLINE_RATIO * expected)
     return _is_cyclic(cells, offset - solve_offset(rows["logit"], rows["weight"], rate))
 
 

@@ -115,6 +115,20 @@ def test_dcn_with_several_epochs_is_not_worse_than_a_constant(tmp_path, shard_co
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05
 
 
+def test_dcn_with_several_epochs_learns_an_interaction_of_frequent_values():
+    random = np.random.default_rng(0)
+    rows = pd.DataFrame(random.integers(0, [200, 100], (40_000, 2)), columns=["user", "item"])
+    factors = random.normal(0, 1, (2, 200, 3))
+    logits = 1.2 * (factors[0, rows.user] * factors[1, rows["item"]]).sum(1)
+    rows["label"] = random.logistic(size=len(rows)) < logits
+    job = {
+        "data": {"train": rows[:30_000], "holdout": rows[30_000:], "categorical": ["user", "item"]},
+        "model": {"type": "dcn"},
+        "training": {"epoch_count": 10, "shard_count": 4},
+    }
+    assert scatterfit.train_reference(job).metrics.normalized_entropy < 0.87
+
+
 def test_progressive_loss_of_a_regression_on_large_labels_is_not_clipped(tmp_path):
     job = create_job(tmp_path, "torch", {"task": "regression"}, shard_count=2)
     rows = pd.read_csv(tmp_path / "train.csv")

@@ -66,7 +66,9 @@ def test_stated_year_or_order_precedes_the_distance_of_the_months():
         append_plain_row("dated", row_id, year=2026, month=month, day=1)
         append_plain_row("2026", row_id, month=month, day=1)
         append_plain_row("logs", row_id, month=month, day=1)
-    for patterns in ("dated", "2026", ["logs/month=1", "logs/month=12"]):
+        append_plain_row("clicks_2026", row_id, month=month, day=1)
+        append_delta_row("table", row_id, month=month, day=1)
+    for patterns in ("dated", "2026", "clicks_2026", "table", ["logs/month=1", "logs/month=12"]):
         assert_training_order(patterns, 2)
 
 

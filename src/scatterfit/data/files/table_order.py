@@ -7,6 +7,7 @@ from collections.abc import Hashable, Sequence
 from functools import cache
 from itertools import accumulate, groupby, pairwise
 
+from scatterfit.data.files.new_year import sort_across_new_year
 from scatterfit.data.files.patterns import get_natural_sort_key
 from scatterfit.data.files.snapshots import LiveFile, ValueRange
 
@@ -38,7 +39,8 @@ def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
         files, key=lambda f: (times[f.name], f.commit_order, get_natural_sort_key(f.name))
     )
     if has_date_partition(files):
-        return ordered
+        rotated = sort_across_new_year(ordered)
+        return rotated if rotated[0].commit_order <= rotated[-1].commit_order else ordered
     committed = sorted(ordered, key=lambda file: file.origin_order or file.commit_order)
     names = committed[0].ranges if committed else ()
     columns = [[file.ranges[name] for file in committed if name in file.ranges] for name in names]

@@ -34,8 +34,6 @@ _DAY_PATTERNS = (
     re.compile(rf"(?<![a-z])day[-_=]?([0-9]+){_HOUR}"),
 )
 """Days without a year, whose numbers may start again."""
-_MONTH_WITHOUT_YEAR = re.compile(r"(?<!/[0-9]{4})/(?:\w+_)?month=(0?[1-9]|1[0-2])/")
-_YEAR_PARTITION = re.compile(rf"(?:year|[/_]y+r?)=|={_YEAR}(?:/|-[01][0-9]|[01][0-9]{{3}}/)")
 _DAY_START = re.compile(r"(?<![a-z])(?:month=|mm?=|day[-_=]?)[0-9]|/[0-9]+/day")
 _EXTENSION = re.compile(r"\.[^/]*\Z")
 """The last part of a date may be the name of a file, as in `hour=07.gz`."""
@@ -60,12 +58,6 @@ def parse_path_dates(paths: Sequence[str]) -> list[Date] | None:
         if dates := _match_dates(pattern, paths, has_file_name=True):
             return _apply_stated_order(dates, paths) if pattern in _DAY_PATTERNS else dates
     return None
-
-
-def parse_month_without_year(path: str) -> int | None:
-    """Return the value of a partition such as `month=03`, unless `path` also states its year."""
-    match = _MONTH_WITHOUT_YEAR.search(path := path.lower())
-    return int(match[1]) if match and not _YEAR_PARTITION.search(path) else None
 
 
 def _parse_partition_date(path: str) -> Date:

@@ -21,7 +21,8 @@ from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_log
 from scatterfit.models.composite import CompositeReplica
 from scatterfit.models.fm.step_sizes import StepSettings
-from scatterfit.models.metrics import combine_evaluations, compute_probabilities
+from scatterfit.models.logit_sums import sum_totals
+from scatterfit.models.metrics import compute_probabilities, derive_metrics
 
 MAX_ROUND_LOSS_RATIO = 3.0
 """Later rounds can repair a bad round, and unseen kinds of rows raise its loss too."""
@@ -109,13 +110,16 @@ def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch]) -> Sample
 
 
 def check_final_model(
-    parts: Sequence[SampleLoss], history: Sequence[Statistics], training: ResolvedTraining
+    parts: Sequence[SampleLoss],
+    history: Sequence[Statistics],
+    training: ResolvedTraining,
+    offset: float,
 ) -> None:
-    """Raise `ModelError` if the last version has diverged."""
+    """Raise `ModelError` if the last version, whose intercept gets `offset`, has diverged."""
     totals = sum_first_epoch(history, training)
     parts = [part for part in parts if part.weight_sum]
     if not parts or training.dense_learning_rate is None:
-        check_final_loss(parts, totals)
+        check_final_loss(parts, totals, HASHED_RATE_KEYS, offset)
         return
     late = _sum_late_rounds(history, (training.divergence_check_fraction or 0) * totals.row_count)
     # A user's loss function may miscalibrate a model on purpose, so the model must fail by it too.
@@ -124,7 +128,7 @@ def check_final_model(
             return
         if custom.task != "binary":
             raise _create_divergence_error(comparison, NETWORK_RATE_KEYS)
-    check_final_loss(parts, totals, NETWORK_RATE_KEYS)
+    check_final_loss(parts, totals, NETWORK_RATE_KEYS, offset)
     # A diverged network can still memorize its last rows, which the progressive loss has not seen.
     if 0 < (rate := totals.positive_weight_sum / totals.weight_sum) < 1:
         sums = _LossSums(late.loss_sum, late.weight_sum, late.positive_weight_sum)
@@ -180,11 +184,19 @@ def _exceeds_loss(row_count: float, loss: float, limit: float) -> bool:
 
 
 def check_final_loss(
-    parts: Sequence[SampleLoss], totals: Statistics, rate_keys: str = HASHED_RATE_KEYS
+    parts: Sequence[SampleLoss],
+    totals: Statistics,
+    rate_keys: str = HASHED_RATE_KEYS,
+    offset: float = 0.0,
 ) -> None:
     """Raise `ModelError` if the sample's loss is above that of the click rate of `totals`."""
-    loss = combine_evaluations([part.sums for part in parts]).log_loss if parts else None
+    sample = sum_totals([part.sums for part in parts])
+    loss = derive_metrics(sample).log_loss
     if loss is None or not 0 < totals.positive_weight_sum < totals.weight_sum:
+        return
+    # The last version has the level of the last hours, which the fitted intercept replaces.
+    fitted = derive_metrics(sample.shift_logits(offset))
+    if (fitted.normalized_entropy or 1) < 1:
         return
     weight_sum = math.fsum(part.weight_sum for part in parts)
     positive_sum = math.fsum(part.positive_weight_sum for part in parts)

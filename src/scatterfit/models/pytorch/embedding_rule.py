@@ -24,6 +24,8 @@ class EmbeddingSettings(NamedTuple):
     initial_accumulator: float
     shrinkage_priors: Mapping[int, float] = {}
     """By round, the growth of the accumulator at which a row keeps half of its weights."""
+    hash_buckets_per_row: float = 0.0
+    """The table's size over the input's. With fewer values than rows, the priors are lower."""
 
 
 class EmbeddingRule:
@@ -50,7 +52,9 @@ class EmbeddingRule:
         _merge_rows(values, state, totals, self._settings.momentum, self._settings.max_scale)
         if prior := self._settings.shrinkage_priors.get(len(history)):
             growth = np.maximum(values[:, -1:] - np.float32(self._settings.initial_accumulator), 0)
-            shares = growth / (growth + np.float32(prior))
+            values_per_row = self._settings.hash_buckets_per_row * float(np.mean(growth > 0))
+            prior *= min(values_per_row * values_per_row, 1.0)
+            shares = growth / (growth + np.float32(prior or 1))
             values[:, :-1] *= shares
             state *= shares
 

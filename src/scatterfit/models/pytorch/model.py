@@ -84,7 +84,10 @@ def _create_composite_model(
     encoding = EncodingSettings(training.is_quantized)
     settings = derive_embedding_settings(training)
     if not (source.is_user_code or summary.is_warm_start):  # Their tables may be pretrained.
-        settings = settings._replace(shrinkage_priors=derive_shrinkage_priors(training, summary))
+        settings = settings._replace(
+            shrinkage_priors=derive_shrinkage_priors(training, summary),
+            hash_buckets_per_row=sum(map(len, weights)) / summary.row_count,
+        )
     tables = [
         EmbeddingExchange(values, settings, encoding, grid, source.has_portable_tables)
         for values in weights

@@ -18,7 +18,7 @@ from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.inspection.new_year import sort_across_new_year
+from scatterfit.data.files.new_year import sort_across_new_year
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
@@ -63,7 +63,9 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     train_patterns = list_patterns(job.data.train)
     patterns = train_patterns + list_patterns(job.data.holdout)
     groups = await list_pattern_files(patterns, client, table_schemas)
-    groups = list(map(sort_across_new_year, groups))
+    groups = [
+        files if files and files[0].table_key else sort_across_new_year(files) for files in groups
+    ]
     train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
     holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
