@@ -18,6 +18,7 @@ from scatterfit.errors import (
     ObjectChangedError,
     ObjectExistsError,
     ObjectNotFoundError,
+    StoreError,
     StoreThrottledError,
     StoreUnavailableError,
 )
@@ -278,13 +279,28 @@ class StoreConnection:
         return cast(ObjectInfo, await self._send(self._agent, "head", location))
 
     async def create(self, location: Location, data: Body) -> None:
-        await self._send(self._agent, "create", location, data)
+        await self._write_object("create", location, data)
 
     async def put(self, location: Location, data: Buffer) -> None:
-        await self._send(self._agent, "put", location, data)
+        await self._write_object("put", location, data)
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         return cast(list[ObjectInfo], await self._send(self._agent, "list", prefix))
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         await self._send(self._agent, "delete", Location(bucket, keys[0]), list(keys))
+
+    async def _write_object(self, method: Method, location: Location, data: Body) -> None:
+        """Only a cancelled upload may lose its buffers: a real retry would store the new bytes."""
+        sent = b"".join(list_body_parts(data))
+
+        def check_buffers() -> None:
+            if b"".join(list_body_parts(data)) != sent:
+                self._agent.world.history.errors.append(f"{location.key} changed during its upload")
+
+        try:
+            await self._send(self._agent, method, location, data)
+        except StoreError:
+            check_buffers()
+            raise
+        check_buffers()

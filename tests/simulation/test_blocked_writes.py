@@ -62,6 +62,18 @@ def test_a_worker_that_returns_in_the_round_of_its_takeover_repeats_a_task(quota
     simulate_stall(block_writes("0002/0/slice-0001"), cut_off, concurrency_quota=quota)
 
 
+def test_a_worker_that_wakes_ahead_of_its_manifest_repeats_a_task():
+    pause = Fault("pause", "manifests/0002.json", seconds=30)
+    for seed in range(6):
+        simulate_stall(block_writes("0003/0/slice-0000"), pause, seed=seed, concurrency_quota=2)
+
+
+def test_a_prefetch_is_no_progress_of_a_blocked_upload():
+    workload = Workload(byte_scale=1 << 16, input_bytes=60e6, chunk_bytes=2e6)
+    faults = block_writes("0001/0/contribution-*"), Fault("pause", "contribution-0000", seconds=30)
+    simulate_stall(*faults, shard_count=1, workload=workload)
+
+
 def test_the_successor_of_a_blocked_worker_skips_the_stored_tasks():
     world = simulate_stall(block_writes("0002/0/slice-0000"), shard_count=1)
     assert len({write.agent for write in list_writes(world, "0002/0/slice")}) > 1

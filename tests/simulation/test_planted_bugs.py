@@ -1,5 +1,6 @@
 """Each scenario is clean with the product's code, and the checker catches the planted bug."""
 
+import asyncio
 import math
 from dataclasses import replace
 
@@ -33,6 +34,16 @@ def test_unconditional_writes(expect_violation):
     fault = Fault("pause", "manifests/0002.json", WRITES, seconds=30)
     patch = (StoreConnection, "create", overwrite)
     expect_violation(replace(BASE, faults=(fault,)), [patch], 4, "overwrote manifests/0002")
+
+
+def test_buffers_change_during_an_awaited_upload(expect_violation):
+    def encode_and_overwrite(*arguments):
+        buffer = bytearray(b"".join(sections.encode_object(*arguments)))
+        asyncio.get_running_loop().call_later(0.001, buffer.reverse)
+        return [memoryview(buffer)]
+
+    patch = ("scatterfit.worker.rounds.tasks.encode_object", encode_and_overwrite)
+    expect_violation(BASE, [patch], 5, "changed during its upload")
 
 
 def test_skipped_parent_check(expect_violation):

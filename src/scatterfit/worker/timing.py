@@ -79,6 +79,7 @@ class Progress:
         self._loop = asyncio.get_running_loop()
         self._advance_time: float | None = None
         self.busy_count = 0
+        self.upload_count = 0
         self.busy_start_time = 0.0
         self.finished_task_count = 0
         self.has_started_task = False
@@ -130,3 +131,12 @@ class Progress:
         stack = ExitStack()
         with stack, observe_slow_transfers(cache(lambda: stack.enter_context(self.mark_busy()))):
             yield
+
+    @contextmanager
+    def mark_uploading(self) -> Iterator[None]:
+        """Mark busy work that no download can advance."""
+        self.upload_count += 1
+        try:
+            yield
+        finally:
+            self.upload_count -= 1

@@ -192,10 +192,11 @@ class ClaimManager:
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
             if worker_index == self.own_index and not self._is_handing_over:
                 # What has begun since the last check may repeat the other holder's work.
-                await self._run.find_latest_commit()
-                round_index = self._run.get_unconfirmed_round_index()
-                check_time = self._confirmation_times.get(round_index, -math.inf)
-                self._retry_start_times.setdefault(round_index, check_time)
+                run = self._run
+                await run.find_latest_commit()
+                for index in (run.get_unconfirmed_round_index(), run.get_open_round_index()):
+                    check_time = self._confirmation_times.get(index, -math.inf)
+                    self._retry_start_times.setdefault(index, check_time)
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
             is_evicted = latest.is_eviction and latest.round_index > self._won_round_index
             if not is_spurious_takeover or is_evicted or self._is_handing_over:

@@ -154,6 +154,7 @@ class Supervisor:
             progress.idle_seconds += TICK_SECONDS
             if progress.busy_count:
                 has_downloaded = usage.downloaded_bytes - downloaded_bytes > MIN_PROGRESS_BYTES
+                has_downloaded &= progress.busy_count > progress.upload_count  # Else a prefetch.
                 if has_downloaded or self._run.client.has_transferred_since(tick_time):
                     progress.record_advance()
                 if progress.idle_seconds > max(stall_timeout_seconds, MIN_BUSY_TIMEOUT_SECONDS):

@@ -143,7 +143,7 @@ class TaskOperations:
         """Create the output. After False, the key may hold the result of another attempt."""
         outputs = self._outputs
         await self._worker.wait_for_confirmation()
-        with self.record_work(f"write {task.step}"):
+        with self.record_work(f"write {task.step}"), self._worker.progress.mark_uploading():
             identity = outputs.get_identity(task)
             slot_sizes = outputs.get_slot_sizes(task)
             data = encode_object(identity, coverage, sizes, payloads, slot_sizes)
@@ -171,7 +171,7 @@ class TaskOperations:
     async def write_manifest(self, manifest: Manifest) -> Commit:
         """Commit the round unless it is committed, and return the commit that counts."""
         worker = self._worker
-        with self.record_work("write manifest"):
+        with self.record_work("write manifest"), worker.progress.mark_uploading():
             # Seeing the manifest interrupts the round, which must not cancel the backup.
             commit = await asyncio.shield(worker.scope.start(worker.run.commit(manifest)))
         worker.scope.start(collect_garbage(worker.run, commit))
