@@ -11,7 +11,8 @@ before the body. With a buffer that is changed after the headers, MinIO stored t
 64 MiB (measured).
 
 **Fix:** The simulated store takes the body when the request starts, so a late write still arrives and can
-still create a deleted key. Copying large bodies in the product would cost the memory of a slice and prevent
+still create a deleted key. The buffers of an upload that is not cancelled must stay unchanged, because a real retry
+would store the new bytes. Copying large bodies in the product would cost the memory of a slice and prevent
 nothing.
 
 **Test:** `test_an_upload_never_stores_what_its_buffer_holds_after_the_start` on MinIO, and

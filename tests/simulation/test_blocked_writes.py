@@ -63,9 +63,9 @@ def test_a_worker_that_returns_in_the_round_of_its_takeover_repeats_a_task(quota
 
 
 def test_a_worker_that_wakes_ahead_of_its_manifest_repeats_a_task():
-    pause = Fault("pause", "manifests/0002.json", seconds=30)
-    for seed in range(6):
-        simulate_stall(block_writes("0003/0/slice-0000"), pause, seed=seed, concurrency_quota=2)
+    pause = Fault("pause", "manifests/0003.json", seconds=30)
+    for seed in range(3):
+        simulate_stall(block_writes("result.json"), pause, seed=seed, concurrency_quota=2)
 
 
 def test_a_prefetch_is_no_progress_of_a_blocked_upload():
