@@ -23,10 +23,14 @@ with one shard and 3 / 8 epochs (measured, one run each, and all of these decide
 | Reset all embeddings | 0.953 / 0.966 | 0.843 / 0.850 | 0.425 / 0.354 |
 | Reset those with `g` up to 1 | 0.986 / 2.278 | 0.863 / 1.650 | 0.375 / 0.319 |
 | Shrink with `3 e` | 0.966 / 1.490 | 0.855 / 1.157 | 0.372 / 0.288 |
-| Shrink with `10 e²` (chosen) | 0.955 / 1.031 | 0.844 / 0.870 | 0.380 / 0.284 |
+| Shrink with `10 e²` | 0.955 / 1.031 | 0.844 / 0.870 | 0.380 / 0.284 |
+| The same, times `min(d², 1)` (chosen) | 0.955 / 1.031 | 0.844 / 0.870 | 0.385 / 0.338 |
 
 Setting all embeddings to 0 lost the whole gain of 8 epochs on Frappe with 8 shards: 0.441, against 0.353 before and
-0.332 with the chosen rule. Aggregated rows lose a little there (0.897 against 0.891).
+0.341 with the chosen rule.
+
+Here `d` is the number of trained hash buckets per input row. A model that tested the rule without it found that 200
+users and 100 items with a real interaction lost the whole gain of 10 epochs (0.96 for 0.81). They have 0.82 with it.
 
 **Status:** open for a warm start and a user's module, where shrinking would erase what earlier training has learned.
 Many epochs on a weak signal can still end above a constant, as the table shows.

@@ -8,6 +8,6 @@ others.
 **Cause:** Unknown. The merge rule has changed since.
 
 **Status:** not reproduced. The job of `test_factors_learn_an_interaction_that_linear_weights_cannot` had a log
-loss of 0.11 on each of the samples with seeds 2 to 25 (measured).
+loss of 0.11 on each of the samples with seeds 2 to 25, and of at most 0.12 with 100 further seeds (measured).
 
 **Test:** none.

@@ -9,7 +9,14 @@ with `region=` and `dt=` directories in either order (measured, one run each).
 **Cause:** The intercept's fit looks for missing clicks at the end of the training order. A shuffled run has
 them everywhere, and one that reads a region after another has them at the end of each region.
 
-**Status:** open. The fit would need exact label sums by position in the input, which a mixed order does not
-keep. That was not built. The error is at most the share of all clicks that are missing.
+**Fix:** If a full date recurs among the files of one pattern, they are read by date. On 1.4 million rows in 3 or 12
+regions, the calibration went from 0.93 to 1.00 with a mean delay of a day, from 0.79 to 0.96 with three days, and from
+1.24 to 1.01 under a falling trend. With a delay of 0.3 days it fell from 0.98 to 0.97, and on 140,000 sampled rows,
+where the last day's decline was not significant, it was 0.90 (measured). Such an input has the cost of a mixed order.
+A model that tested the fix found that it also sorted `2026-01/day_01` by the day's number, so only full dates count.
 
-**Test:** `tests/service/test_calibration.py::test_shuffled_fit_sees_late_labels`. It is expected to fail.
+**Status:** open for `shuffle = true`. A fit in file order raised 0.93 to 0.99. But logs that are shuffled because
+their last source has fewer clicks went from 1.00 to 1.08. The error is at most the share of all clicks that are missing.
+
+**Test:** `tests/data/inspection/test_recurring_dates.py`, and in `tests/service/test_calibration.py`,
+`test_fit_sees_late_labels_in_a_directory_for_each_region`. `test_shuffled_fit_sees_late_labels` is expected to fail.

@@ -208,6 +208,18 @@ def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
     assert len(offsets) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cycle gives the same logs")
+def test_timestamp_keeps_a_rise_after_an_earlier_sale(tmp_path):
+    days = np.linspace(0, 14, 200_000)
+    rates = 0.2 + 0.1 * ((abs(days - 3) < 1) | (days > 12))
+    labels = np.random.default_rng(0).random(len(days)) < rates
+    rows = pd.DataFrame({"label": labels, "time": 1.77e9 + 86_400 * days})
+    scatterfit.train_reference({"data": {"train": rows, "numeric": ["time"]}}, tmp_path)
+    assert scatterfit.load_model(tmp_path).predict({"time": [1.78e9]}) == pytest.approx(
+        0.3, rel=0.12
+    )
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("case", ["daily cycle", "late labels"])
 def test_weighted_downsampled_logs_with_a_timestamp_predict_later_rows(tmp_path, case, seed):

@@ -26,8 +26,8 @@ from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
-from pyiceberg.table.snapshots import Operation, ancestors_of
 from pyiceberg.table.snapshots import Snapshot as IcebergSnapshot
+from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, TimestampType, TimestamptzType
@@ -107,14 +107,8 @@ def _list_files(
     if has_date_partition(files):
         return files
     snapshots = list(ancestors_of(metadata.current_snapshot(), metadata))
-    append_ids = {
-        s.snapshot_id for s in snapshots if s.summary and s.summary.operation == Operation.APPEND
-    }
     files = [
-        file._replace(
-            ranges=dict(converter.iterate_ranges(entry.data_file)),
-            is_appended=entry.snapshot_id in append_ids,
-        )
+        file._replace(ranges=dict(converter.iterate_ranges(entry.data_file)))
         for file, entry in zip(files, entries, strict=True)
     ]
     rewrites = [

@@ -52,8 +52,6 @@ class LiveFile(NamedTuple):
     """Without a time partition, the bounds of the date and timestamp columns."""
     origin_order: tuple[int, ...] = ()
     """Like `commit_order`, for the commit that first added the file's rows, if the log has it."""
-    is_appended: bool = False
-    """Whether the log states that the file's commit has removed no file."""
 
 
 class UnsupportedTableError(InvalidInputError):

@@ -34,9 +34,8 @@ class Commit(NamedTuple):
 
 
 def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[LiveFile]:
-    """Set `origin_order` and `is_appended` of the files that `commits`, oldest first, add."""
+    """Set `origin_order` of the files that `commits`, oldest first, add."""
     orders: dict[str, Order] = {}
-    appended_names: set[str] = set()
     for added, removed, may_insert in commits:
         sources = [file._replace(order=orders.get(file.name, file.order)) for file in removed]
         for file in added:
@@ -44,15 +43,7 @@ def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[
         if sources:
             copies = _exclude_new_files(added, sources) if may_insert else added
             orders.update(_match_sources(copies, sources))
-        else:
-            appended_names.update(file.name for file in added)
-    return [
-        file._replace(
-            origin_order=orders.get(file.name, ()),
-            is_appended=file.is_appended or file.name in appended_names,
-        )
-        for file in files
-    ]
+    return [file._replace(origin_order=orders.get(file.name, ())) for file in files]
 
 
 def _exclude_new_files(added: list[LoggedFile], removed: list[LoggedFile]) -> list[LoggedFile]:

@@ -101,15 +101,16 @@ def _follows_time(ranges: Sequence[ValueRange]) -> bool:
 
 
 def _move_rewritten_files(files: list[LiveFile], ranges: Sequence[ValueRange]) -> list[LiveFile]:
-    """Move each file that may be a copy before the first range that lies entirely above its own.
+    """Move each file before the first range that lies entirely above its own.
 
-    This covers expired commits. Sorting by a bound would let a row with a wrong clock move a file.
+    This covers expired commits, and rows that were deleted and appended again.
+    Sorting by a bound would let a row with a wrong clock move a file.
     """
     max_lowers = list(accumulate((r.lower for r in ranges), max))
 
     def get_position(index: int) -> tuple[int, int]:
         upper = ranges[index].upper
-        limit = index if files[index].is_appended else bisect_right(max_lowers, upper)
+        limit = bisect_right(max_lowers, upper)
         return min(index, limit), upper
 
     return [files[index] for index in sorted(range(len(files)), key=get_position)]

@@ -1,0 +1,11 @@
+# Two quarters of one year were trained in reverse
+
+**Found by:** a model that tested the fixes of file order independently.
+
+**Symptom:** Months 1 to 3 and 10 to 12 under `clicks_2026/`, or in a table, were trained from October.
+
+**Cause:** The [rule for the new year](months-without-year-start-in-january.md) saw only a year partition.
+
+**Fix:** Months keep their order if all paths have the same year, or if a table has committed them in it.
+
+**Test:** `test_stated_year_or_order_precedes_the_distance_of_the_months`.

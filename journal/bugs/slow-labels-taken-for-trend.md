@@ -1,0 +1,15 @@
+# Labels that mature over days count as a falling trend
+
+**Found by:** a model that tried a fix for a related bug.
+
+**Symptom:** With a mean delay of three days, and labels that were collected a day after the last training row, the
+calibration is 0.24, and with a delay of one day 0.66 (measured on generated logits).
+The holdout is as incomplete, so no metric shows it.
+
+**Cause:** The last cell has more than 70% of the last quarter's level, so the labels count as complete.
+
+**Status:** open. A click rate that really falls along the same curve gives the same rows and needs the last level.
+No fix was tried. Train only on days whose labels are complete.
+
+**Test:** `tests/models/test_intercept.py::test_offset_ignores_labels_that_mature_over_several_days`, which is
+expected to fail.
