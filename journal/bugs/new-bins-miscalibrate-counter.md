@@ -12,6 +12,9 @@ range recurs. The first move looks like a price step, and is still divided. If t
 is fitted as for a timestamp. Without such a holdout, that one night keeps the noise that a first model has too. A price
 that steps in two consecutive nights is a constant for one night.
 
+A first version recorded only the last range, so a field that alternated between two new ranges stayed constant. It
+records those of up to 64 consecutive nights.
+
 Two chains of 12 nights with 3,000 rows each and the next day as the holdout, without their first nights (measured):
 
 | Rule | Refused | Calibration |

@@ -60,3 +60,27 @@ def test_log_is_in_order_despite_a_wrong_clock(seconds):
     run.cancel_at_version(4)
     run.resume()
     assert list_commit_messages(run)[:-1] == [f"version {index}" for index in range(9)]
+
+
+@with_each_damage
+def test_log_shows_a_recomputed_version_after_its_resume(damage):
+    run = SimulatedRun(ONE_WORKER)
+    run.cancel_at_version(4)
+    run.damage(damage, "manifests/0003", "backups/commit-0003")
+    run.resume()
+    log = "\n".join(entry.message for entry in run.operate(lambda _, opened: read_logs(opened)))
+    assert log.index("resumed") < log.index("version 3") < log.index("version 5")
+
+
+@pytest.mark.parametrize("shard_count", [1, 3])
+@pytest.mark.parametrize("max_cost_usd", [10, 0.002], ids=["stall timeout", "cost limit"])
+def test_reason_names_the_round_of_a_blocked_manifest(shard_count, max_cost_usd):
+    scenario = replace(
+        ONE_WORKER,
+        shard_count=shard_count,
+        limits=LimitsConfig(stall_timeout_seconds=60, max_cost_usd=shard_count * max_cost_usd),
+        faults=(Fault("internal_error", "manifests/0003.json", max_count=math.inf),),
+        fault_end_seconds=math.inf,
+    )
+    status = SimulatedRun(scenario).follow()
+    assert (status.version, status.reason.partition(":")[0]) == (2, "round 3")

@@ -65,8 +65,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
     first_bin_index: int = 0
     """Negative if a warm start has added lower `boundaries`, so that old bins keep their index."""
-    moved_range: tuple[float, ...] = ()
-    """The range of the sample's values in an outermost inherited bin, if that had most of them."""
+    moved_ranges: tuple[tuple[float, float], ...] = ()
+    """The ranges of the chain's last consecutive samples that were mostly in an outermost bin."""
     has_provisional_bins: bool = False
     """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()

@@ -16,7 +16,7 @@ FAILURE_INTERVAL_SECONDS = 4.0
 
 
 async def describe_stall(run: Run, control: Control, cause: str) -> str:
-    round_index = run.get_open_round_index()
+    round_index = run.get_unconfirmed_round_index()
     step = run.topology.get_first_step(round_index)
     listings = await list_available_outputs(run, f"rounds/{round_index:04}")
     present = {info.key for listing in listings.values() for info in listing}

@@ -107,10 +107,11 @@ def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp
     assert [value for batch in batches for value in batch.hashes[:, 0].tolist()] == expected
 
 
-def test_counter_gets_further_bins_only_once_its_range_recurs():
+@pytest.mark.parametrize("last_start", [120, 130, 140])
+def test_counter_gets_further_bins_only_once_its_range_recurs(last_start):
     features = None
     bin_counts = []
-    for start in (100, 110, 120, 130, 140, 140):
+    for start in (100, 110, 120, 130, 140, last_start):
         values = start + 10 * FRACTIONS
         features = choose_features(values, features)
         bin_counts.append(len(set(hash_values(features, values))))

@@ -19,6 +19,7 @@ MIN_TAIL_ROW_COUNT = 200
 """An outermost bin also gets all values beyond the sample, so its weight must not be noisy."""
 MAX_BOUNDARY_COUNT = 512
 """Limits the bins of a field that leaves its range every night, such as a counter."""
+MAX_MOVED_RANGE_COUNT = 64
 MIN_LOGARITHMIC_BIN_COUNT = 16
 MAX_MERGED_FRACTION_PER_BIN = 0.125
 NEGLIGIBLE_MERGED_FRACTION = 0.01
@@ -48,7 +49,7 @@ def choose_bins(
 def _extend_bins(field: Field, column: NDArray[np.float32]) -> Field:
     """Divide an outermost inherited bin that has most of the sample. All bins keep their hashes.
 
-    A field that had also moved in the base must repeat that range first. A counter never does, and
+    A field that had also moved in the base must repeat a range first. A counter never does, and
     its later values would get the weight of a few last rows.
     """
     distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
@@ -59,11 +60,12 @@ def _extend_bins(field: Field, column: NDArray[np.float32]) -> Field:
         if weights[is_inside].sum() - weights[is_inside].max(initial=0) >= min_merged_count:
             moved_values = np.repeat(values[is_inside], weights[is_inside])
             start, median, end = np.quantile(moved_values, [0.05, 0.5, 0.95]).tolist()
-            if not field.moved_range or field.moved_range[0] <= median <= field.moved_range[1]:
+            ranges = field.moved_ranges
+            if not ranges or any(lower <= median <= upper for lower, upper in ranges):
                 added = _compute_boundaries(values[is_inside], counts[is_inside], QUANTILE_COUNT)
                 field = _add_boundaries(field, added)
-            return replace(field, moved_range=(start, end))
-    return replace(field, moved_range=())
+            return replace(field, moved_ranges=(*ranges, (start, end))[-MAX_MOVED_RANGE_COUNT:])
+    return replace(field, moved_ranges=())
 
 
 def _add_boundaries(field: Field, added: tuple[float, ...]) -> Field:

@@ -25,7 +25,7 @@ def find_clock_names(
     """Return the timestamps whose last bin has `holdout_rows`, if any, but not most `rows`."""
     names = []
     for index, field in enumerate(features.scalar_fields):
-        has_moved = field.moved_range and holdout_rows is not None  # Such as a counter.
+        has_moved = field.moved_ranges and holdout_rows is not None  # Such as a counter.
         may_grow = has_moved or features.get_value_rules(field.name).time_unit
         if not (field.boundaries and may_grow):
             continue

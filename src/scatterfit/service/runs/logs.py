@@ -1,6 +1,6 @@
 """The events of a run in order of time, from its records in the store."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Literal
 
 import msgspec
@@ -38,15 +38,15 @@ async def read_logs(run: Run) -> list[LogEntry]:
     claims, claim_errors = await read_claims(run)
     reports = await read_reports(run)
     keys = run.keys
+    write_times = await _list_write_times(run)
     records: list[tuple[LogEntry, Sequence[Location]]] = [
         *((_describe_control(c), keys.get_control_copies(c.epoch)) for c in controls if c),
-        *((_describe_commit(m), run.get_manifest_copies(m.round_index)) for m in manifests),
+        *((_describe_commit(m), _list_current_copies(run, m, write_times)) for m in manifests),
         *((_describe_claim(c), [keys.get_claim(e, c.worker_index, c.attempt)]) for e, c in claims),
         *((_describe_exit(report), [keys.get_report(report.invocation_id)]) for report in reports),
     ]
     if promotion := await read_promotion(run):
         records.append((LogEntry(promotion.time, "promotion", promotion.format_outcome()), []))
-    write_times = await _list_write_times(run)
     entries = [_correct_time(entry, locations, write_times) for entry, locations in records]
     entries += (LogEntry(time, "commit", message) for time, message in manifest_errors)
     entries += (LogEntry(time, "claim", message) for time, message in claim_errors)
@@ -59,6 +59,20 @@ async def _list_write_times(run: Run) -> dict[str, float]:
         return {}
     listing = await run.client.list_objects(Location(run.keys.spec.bucket, run.keys.prefix))
     return {info.key: info.modified_time for info in listing}
+
+
+def _list_current_copies(
+    run: Run, manifest: Manifest, stored_keys: Container[str]
+) -> list[Location]:
+    """Return the last spare of each copy that has one, because a corrupt copy dates no commit."""
+    copies = run.get_manifest_copies(manifest.round_index)
+    locations = []
+    for copy in copies:
+        spare_count = 0
+        while copies.get_spare(copy, spare_count).key in stored_keys:
+            spare_count += 1
+        locations.append(copies.get_spare(copy, spare_count - 1) if spare_count else copy)
+    return locations
 
 
 def _correct_time(
