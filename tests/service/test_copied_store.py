@@ -123,6 +123,27 @@ def test_stalled_run_of_the_release_continues_in_a_copy(tmp_path, released_store
         assert scatterfit.train(job, platform=platform).model_digest == expected.model_digest
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="only one kernel version is kept")
+def test_stalled_run_of_the_release_resumes(tmp_path, released_store):
+    run_id, _ = read_runs(released_store)["stalled"]
+    with open_copy(released_store, tmp_path) as platform:
+        assert scatterfit.resume(run_id, platform=platform).state == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an intended restore")
+def test_only_store_machine_does_not_serve_an_old_directory(tmp_path):
+    location = Location("scatterfit-0", "logs/1.csv")
+    store_directory = tmp_path / "emulator/store"
+    for content in ("old", "current"):
+        with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
+            asyncio.run(Connection(platform).client.put(location, content.encode()))
+        shutil.copytree(store_directory, tmp_path / content)
+    shutil.rmtree(store_directory)
+    (tmp_path / "old").rename(store_directory)
+    with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
+        assert asyncio.run(Connection(platform).client.get(location)) != b"old"
+
+
 def test_commands_on_a_copy_neither_read_nor_change_the_original(tmp_path, released_store):
     run_id, _ = read_runs(released_store)["finished"]
     with (

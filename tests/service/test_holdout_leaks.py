@@ -190,3 +190,14 @@ def test_gate_does_not_favour_an_incumbent_that_held_out_other_rows(tmp_path):
             promotion = scatterfit.train(job, platform=platform).promotion
             assert promotion.is_promoted, promotion.failures
     assert promotion.is_compared
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model cannot forget rows")
+def test_warm_start_with_a_larger_fraction_has_not_seen_its_holdout(tmp_path):
+    write_tables(train=generate_table(20_000, 10**9))
+    job = create_job("train")
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        job["warm_start_run"] = scatterfit.train(job, platform=platform).run_id
+        job["data"]["holdout_fraction"] = 0.4
+        result = scatterfit.train_reference(job, platform=platform)
+    assert result.metrics.auc == pytest.approx(0.5, abs=0.03)

@@ -125,6 +125,19 @@ def test_duration_has_one_prediction_in_a_frame_and_its_csv_file(tmp_path, role,
     np.testing.assert_array_equal(model.predict(tmp_path / "log.csv"), model.predict(frame))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old export keeps its tokens")
+@pytest.mark.parametrize(
+    "values", [[pd.Timedelta(seconds=2)], np.random.default_rng(0).random(2000, np.float32)]
+)
+def test_version_3_has_one_hash_for_a_frame_and_its_csv_file(tmp_path, values):
+    path = tmp_path / "logs.csv"
+    config = inspect_night(path, ["a"])
+    config = replace(config, features=replace(config.features, version=3))
+    frame = pd.DataFrame({"label": 0, "value": values})
+    frame.to_csv(path, index=False)
+    assert list_hashes(config, frame) == list_hashes(config, path)
+
+
 def test_kept_long_fraction_has_one_hash_with_and_without_an_exponent(tmp_path):
     values = [0.3, 0.1 + 0.2, 1e-5 / 3, 1e-9 / 3]
     path = tmp_path / "logs.csv"

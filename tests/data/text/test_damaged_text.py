@@ -133,3 +133,10 @@ def test_element_with_the_first_key_of_its_truncated_line_is_no_record():
     line = b'{"label": 1, "a": 1, "b": 2}\n'
     text = line + b'{"label": 0, "history": [' + line
     assert read_text(text, SKIPPING_CONFIG) == (read_text(line)[0], 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a next record gives the same bytes")
+def test_element_with_all_keys_of_its_truncated_line_is_no_record():
+    line = b'{"label": 1, "a": 1, "b": 2, "history": []}\n'
+    text = line + b'{"label": 0, "history": [' + line
+    assert read_text(text, SKIPPING_CONFIG) == (read_text(line)[0], 1)

@@ -101,6 +101,13 @@ def test_copy_whose_commit_has_expired_keeps_its_position(kind, has_time):
     assert read_row_ids("table") == list(range(1, 26))
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the writer merges in any order")
+def test_rows_of_a_compacted_file_keep_the_order_of_their_commits():
+    create_table("delta", 48)
+    DeltaTable("table").optimize.compact()
+    assert read_row_ids("table") == list(range(48))
+
+
 def merge_rows(row_ids, has_time=False):
     rows = create_rows(row_ids, has_time)
     merger = DeltaTable("table").merge(rows, "s.row_id = t.row_id", "s", "t")

@@ -74,6 +74,31 @@ def test_repair_uploads_again_what_a_concurrent_prune_has_deleted(tmp_path, plat
     assert_repair(result, platform)
 
 
+@pytest.mark.xfail(strict=True, raises=RepairError, reason="the protecting record follows the check")
+def test_repair_survives_a_prune_after_its_last_upload(tmp_path, platform, monkeypatch):
+    result = scatterfit.train(create_job(tmp_path, 1, registry=None), platform=platform)
+
+    async def restore_and_prune(*arguments):
+        await uploads.restore_inputs(*arguments)
+        await asyncio.to_thread(scatterfit.prune, result.run_id, platform=platform)
+
+    monkeypatch.setattr("scatterfit.service.training.restore_inputs", restore_and_prune)
+    assert_repair(result, platform)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an opaque ETag identifies no bytes")
+def test_cancelled_run_resumes_on_a_restored_log_with_an_opaque_etag(tmp_path, platform):
+    job = create_job(tmp_path, 1, registry=None)
+    content = job["data"]["train"].read_bytes()
+    location = Location("scatterfit-0", "logs/1.csv")
+    job["data"]["train"] = f"s3://{location.bucket}/{location.key}"
+    asyncio.run(Connection(platform).client.put(location, content))
+    run_id = asyncio.run(start_cancelled_run(platform, job))
+    asyncio.run(Connection(platform).client.put(location, content))
+    result = scatterfit.resume(run_id, platform=platform)
+    assert result.state == "succeeded", result.reason
+
+
 @pytest.mark.parametrize("role", ["train", "holdout"])
 def test_cancelled_run_resumes_on_a_log_that_was_restored_in_other_parts(tmp_path, role):
     job = create_job(tmp_path, 1)

@@ -1,0 +1,44 @@
+"""Valid logs must not fail as diverged."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.errors import ModelError
+from scatterfit.synthetic.logs import generate_text
+from scatterfit.synthetic.workload import Workload
+
+NAMES = ["ad", "site", "device"]
+
+
+def generate_rows(row_count, seed):
+    random = np.random.default_rng(seed)
+    rows = pd.DataFrame(random.integers(0, 10, (row_count, 3)), columns=NAMES)
+    return rows.assign(label=random.random(row_count) < 0.24 + rows.ad % 2 * 0.12)
+
+
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="the guard's sample has the late labels")
+def test_large_guard_sample_accepts_late_labels():
+    train, holdout = (generate_rows(100_000, seed) for seed in range(2))
+    delays = np.random.default_rng(0).exponential(len(train) / 7, len(train))
+    train["label"] &= train.index + delays < len(train)
+    job = {
+        "data": {"train": train, "holdout": holdout, "categorical": NAMES},
+        "training": {"shard_count": 4, "divergence_check_fraction": 0.5},
+    }
+    assert scatterfit.train_reference(job).metrics.normalized_entropy < 1
+
+
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="the pilot round memorizes the copies")
+def test_partitions_with_the_same_rows_do_not_diverge(tmp_path):
+    text = generate_text(Workload(), 0, 40_000, 40_000)
+    for index in range(16):
+        (tmp_path / f"logs/region={index}").mkdir(parents=True)
+        (tmp_path / f"logs/region={index}/part.tsv").write_bytes(text)
+    job = {
+        "data": {"train": tmp_path / "logs"},
+        "model": {"parameter_count": 1_000_000},
+        "training": {"shard_count": 4, "tune": False},
+    }
+    assert scatterfit.train_reference(job).row_count == 640_000
