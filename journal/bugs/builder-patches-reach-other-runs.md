@@ -17,7 +17,8 @@ response would make every successor within one run import PyTorch again. The sco
 because the caller's process needs it.
 
 **Status:** open in the caller's own process, where `train_reference`, `predict` and an attached client import a builder
-like any other module, and between the two models of one gate.
+like any other module, and between the two models of one gate. Comparing PyTorch's attributes before and after a builder
+cannot find its patches: creating one optimizer already replaces `torch.manual_seed` and `SGD.step` (measured).
 
 **Test:** `tests/models/pytorch/test_worker_isolation.py`. For the open case,
 `tests/models/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.
