@@ -7,6 +7,11 @@ import pytest
 import scatterfit
 from scatterfit.errors import InvalidInputError
 
+SEGMENT_FILTER = {
+    "filter": "segment = 'a'",
+    "derived": {"segment": "CASE WHEN kind = 1 AND NOT bot THEN 'a' ELSE 'b' END"},
+}
+
 
 def train_records(directory, first, later, later_count=1500, **data):
     """2,000 records have the members `first`, the next ones `later`, and the last 10 `first`."""
@@ -35,6 +40,8 @@ def train_records(directory, first, later, later_count=1500, **data):
         ({"kind": 1, "bot": False}, {}, {"filter": "kind = 1 AND NOT bot"}, "(bot|kind)"),
         ({"kind": 1, "bot": False}, {"kind": 1}, {"filter": "kind = 2 OR NOT bot"}, "bot"),
         ({"bot": False}, {}, {"filter": "bot IS FALSE"}, "bot"),
+        ({"kind": 1, "bot": False}, {"kind": 1}, {"filter": "bot IS FALSE OR kind = 2"}, "bot"),
+        ({"kind": 1, "bot": False}, {"kind": 1}, SEGMENT_FILTER, "bot"),
     ],
 )
 def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, data, key):
@@ -53,6 +60,13 @@ def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, da
         ({"is_bot": False}, {}, {"filter": "NOT coalesce(is_bot, false)"}, 3510),
         ({"is_bot": False}, {}, {"filter": "NOT is_bot", "optional_columns": ["is_bot"]}, 2010),
         ({"kind": 1, "bot": False}, {"kind": 2}, {"filter": "NOT bot AND kind = 1"}, 2010),
+        ({"kind": 1, "bot": False}, {"kind": 2}, SEGMENT_FILTER, 2010),
+        (
+            {"kind": 1, "bot": False},
+            {"kind": 2},
+            {"filter": "kind = 1 AND NOT bot OR kind = 3"},
+            2010,
+        ),
         ({"bot": False}, {}, {"filter": "bot IS NOT NULL AND NOT bot"}, 2010),
         (
             {"kind": 1, "bot": False},

@@ -1,11 +1,14 @@
 """Refuses JSON records from which a key of the weight or the filter has disappeared."""
 
-from collections.abc import Callable, Mapping
+import re
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.sql.program import list_steps
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.text.json_keys import list_filter_keys, list_weight_keys
 from scatterfit.errors import InvalidInputError
@@ -23,6 +26,25 @@ class KeyGapDetector:
         self._weight_keys = list_weight_keys(config)
         self._gap_sizes: dict[str, int] = {}
         """By key, the records of the gap in which the previous batch has ended."""
+        self._examples: dict[str, pa.Array] = {}
+        """By key of the filter, its first values."""
+        self._has_null_test = any(
+            re.search("IS (NOT )?NULL", step.expression.sql)
+            for step in list_steps(config, [], has_filter=True)
+        )
+
+    def record_examples(self, arrays: Mapping[str, pa.Array]) -> None:
+        """Keep values for `fill_keys`, unless the filter tests for absence on purpose."""
+        for key in () if self._has_null_test else self._filter_keys:
+            if key in arrays and key not in self._examples:
+                values = arrays[key].drop_null()
+                if count := min(len(values), MAX_GAP_ROW_COUNT):
+                    self._examples[key] = values.take(np.arange(count))
+
+    def fill_keys(self, keys: Sequence[str], row_count: int) -> dict[str, pa.Array]:
+        """Return a column of values that other records have, for those `keys` that have any."""
+        examples = ((key, self._examples[key]) for key in keys if key in self._examples)
+        return {key: values.take(np.arange(row_count) % len(values)) for key, values in examples}
 
     def check_batch(
         self,

@@ -2,7 +2,8 @@
 
 import dataclasses
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import cache, partial
 
 import numpy as np
@@ -16,7 +17,7 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import create_empty_batch
-from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError
 from scatterfit.data.schema import (
     Schema,
@@ -137,14 +138,20 @@ def _decode_json(
 ) -> DecodedColumns:
     rows, arrays = decoder.decode_text(text, stop, is_final, max_skipped_count)
 
-    def convert_rows(part: slice) -> RowBatch:
+    def convert_rows(part: slice, filled_keys: Sequence[str] = ()) -> RowBatch:
         hashes = rows.hashes[part].copy() if rows.hashes.shape[1] else None
-        return converter.convert_batch(pa.record_batch(arrays)[part], sys.maxsize, hashes)
+        columns = {name: array[part] for name, array in arrays.items()}
+        columns |= detector.fill_keys(filled_keys, part.stop - part.start)
+        return converter.convert_batch(pa.record_batch(columns), sys.maxsize, hashes)
 
     def is_dropped_for_absence(part: slice) -> bool:
         keys = [key for key, is_absent in decoder.get_absences().items() if is_absent[part].all()]
+        with suppress(ExpressionError):  # Values of different records may not fit together.
+            if convert_rows(part, keys).row_count:
+                return True
         return converter.is_dropped_for_absence(pa.record_batch(arrays)[part], keys)
 
+    detector.record_examples(arrays)
     detector.check_batch(decoder.get_absences(), convert_rows, is_dropped_for_absence)
     return rows, arrays
 
