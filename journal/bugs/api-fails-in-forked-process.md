@@ -14,4 +14,5 @@ out, since they use the same runtime. A store client that the parent has created
 iterator, raises an error that names the fork.
 
 **Test:** `test_forked_process_trains_the_model_of_its_parent` in `tests/service/test_client_outcomes.py`, and
-`tests/storage/test_conformance.py`.
+`tests/storage/test_conformance.py`. `tests/storage/test_boto_store.py` shows that a response with a bit error is
+retried, which the first version missed.

@@ -1,5 +1,6 @@
 """The bill of a run whose workers end without a final usage entry."""
 
+import asyncio
 import math
 from dataclasses import replace
 
@@ -8,7 +9,7 @@ import pytest
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
 from scatterfit.platforms.interface import Platform
-from scatterfit.service.runs.lifecycle import RunChanges, resume_run
+from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
 from simulation.store import StoreConnection
@@ -51,6 +52,23 @@ def test_a_lowered_cost_limit_holds(seconds, is_killed):
     run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
     run.wait_until(lambda: run.world.loop.now > seconds + 5 and run.world.functions.is_idle())
     assert "max_cost_usd = 0.05" in run.get_status().reason
+    assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize(("old_limit_usd", "factor"), [(1.0, 2.5), (10.0, 1.5)])
+def test_a_cost_limit_that_is_lowered_long_after_a_kill_holds(old_limit_usd, factor):
+    limits = LimitsConfig(max_cost_usd=old_limit_usd)
+    run = SimulatedRun(replace(ONE_WORKER, memory_mb=10240, limits=limits))
+    run.wait_for_key("backups/commit-0025")
+    run.kill_workers()
+    run.operate(cancel_run)
+    run.wait_for(lambda _: asyncio.sleep(300))
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run))
+    run.wait_for_key("backups/commit-0026")
+    changes = RunChanges(max_cost_usd=factor * run.world.limits.compute_bill())
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_for(lambda _: asyncio.sleep(300))
+    assert "max_cost_usd" in run.get_status().reason
     assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
 
 

@@ -53,6 +53,10 @@ class BotoRequests:
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         """Return the objects under `prefix`, whatever their keys are, without directory markers."""
+        with translate_errors(prefix):
+            return await self._list_pages(prefix)
+
+    async def _list_pages(self, prefix: Location) -> list[ObjectInfo]:
         objects: list[ObjectInfo] = []
         parameters = {"Prefix": prefix.key}
         while True:
@@ -89,18 +93,25 @@ class BotoRequests:
 
 async def call_in_thread(location: Location, function: Callable[[], Result]) -> Result:
     """Run a blocking request for `location`, and raise the errors of a `Store`."""
-    with _translate_errors(f"s3://{location.bucket}/{location.key}"):
+    with translate_errors(location):
         return await run_in_daemon_thread(function)
 
 
 @contextmanager
-def _translate_errors(context: str) -> Iterator[None]:
-    from botocore import exceptions
+def translate_errors(location: Location) -> Iterator[None]:
+    """Raise the errors of a request, and of reading its response, as those of a `Store`."""
+    from botocore import exceptions, parsers
 
+    context = f"s3://{location.bucket}/{location.key}"
     transport_errors = (
         exceptions.HTTPClientError,
         exceptions.ConnectionError,
         exceptions.IncompleteReadError,
+        # The rest result from a response that was altered in transit.
+        exceptions.FlexibleChecksumError,
+        parsers.ResponseParserError,
+        LookupError,
+        ValueError,
     )
     try:
         yield

@@ -8,7 +8,7 @@ from typing import Any
 
 from scatterfit import errors
 from scatterfit.core.buffers import Buffer
-from scatterfit.storage.boto_requests import BotoRequests, call_in_thread
+from scatterfit.storage.boto_requests import BotoRequests, call_in_thread, translate_errors
 from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import (
     Body,
@@ -45,8 +45,9 @@ class BotoStore(BotoRequests):
 
     async def head(self, location: Location) -> ObjectInfo:
         response = await self.send_request("head_object", location.bucket, Key=location.key)
-        modified_time = response["LastModified"].timestamp()
-        return ObjectInfo(location.key, response["ContentLength"], response["ETag"], modified_time)
+        with translate_errors(location):
+            time = response["LastModified"].timestamp()
+            return ObjectInfo(location.key, response["ContentLength"], response["ETag"], time)
 
     async def create(self, location: Location, data: Body) -> None:
         try:

@@ -1,56 +1,91 @@
 """Adapts the open usage entries to a lower cost limit.
 
-Such an entry adds a share of the old limit for what its writer spends until the next one. That
-margin alone can exceed the new limit.
+Such an entry adds a share of the old limit for what its writer spends until the next one, and a
+worker writes none before it has spent another share. Either error can exceed the new limit.
 """
 
-from scatterfit.core.billing import compute_cost
+import math
+from typing import NamedTuple
+
+from scatterfit.core.billing import Usage, compute_cost
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.fleet.watchdog import read_activity
 from scatterfit.protocol.claims import Claim
+from scatterfit.protocol.control import FAILED_START_SECONDS, read_control
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import UsageEntry, list_usage_entries, read_entry_usage
 from scatterfit.service.runs.claims import read_claims
 
 
+class _Interval(NamedTuple):
+    """When a process was active."""
+
+    start_time: float
+    end_time: float
+    memory_mb: int = 0
+
+
 async def reduce_usage_margins(run: Run) -> None:
-    """Limit each margin to what its writer, at its mean rate, spent until it ended."""
-    last_time = (await read_activity(run)).last_time
-    claims = [claim for _, claim in (await read_claims(run)).claims]
+    """Limit each margin to what its writer, at its mean rate, spent until it ended.
+
+    A worker without an entry gets one for its function time.
+    """
+    intervals = await _read_worker_intervals(run)
+    submit_time = run.spec.submit_time
+    last_time = max((interval.end_time for interval in intervals.values()), default=submit_time)
 
     async def reduce_margin(entry: UsageEntry) -> None:
-        location = entry.get_location(run.keys)
-        usage = await read_entry_usage(run, entry)
-        info = await run.client.head(location)
-        if usage is None or info is None:
-            return
-        interval = _find_claim_interval(claims, entry.launcher_id, last_time)
-        start_time, end_time = interval or (run.spec.submit_time, last_time)
-        factor = (end_time - start_time) / max(1.0, info.modified_time - start_time)
-        cost_usd = compute_cost(usage).total * max(1.0, factor)
-        reduced = entry._replace(cost_usd=min(cost_usd, entry.cost_usd)).get_location(run.keys)
-        if reduced != location:
-            await run.client.put(reduced, encode_record(usage))
-            await run.client.delete([location])
+        interval = intervals.get(entry.launcher_id, _Interval(submit_time, last_time))
+        await _extrapolate_entry(run, entry, interval)
+
+    async def add_entry(invocation_id: str) -> None:
+        start_time, end_time, memory_mb = intervals[invocation_id]
+        seconds = FAILED_START_SECONDS + end_time - start_time  # The start precedes the claim.
+        usage = Usage(invocation_count=1, gb_seconds=seconds * memory_mb / 1024)
+        entry = UsageEntry(invocation_id, 0, compute_cost(usage).total, is_final=False)
+        await run.client.put(entry.get_location(run.keys), encode_record(usage))
 
     entries = await list_usage_entries(run.client, run.keys)
     await map_concurrently(reduce_margin, (e for e in entries if e.has_body and not e.is_final))
+    await map_concurrently(add_entry, sorted(intervals.keys() - {e.launcher_id for e in entries}))
 
 
-def _find_claim_interval(
-    claims: list[Claim], invocation_id: str, last_time: float
-) -> tuple[float, float] | None:
-    """Return when an invocation first claimed an index, and when it had lost all. None if never."""
-    own_claims = sorted(
-        (c.time, c.worker_index) for c in claims if c.invocation_id == invocation_id
-    )
-    if not own_claims:
-        return None
-    end_times = (
-        min(
-            (c.time for c in claims if c.worker_index == index and c.time > time), default=last_time
-        )
-        for time, index in own_claims
-    )
-    return own_claims[0][0], max(end_times)
+async def _extrapolate_entry(run: Run, entry: UsageEntry, interval: _Interval) -> None:
+    location = entry.get_location(run.keys)
+    usage = await read_entry_usage(run, entry)
+    info = await run.client.head(location)
+    if usage is None or info is None:
+        return
+    start_time, end_time, _ = interval
+    factor = (end_time - start_time) / max(1.0, info.modified_time - start_time)
+    cost_usd = compute_cost(usage).total * max(1.0, factor)
+    reduced = entry._replace(cost_usd=min(cost_usd, entry.cost_usd)).get_location(run.keys)
+    if reduced != location:
+        await run.client.put(reduced, encode_record(usage))
+        await run.client.delete([location])
+
+
+async def _read_worker_intervals(run: Run) -> dict[str, _Interval]:
+    """Return by invocation id when it first claimed an index, and when it had lost all."""
+    launches: dict[int, list[Claim]] = {}
+    for epoch, claim in sorted((await read_claims(run)).claims, key=lambda item: item[1].time):
+        launches.setdefault(epoch, []).append(claim)
+    manifests = await run.client.list_objects(run.keys.manifest_prefix)
+    intervals: dict[str, _Interval] = {}
+    next_start_time = math.inf
+    for epoch, claims in sorted(launches.items(), reverse=True):
+        # A launch ends with its own last claim, heartbeat or commit.
+        objects = await run.client.list_objects(run.keys.get_liveness_prefix(epoch))
+        objects += (info for info in manifests if info.modified_time < next_start_time)
+        last_time = max([claims[-1].time, *(info.modified_time for info in objects)])
+        next_start_time = claims[0].time - 1  # S3 keeps whole seconds.
+        control = await read_control(run, epoch)
+        memory_mb = control.fleet.memory_mb if control else run.spec.job.workers.memory_mb
+        replacement_times: dict[int, float] = {}
+        for claim in reversed(claims):
+            end_time = replacement_times.get(claim.worker_index, last_time)
+            replacement_times[claim.worker_index] = claim.time
+            if later := intervals.get(claim.invocation_id):
+                end_time = max(end_time, later.end_time)
+            intervals[claim.invocation_id] = _Interval(claim.time, end_time, memory_mb)
+    return intervals
