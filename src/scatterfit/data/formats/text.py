@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Iterator
 from itertools import chain
+from weakref import WeakKeyDictionary
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
@@ -17,18 +18,24 @@ from scatterfit.data.files.content import (
     SequentialContent,
     StoredBlocks,
 )
+from scatterfit.data.files.reading import FileReader
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import Schema
 from scatterfit.data.text.detection import read_schema
 from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
 from scatterfit.errors import InvalidInputError
+
+MAX_EXPANSION_ERROR = 5
+"""The part of a window beyond the file's content takes no memory, but that size is an estimate."""
 
 _ZEROED_BLOCK = bytes(4096)
 """The smallest block of the usual file systems."""
 _ZEROED_END = bytes(16)
 _LINE_FEED = re.compile(b"\n")
 _ROW_END = re.compile(rb"[\r\n}](?:(?<!\})[\r\n]*|\s*(?=\{))")  # A leading set scans faster.
+_schemas = WeakKeyDictionary[FileReader, tuple[RowRequest, Schema]]()
 
 
 class TextCursor:
@@ -37,7 +44,7 @@ class TextCursor:
     def __init__(self, content: Content, request: RowRequest, start: int, end: int) -> None:
         self._content = content
         self._request = request
-        self._schema = read_schema(content, request.config, request.is_prediction)
+        self._schema = _read_cached_schema(content, request)
         self._parser = create_parser(content.name, self._schema, request.config, request.columns)
         self._is_line_based = self._schema.quoting == "none" and not self._schema.is_sequential
         self._text = memoryview(b"")
@@ -80,12 +87,14 @@ class TextCursor:
         head = content.read_head(FIRST_READ_SIZE)[self._schema.header_size :]
         is_seekable = isinstance(content, PlainContent) and not self._schema.is_sequential
         expansion = content.estimate_expansion() if isinstance(content, SequentialContent) else 1
+        window_size = content.window_size if isinstance(content, SequentialContent) else 0
         return Layout(
             format=self._schema.format,
             row_size=max(1, len(head)) / max(1, len(_ROW_END.findall(head))) / expansion,
             unit_size=0 if is_seekable else self._size,
             expansion=expansion,
             is_streamed=True,
+            window_size=min(window_size, round(MAX_EXPANSION_ERROR * expansion * self._size)),
             delimiter=None if self._schema.format == "jsonl" else self._schema.delimiter,
         )
 
@@ -182,6 +191,17 @@ class TextCursor:
         if self._line_number is None:
             return f"row at byte offset {self._offset + offset}"
         return f"line {self._line_number + count_line_feeds(self._text[:offset])}"
+
+
+def _read_cached_schema(content: Content, request: RowRequest) -> Schema:
+    """The cursors of a file's shuffled blocks share its `FileReader`."""
+    reader = content.reader if isinstance(content, PlainContent) else None
+    if reader and (cached := _schemas.get(reader)) and cached[0] is request:
+        return cached[1]
+    schema = read_schema(content, request.config, request.is_prediction)
+    if reader:
+        _schemas[reader] = request, schema
+    return schema
 
 
 def _has_zero_fill(text: memoryview, is_final: bool) -> bool:

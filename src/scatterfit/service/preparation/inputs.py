@@ -18,7 +18,7 @@ from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.files.listing import create_repetition_error
 from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.inspection.new_year import sort_across_new_year
+from scatterfit.data.files.new_year import sort_across_new_year
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
@@ -63,7 +63,9 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     train_patterns = list_patterns(job.data.train)
     patterns = train_patterns + list_patterns(job.data.holdout)
     groups = await list_pattern_files(patterns, client, table_schemas)
-    groups = list(map(sort_across_new_year, groups))
+    groups = [
+        files if files and files[0].table_key else sort_across_new_year(files) for files in groups
+    ]
     train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
     holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
@@ -79,7 +81,7 @@ async def inspect_inputs(
     """Freeze the job's input, which is listed now unless `selection` is given.
 
     The holdout gets the feature spec of the training input, which continues that of `base`.
-    Without `base`, the settings that `job` leaves open are tuned.
+    The settings that `job` leaves open are tuned, with `base` only the epochs of aggregated rows.
     """
     selection = selection or await select_inputs(job, client)
     with ThreadBridge() as bridge:
@@ -127,7 +129,7 @@ def _inspect_selection(
     if job.data.shuffle is None and train.order.is_mixed:
         _logger.warning("note: the training order is: %s", train.order.describe())
     inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
-    return inputs if base else tune_inputs(job, inputs, inspection)
+    return tune_inputs(job, inputs, inspection, is_warm_start=base is not None)
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
