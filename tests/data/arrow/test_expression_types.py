@@ -193,6 +193,8 @@ def test_warm_start_keeps_the_values_of_a_derived_feature(text, base_values, val
         ({"y": "x > 5"}, "DECIMAL(5,2)", "DOUBLE", 5.001, True),
         ({"y": "x > 5"}, "INTEGER", "DOUBLE", 5.5, True),
         ({"y": "x[1]"}, "INTEGER[]", "BIGINT[]", [2**40], 2**40),
+        ({"y": "x > 5"}, "DECIMAL(12,2)", "DECIMAL(5,2)", 1299, True),
+        ({"y": "x[1]"}, "BIGINT[]", "SMALLINT[]", [2**40], 2**40),
         ({"y": "x // 2"}, "INTEGER", "DOUBLE", 7, 3),
         ({"z": "x + 1", "y": "z || '_'"}, "INTEGER", "DOUBLE", 7, "8_"),
     ],
@@ -211,6 +213,19 @@ def test_warm_start_adopts_a_wider_type_that_changes_no_value(
         iterate_input_batches({"y": [expected]}, replace(config, derived={}))
     )
     assert row[1:] == expected_row[1:]
+
+
+def test_warm_start_keeps_the_hash_of_a_float_that_became_a_double():
+    job_config = DataConfig(train=(), categorical=("y",), derived={"y": "coalesce(x, 0)"})
+    config = None
+    hashes = []
+    for name in ("FLOAT", "DOUBLE"):
+        query = f"SELECT 1 AS label, (range / 7)::FLOAT::{name} AS x FROM range(20)"
+        storage = MemoryStorage(encode_table(duckdb.connect().sql(query).to_arrow_table()))
+        dataset, rows = inspect_files(storage.files, job_config, storage, base=config)
+        config = dataset.config
+        hashes.append(rows.hashes.tolist())
+    assert hashes[0] == hashes[1]
 
 
 def test_warm_start_refuses_types_that_change_a_derived_feature():

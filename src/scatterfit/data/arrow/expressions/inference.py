@@ -115,7 +115,7 @@ def _widen_types(
         declared = features.column_types[name]
         samples = (failure.sample[name] for failure in failures)
         if (
-            types[name].name == declared
+            types[name].name in (declared, "FLOAT")  # An equal DOUBLE can have another hash.
             or name in fixed_names
             or not all(map(_NUMBER_TYPE.fullmatch, (types[name].name, declared)))
             or not all(origin == "declared" and len(a) > a.null_count for a, origin in samples)
@@ -168,7 +168,9 @@ def _inherit_types(
     for name, candidates in options.items():
         is_open = name in config.column_types or NULL_TYPE in features.column_types[name]
         # The width of a number changes no value, and rows outside the sample may need it.
-        is_open |= len({_WIDTH.sub("", t.name) for t in (candidates[0], base_types[name])}) == 1
+        type_names = candidates[0].name, base_types[name].name
+        if len({_WIDTH.sub("", type_name) for type_name in type_names}) == 1:
+            is_open |= unify_types(*type_names) != base_types[name].name
         matches = (other for other in candidates if is_open or other.name == base_types[name].name)
         types[name] = next(matches, base_types[name])
     return types
