@@ -30,15 +30,17 @@ def test_large_guard_sample_accepts_late_labels():
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=ModelError, reason="the pilot round memorizes the copies")
 def test_partitions_with_the_same_rows_do_not_diverge(tmp_path):
-    text = generate_text(Workload(), 0, 40_000, 40_000)
+    path = tmp_path / "part.tsv"
+    path.write_bytes(generate_text(Workload(), 0, 1_000_000, 1_000_000))
     for index in range(16):
         (tmp_path / f"logs/region={index}").mkdir(parents=True)
-        (tmp_path / f"logs/region={index}/part.tsv").write_bytes(text)
+        (tmp_path / f"logs/region={index}/part.tsv").hardlink_to(path)
     job = {
         "data": {"train": tmp_path / "logs"},
         "model": {"parameter_count": 1_000_000},
         "training": {"shard_count": 4, "tune": False},
     }
-    assert scatterfit.train_reference(job).row_count == 640_000
+    assert scatterfit.train_reference(job).row_count == 16_000_000

@@ -127,15 +127,14 @@ def test_duration_has_one_prediction_in_a_frame_and_its_csv_file(tmp_path, role,
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old export keeps its tokens")
 @pytest.mark.parametrize(
-    "values", [[pd.Timedelta(seconds=2)], np.random.default_rng(0).random(2000, np.float32)]
+    ("value", "text"),
+    [(pd.Timedelta(seconds=2), "0 days 00:00:02"), (np.float32(1 / 3), "0.3333333432674408")],
 )
-def test_version_3_has_one_hash_for_a_frame_and_its_csv_file(tmp_path, values):
+def test_version_3_has_one_hash_for_a_value_and_its_text(tmp_path, value, text):
     path = tmp_path / "logs.csv"
-    config = inspect_night(path, ["a"])
+    config = inspect_night(path, [text])
     config = replace(config, features=replace(config.features, version=3))
-    frame = pd.DataFrame({"label": 0, "value": values})
-    frame.to_csv(path, index=False)
-    assert list_hashes(config, frame) == list_hashes(config, path)
+    assert list_hashes(config, pd.DataFrame({"value": [value]})) == list_hashes(config, path)
 
 
 def test_kept_long_fraction_has_one_hash_with_and_without_an_exponent(tmp_path):
