@@ -13,6 +13,8 @@ they exceed 256 MiB, the search starts again and keeps every 31st row. A first f
 
 The cost is that a misspelled filter is refused only after one pass over the input, since nothing else tells it from a
 selective one. A note says so before the pass. A scheduled submission may time out instead of naming the filter.
+A search of 8 GiB took 3.1 GB with 32 open files, so it has 8, and batches without a kept row keep no value samples.
+A search of 2.5 GiB then peaked at 1.3 GB.
 
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
 `tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,

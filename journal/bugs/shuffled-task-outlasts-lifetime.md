@@ -4,9 +4,13 @@
 
 **Symptom:** Five shuffled epochs of 400,000 rows committed nothing in 9 invocations of 15 s on loaded cores.
 
-**Cause:** A shuffled epoch takes 4,096 requests, so one task can take longer than the planner expects.
+A first attempt to reproduce it failed with 400,000 rows, which fit in memory. With 1,200,000 rows and two epochs, `plan`
+predicted 15 s, the job took 55 s, and with a lifetime of 15 s it committed nothing.
 
-**Status:** not reproduced. Such a job succeeded with lifetimes of 15 s and 6 s. No fix was made, and
-`tests/faults/random_job.py` gives these jobs a lifetime of 900 s, so the sweep cannot show it.
+**Cause:** A shuffled epoch opens 4,096 cursors, and the planner counted only their requests. It also counted a task's
+own rows like skipped ones, at 40% of their parsing time.
 
-**Test:** none.
+**Fix:** Each further block costs 4 ms, and a task's rows count in full. The prediction is 49 s, the lifetime of 15 s is
+refused, and the job succeeded with the advised 51 s. Loaded cores can still make a task outlast an accepted lifetime.
+
+**Test:** `tests/planner/test_limits.py::test_lifetime_must_cover_the_opening_of_each_shuffled_block`.

@@ -113,3 +113,15 @@ def test_all_advised_values_together_are_accepted(lifetime_seconds):
     for table, key, value in re.findall(r"(\w+)\.(\w+) = (\d+)", refusal):
         tables[table][key] = int(value)
     assert not plan_logs(CALDER, model=CALDER_MODEL, **tables).refusals
+
+
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_lifetime_must_cover_the_opening_of_each_shuffled_block(is_shuffled):
+    logs = replace(describe_logs(1_200_000, 1), order=RowOrder(shuffles_blocks=is_shuffled))
+    plan = plan_logs(
+        logs,
+        model={"parameter_count": 100_000},
+        training={"shard_count": 1, "epoch_count": 2, "round_count": 2},
+        workers={"lifetime_seconds": 15},
+    )
+    assert any("workers.lifetime_seconds is 15" in text for text in plan.refusals) == is_shuffled

@@ -35,6 +35,8 @@ EXPRESSION_SECONDS_PER_ROW = 100e-9
 EXPRESSION_IMPORT_SECONDS = 0.25
 OPENING_SECONDS = 2e-3
 """To read the schema of a file and to create its parser."""
+BLOCK_SECONDS = 4e-3
+"""To open a cursor, with its parser and its threads, for a further block of a file."""
 FILE_SECONDS = 4e-6
 """For a worker to decode a file's entry in the spec, and to plan its ranges."""
 PARQUET_IMPORT_SECONDS = 0.6
@@ -115,11 +117,13 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     row_seconds += order.is_mixed * MIXING_SECONDS_PER_ROW
     group_size = (not layout.is_streamed) * layout.unit_size * layout.read_fraction
     stream_count = 1
+    opening_seconds = len(dataset.files) * OPENING_SECONDS
     get_count = sum(_count_gets(dataset, file.size) for file in dataset.files)
     if order.is_mixed and not dataset.is_resident:
         plan = ReadPlan(dataset, shard_count=1)
         stream_count = STREAM_COUNT if order.shuffles_blocks else plan.count_groups()
         get_count = max(get_count, plan.count_blocks())
+        opening_seconds += max(0, plan.count_blocks() - len(dataset.files)) * BLOCK_SECONDS
     return DatasetProfile(
         row_count=dataset.summary.row_count,
         record_size=dataset.parsed_row_size,
@@ -127,7 +131,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         stored_bytes=size,
         read_bytes=size * layout.read_fraction,
         get_count=get_count,
-        parse_seconds=size / layout.row_size * row_seconds + len(dataset.files) * OPENING_SECONDS,
+        parse_seconds=size / layout.row_size * row_seconds + opening_seconds,
         unit_fraction=min(1, layout.unit_size / size),
         entry_get_count=1 + layout.range_count,
         stream_count=stream_count,

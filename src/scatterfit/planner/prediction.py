@@ -309,10 +309,11 @@ class _RunModel:
         share = self._max_fraction / fleet.shard_count
         skipped_share = train.stream_count * train.unit_fraction
         read_share = 1 if train.is_resident else min(1, share + skipped_share)
+        parsed_share = share + SKIPPED_UNIT_FRACTION * (read_share - share)
         row_seconds = max(
             self._pilot_seconds,
             fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),
-            fleet.estimate_cpu_time(SKIPPED_UNIT_FRACTION * read_share * train.parse_seconds),
+            fleet.estimate_cpu_time(parsed_share * train.parse_seconds),
             fleet.estimate_transfer_time(read_share * train.read_bytes * train.download_count),
         )
         return max(

@@ -5,6 +5,7 @@ import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import nullcontext
+from dataclasses import replace
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -100,7 +101,8 @@ def read_parts(
     def limit_batches(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
         for batch in _subsample_rows(batches, stride) if stride > 1 else batches:
             limit.add_size(batch.size)
-            yield batch
+            is_excluded = batch.excluded_row_count and not batch.row_count
+            yield replace(batch, value_samples=()) if is_excluded else batch
 
     def read_unit(read: UnitRead) -> list[RowSample]:
         whole = read.parts[0][0]._replace(end=read.parts[-1][0].end)

@@ -67,6 +67,8 @@ MIN_KEPT_FRACTION = 1 / 128
 MAX_KEPT_SIZE = PARSED_SIZE_RATIO * SMALL_INPUT_SIZE
 """If a search finds more parsed bytes, it starts again with a larger row stride."""
 SEARCH_STRIDE_FACTOR = 31
+SEARCH_CONCURRENCY = 8
+"""Each file that is read whole takes about 100 MB."""
 ROW_GROUP_CONCURRENCY = 8
 """Each open row group holds a footer and a page of every column."""
 
@@ -220,10 +222,12 @@ class Sampler:
         for whole in filter(attrgetter("size"), list_whole_ranges(self.files)):
             parts = split_range(whole, math.ceil(SAMPLE_COUNT * whole.size / self.size))
             reads.append(UnitRead([(part, False) for part in parts], True))
+        count = min(self._concurrency, SEARCH_CONCURRENCY)
         while True:
             reads = [read._replace(row_stride=self._search_stride) for read in reads]
             with suppress(SizeLimitError):
-                return list(chain.from_iterable(self._read_parts(reads, request, MAX_KEPT_SIZE)))
+                found = read_parts(self.files, self.source, request, reads, count, MAX_KEPT_SIZE)
+                return list(chain.from_iterable(found))
             self._search_stride *= SEARCH_STRIDE_FACTOR
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
