@@ -36,3 +36,5 @@ users and 100 items with a real interaction lost the whole gain of 10 epochs (0.
 Many epochs on a weak signal can still end above a constant, as the table shows.
 
 **Test:** `tests/models/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`.
+
+For a warm start, `tests/models/pytorch/test_several_epochs.py` has an expected failure: 1.78 after 4 epochs.

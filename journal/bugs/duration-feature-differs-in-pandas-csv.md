@@ -11,3 +11,5 @@ the file was refused.
 it. Exports of earlier versions and their warm starts keep hashing it as text.
 
 **Test:** `test_duration_has_one_prediction_in_a_frame_and_its_csv_file` in `tests/data/features/test_value_identity.py`.
+
+For earlier versions, `test_version_3_has_one_hash_for_a_value_and_its_text` is expected to fail.

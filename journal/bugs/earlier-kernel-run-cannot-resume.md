@@ -12,3 +12,5 @@ verified it, kept its inputs and its last version in `prune --all`, and continue
 the error names. Its own release then resumed it to its reference digest.
 
 **Test:** `tests/service/test_copied_store.py::test_stalled_run_of_the_release_continues_in_a_copy`
+
+The next test, `test_stalled_run_of_the_release_resumes`, is expected to fail.

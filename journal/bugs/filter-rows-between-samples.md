@@ -19,3 +19,4 @@ A search of 2.5 GiB then peaked at 1.3 GB.
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
 `tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,
 `tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_in_a_very_large_input`.
+For that cost, `test_filter_without_rows_is_refused_before_a_full_pass` is expected to fail.

@@ -17,3 +17,5 @@ rising trend, whose model has 0.983 on later rows.
 **Status:** open with `divergence_check_fraction = 0.5` and labels that are two days late: 2 of those 18 jobs fail.
 
 **Test:** `tests/service/test_calibration.py::test_small_logs_that_end_on_a_busy_weekend_have_not_diverged`.
+
+For the open case, `tests/models/test_guard_refusals.py::test_large_guard_sample_accepts_late_labels` is expected to fail.

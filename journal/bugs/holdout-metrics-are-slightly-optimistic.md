@@ -1,4 +1,4 @@
-# Holdout metrics can be slightly optimistic
+# Holdout metrics can be optimistic
 
 **Found by:** a model that reviewed the code and the journal independently.
 
@@ -8,7 +8,9 @@ rows that the base has trained on.
 
 **Cause:** There is one holdout, and a model cannot forget rows.
 
-**Status:** open, known from reading only. No measurement or fix was tried. Compare models on a later day that
-neither has used.
+**Status:** open. The first case was not measured. The second is not slight: on 20,000 rows of unique users, a warm start
+that raised the fraction from 0.2 to 0.4 reported an AUC of 0.875 for a model that has 0.5 (measured). No fix was
+tried. Compare models on a later day that neither has used.
 
-**Test:** none.
+**Test:** `tests/service/test_holdout_leaks.py::test_warm_start_with_a_larger_fraction_has_not_seen_its_holdout`,
+expected to fail.

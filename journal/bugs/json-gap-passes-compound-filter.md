@@ -12,3 +12,5 @@ then keeps one, the absence has dropped it. A filter with `IS NULL` or `IS NOT N
 range that has had no value of the key yet has nothing to fill in. Both get only the two other checks.
 
 **Test:** `tests/data/text/test_json_key_gaps.py`.
+
+For the open case, `test_lost_key_is_refused_despite_a_null_test_of_another_key` is expected to fail.

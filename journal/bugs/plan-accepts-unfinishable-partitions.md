@@ -16,3 +16,6 @@ The input that first showed this had 16 copies of one file. Without the stall, i
 as `reference` did before, because every window has each row 16 times. With distinct rows, the run succeeds.
 The pilot round memorizes the copies, with a progressive loss of 0.03, and the next merges oscillate up to 8.2. With
 `training.pilot_fraction = 0`, the run succeeds with a normalized entropy of 0.967 (measured).
+
+That stays open, and `tests/models/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` is
+expected to fail.

@@ -11,3 +11,5 @@ because the watchdog would start workers during a long upload.
 check and the record still fails the repair. Nothing is lost then, and another `resume` succeeds.
 
 **Test:** `tests/service/runs/test_repair_inputs.py::test_repair_uploads_again_what_a_concurrent_prune_has_deleted`
+
+For the open case, `test_repair_survives_a_prune_after_its_last_upload` is expected to fail.

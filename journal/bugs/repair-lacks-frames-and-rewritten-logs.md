@@ -17,9 +17,11 @@ ETag, which a restore can change.
   parts' MD5s for each usual part size with the recorded part count. A marker tells the workers and the gate. That
   costs one HEAD per log in each `resume`, and a read of each log that has another ETag.
 
-**Still open:** an unfinished run whose original ETag is opaque, as with SSE-KMS or the emulator. After one of two
+**Status:** open for an unfinished run whose original ETag is opaque, as with SSE-KMS or the emulator. After one of two
 rounds, the log `AB` that was restored and the log `AC` of the same size have the same listing, and reproduce all
 that the run has stored, since nobody has read `B`. The first must resume, and the second must stall. A digest at
 submission would make the client download every log.
 
 **Test:** `tests/service/runs/test_repair_inputs.py`, `tests/service/preparation/test_restored_logs.py`.
+
+For the open case, `test_cancelled_run_resumes_on_a_restored_log_with_an_opaque_etag` is expected to fail.

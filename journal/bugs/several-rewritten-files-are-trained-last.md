@@ -41,3 +41,6 @@ Spark was checked.
 append. A file into which a writer has merged several files has only one position.
 
 **Test:** `tests/service/preparation/test_table_order.py`.
+
+For the open cases, `test_copy_whose_commit_has_expired_keeps_its_position` and
+`test_rows_of_a_compacted_file_keep_the_order_of_their_commits` have expected failures.

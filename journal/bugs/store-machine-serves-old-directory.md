@@ -18,3 +18,6 @@ machine keeps every restarted one unavailable. A single store machine, and a cop
 last second of writes, have no witness: they look exactly like a current directory.
 
 **Test:** `tests/emulator/machines/test_revision_check.py`.
+
+For a single store machine, `test_only_store_machine_does_not_serve_an_old_directory` in
+`tests/service/test_copied_store.py` is expected to fail.

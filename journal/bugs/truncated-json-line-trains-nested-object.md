@@ -15,3 +15,5 @@ optional key, which it lacks, is skipped with that line.
 
 **Test:** `test_element_of_a_truncated_line_is_no_record` and
 `test_element_with_the_first_key_of_its_truncated_line_is_no_record` in `tests/data/text/test_damaged_text.py`.
+
+For the first open case, `test_element_with_all_keys_of_its_truncated_line_is_no_record` is expected to fail.

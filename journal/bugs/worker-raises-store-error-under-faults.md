@@ -6,6 +6,6 @@
 
 **Cause:** Unknown. No seed was recorded.
 
-**Status:** open, seen once. No reproduction was tried apart from later fault runs, in which it was not seen.
+**Status:** seen once, and without an effect on the run. No reproduction was tried apart from later fault runs, in which it was not seen.
 
 **Test:** none.

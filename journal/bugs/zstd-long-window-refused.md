@@ -11,3 +11,5 @@ file to a worker's memory, which the planner cannot know for the files that it d
 and Arrow refuse the same file.
 
 **Test:** `test_zstd_window_above_the_limit_is_named` in `tests/data/text/test_damaged_text.py`.
+
+`test_zstd_window_of_2_gib_is_read` is expected to fail.

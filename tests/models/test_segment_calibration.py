@@ -11,16 +11,16 @@ ROW_COUNT = 400_000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the intercept fits only the mean")
-def test_five_largest_campaigns_are_calibrated(tmp_path):
+def test_largest_campaign_is_calibrated(tmp_path):
     source = generate_crosses(1, 5 * ROW_COUNT, 0.05, 0, has_campaign_column=True)
     train, holdout = source.train[:ROW_COUNT], source.train[ROW_COUNT:]
     parquet.write_table(train.sort_by("campaign"), tmp_path / "train.parquet")
     job = {
         "data": {"train": tmp_path / "train.parquet", "categorical": source.categorical},
-        "training": {"shard_count": 8, "tune": False},
+        "training": {"shard_count": 32, "tune": False},
     }
     scatterfit.train_reference(job, tmp_path / "model")
     predictions = scatterfit.load_model(tmp_path / "model").predict(holdout)
-    campaigns = source.campaigns[ROW_COUNT:]
-    masks = campaigns == np.argsort(-np.bincount(campaigns))[:5, np.newaxis]
-    assert masks @ predictions == pytest.approx(masks @ np.array(holdout["label"], float), rel=0.07)
+    is_largest = source.campaigns[ROW_COUNT:] == np.bincount(source.campaigns).argmax()
+    click_count = np.sum(holdout["label"].to_numpy()[is_largest], dtype=int)
+    assert predictions[is_largest].sum() == pytest.approx(click_count, rel=0.03)

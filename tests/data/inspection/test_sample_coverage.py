@@ -316,3 +316,14 @@ def test_rows_of_a_filter_are_found_in_a_very_large_input(
     assert "data.filter keeps none of" in caplog.text
     with pytest.raises(InvalidInputError, match=r"data\.filter keeps no row$"):
         inspect_tables(tables, encoding, replace(config, filter="second < 0"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a selective filter looks the same")
+def test_filter_without_rows_is_refused_before_a_full_pass(large_input, monkeypatch):
+    monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
+    content = encode_csv(generate_table(2_000_000))
+    storage = MemoryStorage(content)
+    config = replace(CONFIG, filter="ad < 0")
+    with pytest.raises(InvalidInputError, match=r"data\.filter keeps no row$"):
+        inspect_samples(Sampler(storage.files, storage), config, DEFAULT_OPTIONS, 0, None)
+    assert sum(storage.read_sizes) < len(content)

@@ -78,3 +78,12 @@ def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, da
 )
 def test_harmless_or_declared_absence_is_accepted(tmp_path, first, later, data, expected_count):
     assert train_records(tmp_path, first, later, **data) == expected_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="any null test counts as handling the gap"
+)
+def test_lost_key_is_refused_despite_a_null_test_of_another_key(tmp_path):
+    condition = "user IS NOT NULL AND (bot IS FALSE OR kind = 2)"
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        train_records(tmp_path, {"kind": 1, "bot": False}, {"kind": 1}, filter=condition)

@@ -74,7 +74,9 @@ def test_repair_uploads_again_what_a_concurrent_prune_has_deleted(tmp_path, plat
     assert_repair(result, platform)
 
 
-@pytest.mark.xfail(strict=True, raises=RepairError, reason="the protecting record follows the check")
+@pytest.mark.xfail(
+    strict=True, raises=RepairError, reason="the protecting record follows the check"
+)
 def test_repair_survives_a_prune_after_its_last_upload(tmp_path, platform, monkeypatch):
     result = scatterfit.train(create_job(tmp_path, 1, registry=None), platform=platform)
 
