@@ -16,15 +16,15 @@ until 22 s after the stall timeout, and never for that thread. A listing that la
 gets no response either. A timeout names its key, and a blocked worker does not advise a longer lifetime. A worker
 that reaches the cost limit during its startup first finds the open round.
 
-The table has the seconds from the fault to the exit of `train`, measured once each on four loopback machines with
+The table has the seconds from the fault to the exit of `train`, measured once or twice on four loopback machines with
 the default timeout. The bound is 150.
 
 | Fault | Before | After |
 | --- | --- | --- |
 | Both store machines are killed | 121 | Not repeated |
 | Both store machines are paused | 162 | 124 |
-| The second store machine is killed | 174 | 144 |
-| The second store machine is paused | Not recorded, and `status` hung for over 150 s | 147, and `status` names the bucket within 60 s |
+| The second store machine is killed | 174 | 146 |
+| The second store machine is paused | Not recorded, and `status` hung for over 150 s | 147 and 150, and `status` names the bucket within 60 s |
 | The only worker machine is killed | Not measured | 143 |
 
 [Another fix](second-bucket-outage-records-no-stall.md) records the stall while a bucket is down. Hanging and

@@ -112,6 +112,23 @@ def test_overdue_store_outage_waits_for_neither_workers_nor_the_bill(job, platfo
     assert (result.state, len(report_urls), any(timeouts)) == ("stalled", 1, False)
 
 
+def test_overdue_recorded_stall_does_not_wait_for_a_hanging_bill(job, platform, monkeypatch):
+    follow_run = training.follow_run
+
+    async def read_bill_slowly(*_):
+        await asyncio.sleep(30)
+        raise AssertionError("the bill was awaited")
+
+    async def follow_until_stall(launcher, run, *arguments):
+        result = await follow_run(launcher, run, *arguments)
+        run.client.retry_timeout_seconds = -30
+        return replace(result, state="stalled")
+
+    monkeypatch.setattr(training, "follow_run", follow_until_stall)
+    monkeypatch.setattr(training, "add_available_bill", read_bill_slowly)
+    assert scatterfit.train(job, platform=platform).state == "stalled"
+
+
 @pytest.mark.parametrize(("state", "has_result"), [("failed", False), ("cancelled", True)])
 def test_iterator_raises_for_a_run_that_ends_after_its_last_version(
     job, platform, state, has_result

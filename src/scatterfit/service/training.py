@@ -263,10 +263,11 @@ async def finish_run(
             with _add_run_note(run, "its export"):
                 await export_run(run, Path(output_directory), await preload)
         await exits
+    bill_deadline = get_monotonic_time() + OUTAGE_BILL_TIMEOUT_SECONDS
+    if not result.is_version_lower_bound:  # A recorded stall may be due to a hanging bucket too.
+        bill_deadline = max(bill_deadline, stall_time + OUTAGE_EXIT_MARGIN_SECONDS)
     with suppress(TimeoutError):
-        async with asyncio.timeout(
-            OUTAGE_BILL_TIMEOUT_SECONDS if result.is_version_lower_bound else None
-        ):
+        async with asyncio.timeout_at(bill_deadline if result.state == "stalled" else None):
             result = await add_available_bill(connection, run, result)
     return result
 
