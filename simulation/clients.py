@@ -24,7 +24,7 @@ from scatterfit.protocol.run import Run, open_run
 from scatterfit.service.preparation.submission import start_run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.follow import follow_replay, follow_run
-from scatterfit.service.runs.lifecycle import cancel_run, resume_run
+from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, cancel_run, resume_run
 from scatterfit.service.runs.pruning import prune_run
 from scatterfit.service.runs.reader import read_version, wait_for_version
 from scatterfit.service.runs.status import RunResult, read_status
@@ -91,6 +91,11 @@ class Clients:
             launch_time = self._loop.now if is_submitted else None
             is_submitted = True
             status = await self._run_operation(partial(self._wait_for_end, launch_time))
+            if scenario.max_resume_count and self._has_task_outlasted_lifetime(status):
+                changes = RunChanges(lifetime_seconds=900)
+                await self._run_operation(partial(self._resume_run, changes=changes), 1.0)
+                await asyncio.sleep(history.visibility_delay_seconds)
+                status = await self._run_operation(partial(self._wait_for_end, self._loop.now))
             history.final_reason = status.reason
             is_final = status.state in ("succeeded", "failed")
             if is_final or not remaining_count or self._world.limits.is_stopped_for_cost():
@@ -117,9 +122,28 @@ class Clients:
                 await start_run(self._watcher or agent, agent.create_client(), spec)
                 return attempt_count == 1
 
-    async def _resume_run(self, agent: SimulatedRuntime, run: Run) -> None:
+    def _has_task_outlasted_lifetime(self, status: RunResult) -> bool:
+        """Return whether a stall rightly asks for a longer lifetime, which no fault explains."""
+        reason = status.reason or ""
+        end_time = self._scenario.fault_end_seconds + self._scenario.get_max_fault_seconds()
+        prefixes = tuple(
+            f"round {worker.lifelong_task.round_index}:"
+            for worker in self._world.functions.started
+            if worker.lifelong_task and worker.start_time > end_time
+        )
+        return (
+            status.state == "stalled"
+            and "lifetime_seconds" in reason
+            and reason.startswith(prefixes)
+        )
+
+    async def _resume_run(
+        self, agent: SimulatedRuntime, run: Run, changes: RunChanges = NO_CHANGES
+    ) -> None:
         self._watcher = DeathWatcher(agent) if self._scenario.is_client_attached else None
-        await resume_run(agent, run, invoke=self._watcher.invoke if self._watcher else None)
+        await resume_run(
+            agent, run, changes, invoke=self._watcher.invoke if self._watcher else None
+        )
 
     def _get_seconds_to_fault_end(self) -> float:
         end_time = self._scenario.fault_end_seconds + self._scenario.get_max_fault_seconds()

@@ -37,6 +37,7 @@ class LimitMonitor:
         self._uploaded_tasks: set[tuple[Task, bool]] = set()
         self._latest_version = 0
         self._generation = 0
+        self._replayed_rounds = range(0)
         self._start_epoch = 0
         self._retry_time = 0.0
         self._restart_time = 0.0
@@ -55,6 +56,8 @@ class LimitMonitor:
             return
         if match := COMMIT_KEY.search(request.key):
             self._latest_version = max(self._latest_version, int(match[1]))
+        elif request.key.endswith("/result.json"):
+            self._latest_version = self._world.scenario.round_count + 1
         if PROGRESS_KEY.search(request.key):
             self.progress_time = request.time
         elif "/control/" in request.key:
@@ -72,13 +75,17 @@ class LimitMonitor:
             task = Task(int(match[1]), Step(match[2]), int(key.rpartition("-")[2]))
             task_id = self._identify_task(task, agent)
             is_first = self._attempt_agents[task_id][:1] in ([], [agent.name])
-            if is_first and task_id not in self._uploaded_tasks:
+            if is_first and task_id not in self._uploaded_tasks and not self._is_obsolete(task):
                 self._uploaded_tasks.add(task_id)
                 self.progress_time = self._world.loop.now
 
     def observe_rows(self, task: Task, attempt_index: int, start_time: float) -> None:
         """Note that an attempt has been consuming a batch of rows since `start_time`."""
-        if task.round_index > self._latest_version + 1 or attempt_index > 1:
+        if (
+            task.round_index > self._latest_version + 1
+            or self._is_obsolete(task)
+            or attempt_index > 1
+        ):
             return
         now = self._world.loop.now
         if attempt_index == 0:
@@ -88,12 +95,20 @@ class LimitMonitor:
             self._retry_time = now
         self._running_reads = [read for read in self._running_reads if read[0] < start_time]
 
+    def _is_obsolete(self, task: Task) -> bool:
+        index = task.round_index
+        return index <= self._latest_version and index not in self._replayed_rounds
+
     def _identify_task(self, task: Task, agent: SimulatedRuntime) -> tuple[Task, bool]:
         """A worker from before a resume uses up no attempt of the resumed run."""
         invocation = agent.invocation
         return task, invocation is not None and invocation.launch_epoch >= self._start_epoch
 
     def _observe_control(self, fields: dict[str, Any], time: float) -> None:
+        if replay := fields["replay"]:
+            self._replayed_rounds = range(
+                replay["first_round_index"], replay["last_round_index"] + 1
+            )
         is_launch = fields["launch_epoch"] == fields["epoch"]
         is_start = is_launch and not fields["restart_count"]  # A submission, resume or repair.
         if is_start:

@@ -80,8 +80,8 @@ class SimulatedRuntime(Process):
         self.report: InvocationReport | None = None
         self.has_died: asyncio.Future[bool] = world.loop.create_future()
         self.clock_offset_seconds = self.cut_off_end_time = self._charged_seconds = 0.0
-        self.has_lifelong_task = False
-        """Whether one task consumed rows from the start until the last second of the lifetime."""
+        self.lifelong_task: Task | None = None
+        """A task that consumed rows from the start until the last second of the lifetime."""
         self.unreachable_bucket: str | None = None
         self._serial_lock = asyncio.Lock()
         self._invoker_lock = asyncio.Lock()
@@ -167,6 +167,7 @@ class SimulatedRuntime(Process):
                 limits.observe_rows(task, attempt_index, start_time := self.loop.now)
                 await self.processor.consume(workload.train_seconds * fraction)
                 limits.observe_rows(task, attempt_index, start_time)
-                self.has_lifelong_task |= is_prompt and self.get_remaining_seconds() < 1
+                if is_prompt and self.get_remaining_seconds() < 1:
+                    self.lifelong_task = task
                 received.append(batch)
             return await self.run_blocking(lambda: function(iter(received)))

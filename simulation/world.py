@@ -132,20 +132,11 @@ class World:
         for process in processes:
             process.kill()
         loop.run_until(lambda: not any(process.tasks for process in processes), loop.now + 10)
-        self.history.may_stall |= self._has_stalled_for_long_task()
         self.history.limit_violations = self.limits.list_violations()
         for runtime in functions.started:
             error = runtime.report and runtime.report.error
             if error and not _is_expected_error(error):
                 self.history.errors.append(error)
-
-    def _has_stalled_for_long_task(self) -> bool:
-        """A task that outlasts the lifetime without a fault must stall the run with that reason."""
-        scenario = self.scenario
-        end_time = scenario.fault_end_seconds + scenario.get_max_fault_seconds()
-        started = self.functions.started
-        is_too_long = any(r.has_lifelong_task and r.start_time > end_time for r in started)
-        return is_too_long and all("lifetime_seconds" in r for r in self.history.stall_reasons)
 
 
 def _is_expected_error(traceback: str) -> bool:

@@ -40,7 +40,8 @@ def test_lifetimes_that_end_in_a_task_do_not_stall_a_round_that_advances(seed):
 @pytest.mark.parametrize(("train_seconds", "expected"), [(6, False), (12, True)])
 def test_the_checker_allows_a_stall_only_if_one_task_takes_a_lifetime(train_seconds, expected):
     workload = Workload(input_bytes=100 * 128, train_seconds=train_seconds)
-    history = simulate(
-        replace(SCENARIO, workload=workload, fault_end_seconds=0, max_resume_count=1)
-    ).history
-    assert (history.may_stall, bool(history.stall_reasons)) == (expected, expected)
+    world = simulate(replace(SCENARIO, workload=workload, fault_end_seconds=0))
+    assert check_history(world.history) == []
+    assert (
+        any(r.body and b'"state":"stalled"' in r.body for r in world.history.requests) == expected
+    )
