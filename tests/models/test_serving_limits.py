@@ -30,9 +30,10 @@ def test_cross_of_long_lists_does_not_depend_on_their_order(tmp_path):
     rows = pd.DataFrame({"a": lists, "b": lists, "label": [1, 0] * 500})
     train_model(rows, tmp_path, categorical=["a", "b"], crosses=[["a", "b"]])
     model = scatterfit.load_model(tmp_path)
-    values = ["x"] * 512 + ["y"] * 512
+    values = ["x"] * 1000 + ["y"] * 1000
     column = [values, values[::-1]]
     first, second = model.predict({"a": column, "b": column})
     assert first == pytest.approx(second, abs=0.001)
+    distinct = list(map(str, range(1024)))
     with pytest.raises(InvalidInputError, match=r"row 2.*'a\*b' has 1049600 values.* 1048576"):
-        model.predict({"a": column, "b": [values, [*values, "x"]]})
+        model.predict({"a": [distinct] * 2, "b": [distinct, [*distinct, "x"]]})

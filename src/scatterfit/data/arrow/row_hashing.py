@@ -34,6 +34,7 @@ from scatterfit.data.features.invalid_values import describe_invalid_number, des
 from scatterfit.data.features.lists import (
     SHARED_HASH_KEY,
     HashLists,
+    count_combinations,
     cross_hashes,
     cross_lists,
     interleave_lists,
@@ -226,8 +227,15 @@ class RowHasher:
         max_length = MAX_LIST_LENGTH if self._context.has_label else serving_limit
         if field.kind == "cross":
             members = list(map(self._hash_list_member, sort_members(field)))
+            lengths = count_combinations(members)
+            # Networks, which take numeric values, count each repeated element.
+            keeps_repeats = (
+                self._context.has_label or self._context.columns.options.has_numeric_values
+            )
+            if not keeps_repeats and len(rows := np.flatnonzero(lengths > max_length)):
+                members = [member.remove_repeats(rows) for member in members]
+                lengths = count_combinations(members)
             lists = cross_lists(field.hash_key, members, max_length)
-            lengths = np.prod([member.lengths for member in members], axis=0, dtype=np.float64)
         else:
             self._convert_column(field.name, _check_not_serialized)
             lists = self._hash_lists(field.name, field.hash_key)

@@ -27,7 +27,17 @@ class HashLists(NamedTuple):
 
     def remove_hash(self, removed_hash: int) -> "HashLists":
         """Return the lists without the elements that equal `removed_hash`."""
-        removed_indices = np.flatnonzero(self.hashes == removed_hash)
+        return self._remove_elements(np.flatnonzero(self.hashes == removed_hash))
+
+    def remove_repeats(self, rows: NDArray[np.intp]) -> "HashLists":
+        """Return the lists with only the first occurrence of each element in `rows`."""
+        is_repeat = np.zeros(len(self.hashes), np.bool_)
+        for start, end in zip(self.offsets[rows], self.offsets[rows + 1], strict=True):
+            is_repeat[start:end] = True
+            is_repeat[start + np.unique(self.hashes[start:end], return_index=True)[1]] = False
+        return self._remove_elements(np.flatnonzero(is_repeat))
+
+    def _remove_elements(self, removed_indices: NDArray[np.intp]) -> "HashLists":
         if not len(removed_indices):
             return self
         offsets = self.offsets - np.searchsorted(removed_indices, self.offsets)
@@ -50,6 +60,11 @@ def cross_hashes(hash_key: int, members: Sequence[NDArray[np.uint32]]) -> NDArra
     for member in members:
         list_kernels.extend_cross(states, member)
     return states
+
+
+def count_combinations(members: Sequence[HashLists]) -> NDArray[np.float64]:
+    """Return the number of each row's combinations, which may exceed any integer type."""
+    return np.asarray(np.prod([member.lengths for member in members], axis=0, dtype=np.float64))
 
 
 def cross_lists(hash_key: int, members: Sequence[HashLists], max_length: int) -> HashLists:
