@@ -8,9 +8,12 @@ dropped without an error.
 **Cause:** A gap counted only if the filter was null, or a condition read nothing but absent keys.
 
 **Fix:** The rows of a gap are also evaluated with values that other records have for the absent keys. If the filter
-then keeps one, the absence has dropped it. A filter with `IS NULL` or `IS NOT NULL` handles absence on purpose, and a
-range that has had no value of the key yet has nothing to fill in. Both get only the two other checks.
+then keeps one, the absence has dropped it. A key that `IS NULL` or `IS NOT NULL` reads gets no value, because the filter
+handles its absence on purpose. A first version exempted all keys of such a filter, so `user IS NOT NULL AND ...` still
+dropped the rows silently.
+
+**Status:** open for a range that has had no value of the key yet, which gets only the two other checks.
 
 **Test:** `tests/data/text/test_json_key_gaps.py`.
 
-For the open case, `test_lost_key_is_refused_despite_a_null_test_of_another_key` is expected to fail.
+For the open case, `test_lost_key_is_refused_in_a_range_that_starts_inside_the_gap` is expected to fail.

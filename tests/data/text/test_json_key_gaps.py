@@ -5,7 +5,10 @@ import json
 import pytest
 
 import scatterfit
+from scatterfit.config.data import DataConfig
+from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
+from tests.data.helpers import MemoryStorage, read_file_range
 
 SEGMENT_FILTER = {
     "filter": "segment = 'a'",
@@ -80,10 +83,35 @@ def test_harmless_or_declared_absence_is_accepted(tmp_path, first, later, data, 
     assert train_records(tmp_path, first, later, **data) == expected_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="any null test counts as handling the gap"
-)
 def test_lost_key_is_refused_despite_a_null_test_of_another_key(tmp_path):
     condition = "user IS NOT NULL AND (bot IS FALSE OR kind = 2)"
     with pytest.raises(InvalidInputError, match="key 'bot'"):
         train_records(tmp_path, {"kind": 1, "bot": False}, {"kind": 1}, filter=condition)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "ad.id IS NOT NULL AND (bot IS FALSE OR kind = 2)",
+        "ad.id NOTNULL OR kind = 2",
+        "next_id IS NOT NULL OR kind = 2",
+        "NOT is_unknown OR kind = 2",
+    ],
+)
+def test_absence_of_a_key_with_a_null_test_is_accepted(tmp_path, condition):
+    first = {"kind": 1, "bot": False, "ad": {"id": 1}}
+    derived = {"next_id": "ad.id + 1", "is_unknown": "ad.id IS NULL"}
+    assert train_records(tmp_path, first, {"kind": 1}, filter=condition, derived=derived) == 2010
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the range has no value to fill in"
+)
+def test_lost_key_is_refused_in_a_range_that_starts_inside_the_gap():
+    first = b'{"label": 1, "kind": 1, "bot": false}\n' * 2000
+    text = first + b'{"label": 0, "kind": 1}\n' * 2000
+    config = DataConfig(train=(), categorical=("kind",), filter="bot IS FALSE OR kind = 2")
+    sample = MemoryStorage(first + first.replace(b'"label": 1', b'"label": 0'))
+    config = inspect_files(sample.files, config, sample)[0].config
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        list(read_file_range(MemoryStorage(text), config, len(first) + 100, len(text)))

@@ -82,6 +82,14 @@ def _format_condition(node: Node, is_negated: bool) -> str:
     return operator.join(f"({_format_condition(c, is_negated)})" for c in list_children(node))
 
 
+@lru_cache(maxsize=1024)
+def find_null_tested_columns(sql: str) -> frozenset[int]:
+    """Return the columns that an operand of `IS NULL` or `IS NOT NULL` reads."""
+    types = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
+    tests = (node for node in iterate_nodes(parse_tree(sql)) if node.get("type") in types)
+    return frozenset(index for node in tests for index in _find_columns(node))
+
+
 def list_column_groups(sql: str) -> list[list[int]]:
     """Return each column of `sql` alone, or with those that it is compared with."""
     return [sorted(group) for group in _iterate_groups(parse_tree(sql))]

@@ -1,6 +1,5 @@
 """Refuses JSON records from which a key of the weight or the filter has disappeared."""
 
-import re
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
@@ -8,7 +7,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import list_steps
+from scatterfit.config.sql.program import list_null_tested_names, list_steps
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.text.json_keys import list_filter_keys, list_weight_keys
 from scatterfit.errors import InvalidInputError
@@ -28,15 +27,12 @@ class KeyGapDetector:
         """By key, the records of the gap in which the previous batch has ended."""
         self._examples: dict[str, pa.Array] = {}
         """By key of the filter, its first values."""
-        self._has_null_test = any(
-            re.search("IS (NOT )?NULL", step.expression.sql)
-            for step in list_steps(config, [], has_filter=True)
-        )
+        self._null_tested_keys = list_null_tested_names(list_steps(config, [], has_filter=True))
 
     def record_examples(self, arrays: Mapping[str, pa.Array]) -> None:
-        """Keep values for `fill_keys`, unless the filter tests for absence on purpose."""
-        for key in () if self._has_null_test else self._filter_keys:
-            if key in arrays and key not in self._examples:
+        """Keep values for `fill_keys`, except of keys whose absence the filter tests on purpose."""
+        for key in self._filter_keys:
+            if key in arrays and key not in self._examples and key not in self._null_tested_keys:
                 values = arrays[key].drop_null()
                 if count := min(len(values), MAX_GAP_ROW_COUNT):
                     self._examples[key] = values.take(np.arange(count))
