@@ -38,10 +38,16 @@ Of 400,000 rows, 5% of the clicks at the end left 99.0 to 99.4%, and 15% left 95
   the other rows. The cases with 10.4% and 29.6% then had 100.0%.
 - **The run keeps both of its labels.** Interleaving by label would be wrong for a last file of a placement with a high
   rate: its clicks would come long before its other rows. So the two inputs need not be told apart.
-- **Workers count what the sample missed.** Runs of over 1,024 clicks fail the job if they have 3% of the clicks in the
-  last tenth of training, or 20% anywhere. One limit of 3% would refuse runs in the middle that cost 0.2%. The remedy,
-  `shuffle = true`, raised 90.8% to 98.0%, and 94.7% to 99.2%. The click rates of the rounds cannot replace this count,
-  since a real rise gives the same ones. Impure runs do not fail a job, because a campaign gives them too.
+- **A run spans all dates.** At first it stayed within the period of its own date, which left 76% and 90% of the gain.
+  It still does if the logs are shuffled within periods, or if their files are not in the order of their dates.
+
+## A check that was removed
+
+Workers counted the clicks in runs of over 1,024, and the job failed if those had 3% of the clicks in the last tenth of
+training, or 20% anywhere. But the count does not determine the harm: the same 3% at the end leave 93.9% with 8 shards and
+99.8% with one. The check also failed two healthy jobs: one with a single round, which hides a run's position, and one with
+label directories whose last date had only clicks. The click rates of the rounds cannot decide either, since a real rise
+gives the same ones. For runs that the sample misses, `shuffle = true` raised 90.8% to 98.0%, and 94.7% to 99.2%.
 
 ## Costs and limits
 

@@ -12,7 +12,5 @@ input, so that one burst does not cause a refusal.
 
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_late_clicks_are_spread_over_the_rounds`.
 
-**Status:** Above 1 GiB, the client still misses clicks in the middle of a file. Workers
-[count such runs](../late-clicks.md), and the run fails if they cost more than about 2% of the gain
-(`tests/service/test_storage_layouts.py::test_a_run_fails_if_the_sample_missed_late_clicks`). They are not mixed, so
-`test_clicks_in_the_middle_of_a_very_large_file_are_found` is expected to fail.
+**Status:** Open above 1 GiB for clicks in the middle of a file. A [count by the workers](../late-clicks.md) was built, and
+removed because it also failed healthy jobs. `test_clicks_in_the_middle_of_a_very_large_file_are_found` is expected to fail.

@@ -19,11 +19,7 @@ from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.label_counts import (
-    check_assumed_rate,
-    check_positive_runs,
-    check_trained_labels,
-)
+from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
 from scatterfit.core.model import (
     Contribution,
     Metrics,
@@ -107,7 +103,6 @@ def run_reference(
         check_assumed_rate(
             model, training, result.history, summary.positive_rate, summary.class_weight_ratio
         )
-    check_positive_runs(model, training, result.history)
     return result
 
 
@@ -177,21 +172,17 @@ class _SetAsideFiles:
     plan: SetAsidePlan | None
     data: DataConfig
 
-    def train_shard(
-        self,
-        replica: Replica,
-        batches: Iterable[RowBatch],
-        shard_index: int,
-        history: Sequence[Statistics],
-    ) -> Contribution:
-        """Train on the rows that are not held out, and store what was set aside."""
+    def split_batches(
+        self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
+    ) -> Iterator[RowBatch]:
+        """Yield the rows to train on, and then store what was set aside."""
         if self.plan is None:
-            return replica.train_shard(batches, shard_index, history)
+            yield from batches
+            return
         splitter = RowSplitter(self.plan, self.data, shard_index, history)
-        result = replica.train_shard(splitter.split_batches(batches), shard_index, history)
+        yield from splitter.split_batches(batches)
         if splitter.is_first_epoch:
             (self.directory / f"{len(history)}-{shard_index}").write_bytes(splitter.encode_rows())
-        return splitter.add_counts(result)
 
     def iterate_rows(self, shard_index: int) -> Iterator[SetAsideRows]:
         for index in range(self.plan.round_count if self.plan else 0):
@@ -219,7 +210,8 @@ class _Run:
         def train_shard(replica: Replica, shard_index: int) -> Contribution:
             dropped = DroppedRowCounter()
             batches = dropped.observe_batches(read(round_index, shard_index))
-            result = set_aside.train_shard(replica, batches, shard_index, self.history)
+            batches = set_aside.split_batches(batches, shard_index, self.history)
+            result = replica.train_shard(batches, shard_index, self.history)
             return Contribution(result.sections, dropped.add_counts(result.statistics))
 
         contributions = self._map_shards(train_shard)

@@ -138,26 +138,14 @@ def test_a_run_fails_if_its_counts_contradict_the_sampled_click_rate(tmp_path, m
         scatterfit.train_reference(job)
 
 
-@pytest.mark.parametrize(("position", "shuffle"), [(0.97, None), (0.97, False), (0.3, None)])
-def test_a_run_fails_if_the_sample_missed_late_clicks(tmp_path, monkeypatch, position, shuffle):
-    for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
-        monkeypatch.setattr(f"scatterfit.data.inspection.sampling.{name}", value)
-    table = generate_rows(200_000, seed=0)
-    positions = np.linspace(0, 1, len(table))
-    positions[np.flatnonzero(table["clicked"].to_numpy())[::15]] = position
-    write_logs(tmp_path, {"logs": table.take(np.argsort(positions, kind="stable"))}, ["csv"])
-    data = {"train": tmp_path / "logs", "label": "clicked", "categorical": ["ad", "site"]}
+def test_last_date_with_only_clicks_is_trained(tmp_path):
+    table = generate_rows(100_000, seed=0)
+    views, clicks = (table.filter(table["clicked"].to_numpy() == label) for label in (0, 1))
+    parts = {"01/clicked=0": views, "01/clicked=1": clicks[1100:], "02/clicked=1": clicks[:1100]}
+    write_logs(tmp_path / "logs", {f"dt=2026-03-{k}/part": t for k, t in parts.items()}, ["csv"])
     job = {
-        "data": data | {"shuffle": shuffle},
+        "data": {"train": tmp_path / "logs", "label": "clicked", "categorical": ["ad", "site"]},
         "model": {"parameter_count": 100_000},
-        "training": {"tune": False, "shard_count": 1, "round_count": 4},
-        "emulator": INSTANT_EMULATOR,
+        "training": {"tune": False},
     }
-    result = scatterfit.train(job)
-    if (position, shuffle) != (0.97, None):
-        assert result.state == "succeeded", result.reason
-        return
-    assert (result.state, result.exit_status) == ("failed", 2)
-    assert "that the sample missed is sorted by the label" in result.reason
-    with pytest.raises(InvalidInputError, match="that the sample missed is sorted by the label"):
-        scatterfit.train_reference(job)
+    assert scatterfit.train_reference(job).positive_count == len(clicks)

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.model import Statistics
-from scatterfit.core.schedule import count_rounds, list_round_positions, sum_first_epoch
+from scatterfit.core.schedule import count_rounds, sum_first_epoch
 from scatterfit.errors import InvalidInputError
 
 LABEL_BIT_COUNT = 24
@@ -14,10 +14,6 @@ MAX_RATE_ERROR_FACTOR = 8
 MIN_COMPARED_RATE = 1e-4
 """Training treats all lower rates alike."""
 MIN_COMPARED_COUNT = 50
-MAX_HARMLESS_RUN_LENGTH = 1024
-MAX_RUN_SHARES = {0.9: 0.03, 0.0: 0.2}
-"""By a position, the share of all positive rows that longer runs after it may have. Either costs
-about 2% of the model's gain (journal/late-clicks.md)."""
 
 
 def compute_label_bits(labels: Iterable[int]) -> int:
@@ -73,27 +69,6 @@ def check_assumed_rate(
             f"{rate:.3%} of the sample, so a small part of data.train has most rows of one label; "
             "write the logs in time order, if necessary under one directory for each label"
         )
-
-
-def check_positive_runs(
-    model: ModelConfig, training: ResolvedTraining, history: Sequence[Statistics]
-) -> None:
-    """Raise `InvalidInputError` if the first epoch had harmful runs that the sample missed."""
-    round_count = count_rounds(training, 1)
-    totals = sum_first_epoch(history, training)
-    is_rarer_label = model.task == "binary" and 2 * totals.positive_count < totals.row_count
-    if len(history) < round_count or not (totals.run_row_count and is_rarer_label):
-        return
-    positions = [*list_round_positions(training)[: round_count - 1], 1]
-    for start, max_share in MAX_RUN_SHARES.items():
-        count = sum(s.run_row_count for s, p in zip(history, positions, strict=False) if p >= start)
-        if count > max_share * totals.positive_count:
-            raise InvalidInputError(
-                "a part of data.train that the sample missed is sorted by the label: "
-                f"{totals.run_row_count} of the {totals.positive_count} positive rows are in runs "
-                f"of more than {MAX_HARMLESS_RUN_LENGTH}, which makes the model worse; write the "
-                "logs in time order, or set data.shuffle to true, or to false to accept their order"
-            )
 
 
 def check_trained_labels(

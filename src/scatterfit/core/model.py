@@ -52,8 +52,6 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """The rows that `data.filter` dropped. The caller of `train_shard` fills this in."""
     large_loss_sum: float = msgspec.field(default=0, name="l")
     """For networks: the loss of the tasks for which `scaled_loss_sum` has too few bits."""
-    run_row_count: int = msgspec.field(default=0, name="r")
-    """The rows in long runs of positive labels. The caller of `train_shard` fills this in."""
 
     @property
     def loss_sum(self) -> float:

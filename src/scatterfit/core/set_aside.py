@@ -42,8 +42,6 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
     positive_rate: float | None = None
     """`InputSummary.positive_rate`, which the exact counts of the first epoch must confirm."""
-    counts_runs: bool = False
-    """Whether tasks report `Statistics.run_row_count`, which `check_positive_runs` limits."""
 
 
 def get_max_fingerprint_count(part_count: int) -> int:
@@ -79,5 +77,4 @@ def plan_set_aside(
         class_weight_ratio=summary.class_weight_ratio,
         is_split_in_file_order=True,
         positive_rate=summary.positive_rate,
-        counts_runs=data.shuffle is not False,
     )

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Contribution, Statistics
+from scatterfit.core.model import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.data.batches import concatenate_batches, select_rows
@@ -22,7 +22,6 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.presence import PresenceCounter
 from scatterfit.data.holdout_overlap import EncodedSample, OverlapSample
 from scatterfit.data.holdout_split import select_held_out
-from scatterfit.data.positive_runs import PositiveRunCounter
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 """The data type, the shape and the bytes of each array."""
@@ -75,7 +74,6 @@ class RowSplitter:
         max_count = get_max_fingerprint_count(plan.shard_count)
         self._overlap_sample = OverlapSample(plan.fingerprint_fraction, max_count)
         self._presence = PresenceCounter(self._features)
-        self._runs = PositiveRunCounter()
         self.is_first_epoch = self._round_index <= plan.round_count
         """Later epochs leave out the held-out rows again, and set nothing aside."""
 
@@ -97,15 +95,7 @@ class RowSplitter:
             self._sum_weights(batch, sampled_rows)
             self._presence.add_rows(batch)
             self._overlap_sample.add_rows(batch, self._features)
-            if self._plan.counts_runs:
-                self._runs.add_labels(batch.labels)
         return batch
-
-    def add_counts(self, contribution: Contribution) -> Contribution:
-        """Return `contribution` with the `run_row_count` of the rows that were split."""
-        count = self._runs.get_count()
-        statistics = msgspec.structs.replace(contribution.statistics, run_row_count=count)
-        return Contribution(contribution.sections, statistics)
 
     def encode_rows(self) -> bytes:
         """Return what was set aside, for `decode_set_aside`."""

@@ -78,3 +78,14 @@ def test_ordinary_change_of_the_final_click_rate_keeps_file_order(click_rate, fi
 def test_impure_clicks_before_the_end_are_mixed():
     parts = [generate_table(180_000, 0.01), generate_table(2000, 0.3), generate_table(9000, 0.01)]
     assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("late_name", ["2026-03-05/late", "2026-03-06/late"])
+def test_final_run_is_spread_over_all_dates(request, is_large, late_name):
+    if is_large:
+        request.getfixturevalue("large_input")
+    tables = {f"2026-03-0{day}/a": generate_table(40_000, 0.01, day) for day in range(1, 6)}
+    tables[late_name] = generate_table(3000, 0.3)
+    rate = pa.concat_tables(tables.values())["clicked"].to_numpy().mean()
+    assert list_round_rates(inspect_tables(tables, "csv")) == pytest.approx([rate] * 5, rel=0.15)

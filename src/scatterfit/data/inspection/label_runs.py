@@ -14,7 +14,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileRange, FileSource
-from scatterfit.core.label_counts import MAX_HARMLESS_RUN_LENGTH
 from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.reading import map_ahead
@@ -32,6 +31,7 @@ from scatterfit.data.row_order import FILE_ORDER, RowOrder
 MIN_ODDS_RATIO = 6
 MIN_RUN_RATE = 1 / 8
 """With `MIN_ODDS_RATIO`, this is over 8 standard deviations above the mean of a random block."""
+MAX_HARMLESS_RUN_LENGTH = 1024
 MAX_HARMLESS_SHARE = 0.05
 FINAL_ROW_COUNT = 4 * BLOCK_ROW_COUNT
 FIRST_MARGIN_ROW_COUNT = 1 << 16

@@ -7,11 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
-from scatterfit.core.label_counts import (
-    check_assumed_rate,
-    check_positive_runs,
-    check_trained_labels,
-)
+from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
 from scatterfit.core.model import Contribution, Replica, SliceState
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
@@ -69,7 +65,6 @@ class TrainingRound(Round):
                 return replica.train_shard(rows, shard_index, self._history), b""
             splitter = create_splitter(run.spec, shard_index, self._history)
             result = replica.train_shard(splitter.split_batches(rows), shard_index, self._history)
-            result = splitter.add_counts(result)
             return result, splitter.encode_rows() if splitter.is_first_epoch else b""
 
         (contribution, set_aside), dropped = await self._operations.consume_rows(task, train_shard)
@@ -180,7 +175,6 @@ class TrainingRound(Round):
         if plan and plan.positive_rate is not None:
             assumption = (plan.positive_rate, plan.class_weight_ratio)
             check_assumed_rate(spec.job.model, spec.job.training, history, *assumption)
-        check_positive_runs(spec.job.model, spec.job.training, history)
         assert self._parent is not None
         sizes = get_max_payload_sizes(headers)
         return self._operations.create_manifest(

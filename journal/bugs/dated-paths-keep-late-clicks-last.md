@@ -1,0 +1,11 @@
+# Dates in the paths kept late clicks last
+
+**Found by:** a model that tested recent fixes independently.
+
+**Symptom:** A detected final run of impure late clicks left 76% to 90% of the gain if the files had dates.
+
+**Cause:** Groups are interleaved only within a period, and the run was in the last one.
+
+**Fix:** With such a run, all dates are one period if file order already has them in time order.
+
+**Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_is_spread_over_all_dates`.
