@@ -239,7 +239,7 @@ class RowHasher:
         else:
             self._convert_column(field.name, _check_not_serialized)
             lists = self._hash_lists(field.name, field.hash_key)
-            lengths = lists.lengths
+            lengths = lists.lengths.astype(np.float64)
         rows = np.flatnonzero(lengths > max_length)
         subject = f"the {'cross' if field.members else 'list'} {field.name!r}"
         limit = f"more than the limit of {max_length} per row"
