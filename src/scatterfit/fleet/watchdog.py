@@ -113,6 +113,12 @@ async def _may_be_queued(run: Run, activity: Activity, now: float) -> bool:
     control = activity.control
     if control.launch_epoch > 0 and abs(now - control.launch_time) < QUEUE_GRACE_SECONDS:
         return True
+    claim_prefix = run.keys.get_liveness_prefix(control.launch_epoch)
+    if control.launch_epoch > 0 and not await run.client.list_objects(claim_prefix):
+        # The events of earlier launches precede the fleet, and each stores a report as it exits.
+        reports = await run.client.list_objects(run.keys.report_prefix)
+        if any(abs(now - info.modified_time) < QUEUE_GRACE_SECONDS for info in reports):
+            return True
     if abs(now - activity.last_time) >= QUEUE_GRACE_SECONDS:
         return False
     return await run.client.head(run.keys.get_failure("quota")) is not None
