@@ -174,6 +174,15 @@ def test_a_fleet_that_is_queued_behind_stale_events_is_not_restarted():
     assert not [write for write in list_writes(world, "control/") if b"died" in (write.body or b"")]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_watchdog_between_stale_events_and_the_fleet_does_not_restart_it(seed):
+    fault = Fault("pause", methods=("start",), seconds=60)
+    changes = {"shard_count": 24, "round_count": 1, "concurrency_quota": 1, "max_resume_count": 1}
+    times = {"cancel_times": (1.0,), "fault_end_seconds": 1, "is_client_attached": True}
+    world = simulate_and_check(ONE_LEVEL, fault, seed=seed, **changes, **times)
+    assert not [write for write in list_writes(world, "control/") if b"died" in (write.body or b"")]
+
+
 def test_a_result_that_is_committed_after_a_cancellation_counts_after_a_resume():
     fault = Fault("late_write", "result.json", seconds=0.8, max_count=math.inf)
     scenario = replace(ONE_LEVEL, shard_count=1, is_client_attached=True)
