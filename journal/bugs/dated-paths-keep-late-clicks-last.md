@@ -3,9 +3,11 @@
 **Found by:** a model that tested recent fixes independently.
 
 **Symptom:** A detected final run of impure late clicks left 76% to 90% of the gain if the files had dates.
+Clicks alone at the end of the last of 28 daily files left 83% to 97%.
 
 **Cause:** Groups are interleaved only within a period, and the run was in the last one.
 
-**Fix:** With such a run, all dates are one period if file order already has them in time order.
+**Fix:** With such a run, all dates are one period if file order already has them in time order. Clicks stay
+within their date if other rows are sorted too, or if the rows before them have no clicks.
 
 **Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_is_spread_over_all_dates`.

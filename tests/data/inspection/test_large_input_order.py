@@ -82,10 +82,26 @@ def test_impure_clicks_before_the_end_are_mixed():
 
 @pytest.mark.parametrize("is_large", [False, True])
 @pytest.mark.parametrize("late_name", ["2026-03-05/late", "2026-03-06/late"])
-def test_final_run_is_spread_over_all_dates(request, is_large, late_name):
+@pytest.mark.parametrize("click_rate", [0.3, 1])
+def test_final_run_is_spread_over_all_dates(request, is_large, late_name, click_rate):
     if is_large:
         request.getfixturevalue("large_input")
     tables = {f"2026-03-0{day}/a": generate_table(40_000, 0.01, day) for day in range(1, 6)}
-    tables[late_name] = generate_table(3000, 0.3)
+    tables[late_name] = generate_table(round(900 / click_rate), click_rate)
     rate = pa.concat_tables(tables.values())["clicked"].to_numpy().mean()
     assert list_round_rates(inspect_tables(tables, "csv")) == pytest.approx([rate] * 5, rel=0.15)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("layout", ["last date sorted", "appended to each date"])
+def test_clicks_of_their_own_date_stay_within_it(request, is_large, layout):
+    if is_large:
+        request.getfixturevalue("large_input")
+    days = [generate_table(40_000, 0.02, day) for day in range(5)]
+    if layout == "last date sorted":
+        days[-1] = days[-1].sort_by("clicked")
+    else:
+        days = [pa.concat_tables([day, generate_table(500, 1)]) for day in days]
+    tables = {f"2026-03-0{index}/a": day for index, day in enumerate(days, 1)}
+    order = inspect_tables(tables, "csv").dataset.order
+    assert (order.interleaves_labels, order.file_periods) == (True, (0, 1, 2, 3, 4))

@@ -26,6 +26,7 @@ from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
 from scatterfit.data.inspection.sortedness import (
     BLOCK_ROW_COUNT,
     are_labels_sorted,
+    has_final_label_gap,
     has_label_gap,
     is_concentrated,
 )
@@ -193,11 +194,36 @@ def _detect_label_order(
             dataset, is_sorted = _scan_labels(dataset, is_sorted or has_runs, source, allows_impure)
         elif is_sorted or (has_runs and is_constant):
             raise _create_order_error(dataset, "the label", MAX_SCANNED_SIZE)
+    if is_sorted and (run_order := _separate_appended_run(dataset, samples, source)):
+        return replace(dataset, order=run_order), False
     if is_sorted or dataset.order.ranges:
         return dataset, is_sorted
     has_pure_runs = has_runs and _has_concentrated_samples(samples, allows_impure=False)
     order = RunSeparator(dataset, source).separate_runs(samples, has_pure_runs)
     return replace(dataset, order=order), False
+
+
+def _separate_appended_run(
+    dataset: Dataset, samples: Sequence[RowSample], source: FileSource
+) -> RowOrder | None:
+    """Return an order if the only sorted rows follow the ordinary rows of the last of many dates.
+
+    Interleaving the labels would keep them within that date.
+    """
+    periods = _find_periods(dataset.files, samples, is_label_sorted=True)
+    if periods is None or not periods.any():
+        return None
+    if not dataset.is_exact:
+        sequence = [label for label, _ in groupby(label for _, label, _ in dataset.order.ranges)]
+        if len(sequence) != 2 or sequence[0] is not None:
+            return None
+    order = RunSeparator(dataset, source).separate_runs(samples, checks_all_samples=False)
+    if order.final_run_length:
+        labels = np.concatenate([sample.rows.labels for sample in samples])
+        labels = labels[: -order.final_run_length - BLOCK_ROW_COUNT]
+        if are_labels_sorted(labels) or has_final_label_gap(labels):
+            return None
+    return order if order.is_mixed else None
 
 
 def _scan_labels(

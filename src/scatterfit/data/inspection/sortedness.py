@@ -66,6 +66,13 @@ def has_label_gap(labels: NDArray[np.float32]) -> bool:
     return bool(fraction >= MIN_GAP_FRACTION and expected_count >= MIN_EXPECTED_GAP_COUNT)
 
 
+def has_final_label_gap(labels: NDArray[np.float32]) -> bool:
+    """Return whether more of the last rows lack the rarer label than chance explains."""
+    is_rarer = _mark_rarer_labels(labels)
+    row_count = MIN_EXPECTED_GAP_COUNT * len(labels) // max(1, np.count_nonzero(is_rarer))
+    return not is_rarer[-row_count:].any()
+
+
 class Agreements:
     """The agreement of each pair of blocks in each field. A `Mask` selects pairs or fields."""
 
