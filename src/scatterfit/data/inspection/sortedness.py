@@ -69,7 +69,7 @@ def has_label_gap(labels: NDArray[np.float32]) -> bool:
 def has_final_label_gap(labels: NDArray[np.float32]) -> bool:
     """Return whether more of the last rows lack the rarer label than chance explains."""
     is_rarer = _mark_rarer_labels(labels)
-    row_count = MIN_EXPECTED_GAP_COUNT * len(labels) // max(1, np.count_nonzero(is_rarer))
+    row_count = MIN_EXPECTED_GAP_COUNT * len(labels) // max(1, int(is_rarer.sum()))
     return not is_rarer[-row_count:].any()
 
 
