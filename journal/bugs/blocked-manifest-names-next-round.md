@@ -6,6 +6,7 @@
 
 **Cause:** Workers train ahead of a commit that they assume, and named the round that they were training.
 
-**Fix:** The reasons for a stall and for the cost limit name the first round whose manifest is unconfirmed.
+**Fix:** A stall's reason names the first round whose manifest is unconfirmed. The same change for the cost limit was
+undone: two of three healthy runs then named a round whose commit was only in flight.
 
 **Test:** `tests/simulation/test_diagnostics.py::test_reason_names_the_round_of_a_blocked_manifest`.

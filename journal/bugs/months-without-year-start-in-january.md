@@ -13,3 +13,5 @@ have the months of one year with a gap. Conversely, a directory with only Januar
 from December.
 
 **Test:** `tests/service/preparation/test_incomplete_dates.py`.
+
+For the open case, `test_months_without_a_year_may_span_the_new_year` has an expected failure.

@@ -17,3 +17,5 @@ A table with only an `hour` is read by commit if most hours return while a time 
 table by commit misplaced a backfilled hour of a single day. Without a time column the case stays open, because the
 hours 23 and 0 may be either. See
 `test_hour_of_the_day_orders_only_the_files_of_one_commit` in `tests/service/preparation/test_table_order.py`.
+
+For the open case, `test_table_whose_hours_wrap_around_is_read_in_time_order` has an expected failure.

@@ -73,12 +73,11 @@ def test_log_shows_a_recomputed_version_after_its_resume(damage):
 
 
 @pytest.mark.parametrize("shard_count", [1, 3])
-@pytest.mark.parametrize("max_cost_usd", [10, 0.002], ids=["stall timeout", "cost limit"])
-def test_reason_names_the_round_of_a_blocked_manifest(shard_count, max_cost_usd):
+def test_reason_names_the_round_of_a_blocked_manifest(shard_count):
     scenario = replace(
         ONE_WORKER,
         shard_count=shard_count,
-        limits=LimitsConfig(stall_timeout_seconds=60, max_cost_usd=shard_count * max_cost_usd),
+        limits=LimitsConfig(stall_timeout_seconds=60),
         faults=(Fault("internal_error", "manifests/0003.json", max_count=math.inf),),
         fault_end_seconds=math.inf,
     )

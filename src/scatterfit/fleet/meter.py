@@ -235,6 +235,6 @@ def find_limit_refusal(max_cost_usd: float, memory_mb: int) -> str | None:
 
 def describe_cost_limit(run: Run, control: Control) -> str:
     return (
-        f"round {run.get_unconfirmed_round_index()}: the bill reached "
+        f"round {run.get_open_round_index()}: the bill reached "
         f"limits.max_cost_usd = {control.limits.max_cost_usd}; resume with a higher limit"
     )
