@@ -25,3 +25,5 @@ Two chains of 12 nights with 3,000 rows each and the next day as the holdout, wi
 
 **Test:** `test_counter_gets_further_bins_only_once_its_range_recurs` and
 `test_moved_field_is_a_clock_only_if_its_holdout_moves_on` in `tests/data/features/test_bin_choice.py`.
+
+For the open case, `test_chain_adds_bins_for_new_ranges_in_consecutive_nights` is expected to fail.

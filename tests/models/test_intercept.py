@@ -66,7 +66,9 @@ def test_offset_reaches_the_level_of_later_rows(seed, levels, holdout_level, bas
     assert basis in (None, fit.basis)
 
 
-@pytest.mark.xfail(strict=True, reason="delayed labels or a long weekend give the same logs")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="delayed labels or a long weekend give the same logs"
+)
 @pytest.mark.parametrize(
     ("levels", "holdout_level"), [(-0.9 * (DAYS >= 13), -0.9), (0.34 * (DAYS >= 11), None)]
 )
@@ -75,7 +77,9 @@ def test_offset_follows_a_lasting_step_in_the_last_days(levels, holdout_level):
     assert fit.offset + MODEL_ERROR == pytest.approx(levels[-1], abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="a click rate that really falls gives the same logs")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a click rate that really falls gives the same logs"
+)
 def test_offset_ignores_labels_that_mature_over_several_days():
     levels, holdout_level = (np.log(-np.expm1((days - 15) / 3)) for days in (DAYS, 14.5))
     assert fit_levels(0, levels, holdout_level).offset + MODEL_ERROR == pytest.approx(0, abs=0.2)

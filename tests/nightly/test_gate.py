@@ -25,7 +25,9 @@ def test_loss_of_the_untrained_model_does_not_refuse_a_single_round(round_count,
     assert len(list_gate_failures(RegistryConfig(), evaluation, history, None)) == failure_count
 
 
-@pytest.mark.xfail(strict=True, reason="a healthy holiday gives the same metrics")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a healthy holiday gives the same metrics"
+)
 def test_night_that_lost_a_sixth_of_its_training_clicks_is_refused():
     candidate, incumbent = Metrics(0.303, 0.909, 0.7, 0.837), Metrics(0.3, 0.9, 0.7, 1.0)
     history = [Statistics(1000, 100, 300 * LOSS_SCALE)] * 3

@@ -91,7 +91,9 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
     assert digests[0] == digests[1]
 
 
-@pytest.mark.xfail(strict=True, reason="the fit knows only the training order")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the fit knows only the training order"
+)
 def test_shuffled_fit_sees_late_labels():
     rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
     rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
@@ -166,7 +168,9 @@ def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path,
     assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
 
 
-ONE_OFFSET = pytest.mark.xfail(strict=True, reason="held-out and later rows need different offsets")
+ONE_OFFSET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="held-out and later rows need different offsets"
+)
 
 
 @pytest.mark.parametrize(
@@ -306,7 +310,9 @@ def test_first_model_passes_a_weekend_holdout_but_not_lost_clicks(train_night):
     assert saturday.promotion.is_promoted
 
 
-@pytest.mark.xfail(strict=True, reason="a lasting rise on Saturday gives the same logs")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a lasting rise on Saturday gives the same logs"
+)
 def test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday(train_night):
     *_, monday = (train_night(day_index, 1) for day_index in (12, 13, 14))
     assert monday.metrics.calibration == pytest.approx(1, abs=0.3)

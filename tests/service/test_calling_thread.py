@@ -20,7 +20,11 @@ threading.Thread(target=train_job).start()
 """
 
 
-@pytest.mark.xfail(strict=True, reason="Python stops all executors when the main thread ends")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Python stops all executors when the main thread ends",
+)
 def test_train_succeeds_after_the_main_thread_has_ended(tmp_path):
     write_job(tmp_path, training={"shard_count": 1})
     command = [sys.executable, "-c", PROGRAM]

@@ -77,7 +77,9 @@ def test_copies_of_rows_with_repeated_features_are_on_one_side(copy_count, is_sh
     assert 0.74 < scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
 
 
-@pytest.mark.xfail(strict=True, reason="independent rows of the same users look alike")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="independent rows of the same users look alike"
+)
 def test_unequally_many_copies_of_rows_with_repeated_features_are_on_one_side():
     indices = np.arange(25_000).repeat(np.random.default_rng(0).integers(1, 9, 25_000))
     write_tables(train=shuffle_rows(generate_table(25_000, 5000).take(indices)))

@@ -79,14 +79,20 @@ def test_the_cost_limit_holds_in_outages_of_a_store_over_plain_http(monkeypatch,
     assert all(0.8 <= ratio <= 1.2 for ratio in map(compute_cost_ratio, scenarios))
 
 
-@pytest.mark.xfail(strict=True, reason="the store cannot tell a frozen worker from a dead one")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the store cannot tell a frozen worker from a dead one",
+)
 def test_the_cost_limit_holds_with_a_frozen_worker():
     pause = Fault("pause", "manifests/0002.json", seconds=90)
     limits = LimitsConfig(max_cost_usd=0.002)
     assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
 
 
-@pytest.mark.xfail(strict=True, reason="each outage leaves some seconds unrecorded")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each outage leaves some seconds unrecorded"
+)
 def test_a_small_cost_limit_holds_through_six_outages():
     scenarios = [create_cost_scenario("short lifetime", "full_disk", s, 30) for s in range(12)]
     assert max(map(compute_cost_ratio, scenarios)) <= 1.2

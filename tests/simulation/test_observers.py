@@ -79,7 +79,11 @@ def test_a_worker_that_keeps_waking_up_late_replaces_itself(pause_count, expecte
     assert list_exit_reasons(world).count("starved of CPU time") == expected_count
 
 
-@pytest.mark.xfail(strict=True, reason="`status` does not record a stall, so the watchdog restarts")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="`status` does not record a stall, so the watchdog restarts",
+)
 def test_a_run_that_status_reported_as_stalled_stays_stalled():
     limits = LimitsConfig(stall_timeout_seconds=10)
     faults = (Fault("kill_all", at_seconds=2), Fault("outage", seconds=60, at_seconds=2))
@@ -91,7 +95,11 @@ def test_a_run_that_status_reported_as_stalled_stays_stalled():
     assert (first_state, run.get_status().state) != ("stalled", "succeeded")
 
 
-@pytest.mark.xfail(strict=True, reason="a tick with a pending request does not count as starved")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a tick with a pending request does not count as starved",
+)
 def test_a_starved_worker_whose_requests_are_slow_replaces_itself():
     faults = [Fault("slow_cpu", at_seconds=seconds) for seconds in (3, 3.1)]
     faults.append(Fault("late_write", methods=("get",), seconds=2, max_count=math.inf))

@@ -99,7 +99,15 @@ def test_a_partitioned_worker_makes_room_for_the_peers_that_are_queued_behind_it
 
 @pytest.mark.parametrize(
     "quota",
-    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it looks like an outage"))],
+    [
+        2,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it looks like an outage"
+            ),
+        ),
+    ],
 )
 def test_a_run_outlasts_a_worker_that_cannot_reach_the_records(quota):
     fault = Fault("partition", bucket="bucket-0", at_seconds=6, seconds=120)
@@ -115,7 +123,11 @@ def test_logs_that_are_held_after_some_workers_have_read_them_evict_nobody():
         assert count_evictions(world) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a worker whose read of an input hangs writes no heartbeat")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a worker whose read of an input hangs writes no heartbeat",
+)
 def test_a_held_bucket_of_outputs_causes_no_takeover():
     changes = {"shard_count": 12, "bucket_count": 8, "max_one_level_shard_count": 1}
     scenario = replace(SCENARIO, round_count=5, workload=Workload(train_seconds=1), **changes)

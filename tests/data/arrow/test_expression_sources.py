@@ -119,7 +119,11 @@ def test_renamed_sparse_member_is_refused_in_many_distinct_objects(derived, tmp_
         '{"a": "b"}',
         pytest.param(
             {"renamed": "b"},
-            marks=pytest.mark.xfail(strict=True, reason="a valid record may lack the key too"),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a valid record may lack the key too",
+            ),
         ),
     ],
 )
@@ -170,7 +174,11 @@ def test_pandas_frame_that_has_lost_null_words_is_refused(tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="pandas reads the word like the more frequent empty values")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="pandas reads the word like the more frequent empty values",
+)
 def test_rare_null_word_has_one_value_in_a_file_and_its_frame(tmp_path):
     path = write_values(tmp_path, "csv", ["NULL", "", "", "search"])
     config = inspect_path(path, y="left(x, 3)")

@@ -366,7 +366,7 @@ def test_versions_in_partitions_are_not_ordered_as_numbers(condition, tmp_path):
         count_values(write_values(tmp_path, "partition", ["2.8", "2.9", "2.10"]), condition)
 
 
-@pytest.mark.xfail(strict=True, reason="prices have the same values")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prices have the same values")
 def test_versions_without_a_final_zero_are_ordered_as_versions(tmp_path):
     assert count_values(write_values(tmp_path, "partition", ["2.9", "2.11"]), "x >= '2.9'") == 2
 

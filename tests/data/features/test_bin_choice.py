@@ -107,6 +107,14 @@ def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp
     assert [value for batch in batches for value in batch.hashes[:, 0].tolist()] == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a counter")
+def test_chain_adds_bins_for_new_ranges_in_consecutive_nights():
+    features = None
+    for values in (start + 10 * FRACTIONS for start in (100, 120, 80, 60)):
+        features = choose_features(values, features)
+        assert len(set(hash_values(features, values))) >= 32
+
+
 @pytest.mark.parametrize("last_start", [120, 130, 140])
 def test_counter_gets_further_bins_only_once_its_range_recurs(last_start):
     features = None

@@ -43,7 +43,9 @@ def test_frame_that_has_lost_a_spelling_is_refused(tmp_path, values, read_file):
         pl.DataFrame,
         pytest.param(
             pyarrow.table,
-            marks=pytest.mark.xfail(strict=True, reason="pyarrow.csv reads NA as that table"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=InvalidInputError, reason="pyarrow.csv reads NA as that table"
+            ),
         ),
     ],
 )

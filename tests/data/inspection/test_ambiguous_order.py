@@ -5,7 +5,9 @@ from msgspec.structs import replace
 from tests.data.inspection.test_order_choice import CONFIG, generate_rows, inspect_rows, split_rows
 
 
-@pytest.mark.xfail(strict=True, reason="the same rows may be sorted by that feature")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the same rows may be sorted by that feature"
+)
 def test_feature_with_the_current_release_under_any_name_keeps_file_order():
     rows = generate_rows()
     rows = np.column_stack([rows, 5 * np.arange(len(rows)) // len(rows)])

@@ -74,7 +74,11 @@ def test_ordinary_change_of_the_final_click_rate_keeps_file_order(click_rate, fi
         assert not inspect_tables({"part": table}, "csv").dataset.order.is_mixed
 
 
-@pytest.mark.xfail(strict=True, reason="a minority of clicks is a run only at the input's end")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a minority of clicks is a run only at the input's end",
+)
 def test_impure_clicks_before_the_end_are_mixed():
     parts = [generate_table(180_000, 0.01), generate_table(2000, 0.3), generate_table(9000, 0.01)]
     assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed

@@ -20,7 +20,9 @@ def test_long_zstd_window_is_planned(window_log, row_count, expected_mb):
     assert profile_dataset(inspect_contents(contents).dataset).decoded_size >> 20 == expected_mb
 
 
-@pytest.mark.xfail(strict=True, reason="the file is neither sampled nor among the largest")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the file is neither sampled nor among the largest"
+)
 def test_large_footer_of_a_small_file_is_planned():
     table = generate_table(100)
     typical = encode_table(pa.concat_tables([table] * 50), compression="none", use_dictionary=False)

@@ -294,7 +294,9 @@ def test_any_mixture_of_files_is_estimated_without_repeating_a_row(large_input, 
 
 
 @pytest.mark.xfail(
-    strict=True, reason="No sample falls into the part, and the rows are not counted"
+    strict=True,
+    raises=AssertionError,
+    reason="No sample falls into the part, and the rows are not counted",
 )
 def test_clicks_in_the_middle_of_a_very_large_file_are_found(large_input):
     parts = [generate_table(400_000, 0.005), generate_table(260, 1), generate_table(9000, 0.005)]

@@ -32,7 +32,11 @@ def test_quoted_lines_that_only_resemble_rows_are_one_value(value):
     assert (len(rows), skipped_count) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a value whose second line is 1,000,000 has the same form")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a value whose second line is 1,000,000 has the same form",
+)
 def test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted():
     rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,4,55"\n', SKIPPING_CONFIG)
     assert len(rows) + skipped_count == 2

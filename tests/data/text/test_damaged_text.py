@@ -110,7 +110,9 @@ def compress_with_long_window():
     return bytes(frame)
 
 
-@pytest.mark.xfail(strict=True, reason="the planner reserves no memory for such a window")
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="the planner reserves no memory for such a window"
+)
 def test_zstd_window_of_2_gib_is_read():
     assert read_text(compress_with_long_window()) == read_text(b"label,a,b\n1,2,3")
 

@@ -57,7 +57,9 @@ def test_file_with_backslash_quoting_is_read_as_in_training(tmp_path):
     assert_same_hashes(tmp_path / "rows", values, create_config("backslash", ","))
 
 
-@pytest.mark.xfail(strict=True, reason="an unquoted training file can have the same bytes")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an unquoted training file can have the same bytes"
+)
 def test_standard_file_with_the_training_delimiter_equals_its_frame(tmp_path):
     pd.DataFrame({"query": VALUES}).to_csv(tmp_path / "rows", sep="\t", index_label="id")
     assert_same_hashes(tmp_path / "rows", VALUES, create_config("none", "\t"))

@@ -191,7 +191,9 @@ def test_settings_apply_only_to_the_module_that_selects_them(tmp_path, statement
     assert scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest == expected
 
 
-@pytest.mark.xfail(strict=True, reason="all builders of a process share one torch package")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="all builders of a process share one torch package"
+)
 def test_patch_of_pytorch_does_not_reach_another_run(tmp_path, monkeypatch):
     monkeypatch.setattr(torch.nn.ReLU, "forward", torch.nn.ReLU.forward)  # Restores it afterwards.
     expected = scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest

@@ -8,7 +8,9 @@ from deltalake import DeltaTable, write_deltalake
 from tests.service.preparation.test_incomplete_dates import assert_training_order
 from tests.service.preparation.test_table_selection import create_row
 
-TWO_TIMES = pytest.mark.xfail(strict=True, reason="the column that agrees with the commits wins")
+TWO_TIMES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the column that agrees with the commits wins"
+)
 
 
 @pytest.mark.parametrize("update_index", [0, pytest.param(10, marks=TWO_TIMES)])

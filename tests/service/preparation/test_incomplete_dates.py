@@ -33,7 +33,9 @@ def assert_training_order(patterns, row_count):
     assert dates == sorted(dates)
 
 
-@pytest.mark.xfail(strict=True, reason="a backfill of an earlier hour gives the same table")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backfill of an earlier hour gives the same table"
+)
 def test_table_whose_hours_wrap_around_is_read_in_time_order():
     for row_id, hour in enumerate([23, 0]):
         append_delta_row("table", row_id, hour=hour)
@@ -51,7 +53,9 @@ def test_table_whose_hours_wrap_around_is_read_in_time_order():
         [1, 2, 3, 9, 10, 11, 12],
         pytest.param(
             [9, 10, 11, 12, 1, 2, 3],
-            marks=pytest.mark.xfail(strict=True, reason="one year with a gap has the same months"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one year with a gap has the same months"
+            ),
         ),
     ],
 )

@@ -91,7 +91,15 @@ def test_copy_of_a_file_that_is_older_than_the_log_precedes_the_logged_files(kin
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize(
     "has_time",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals an append"))],
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it equals an append"
+            ),
+        ),
+    ],
 )
 def test_copy_whose_commit_has_expired_keeps_its_position(kind, has_time):
     table = create_table(kind, 24, has_time)

@@ -243,7 +243,11 @@ def test_rewritten_file_keeps_its_position(values, is_delta, keys):
     assert read_row_ids("table") == [0, 1, *range(3, 16)]
 
 
-@pytest.mark.xfail(strict=True, reason="only the catalog knows that it has rejected a commit")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only the catalog knows that it has rejected a commit",
+)
 def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
     table = create_iceberg_table("table", create_row(0).schema)
     table.append(create_row(0))
@@ -264,7 +268,10 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
     [
         f"0110/20260301_120000_00001_abcde-{uuid.UUID(int=1)}.parquet",
         pytest.param(
-            "a.parquet", marks=pytest.mark.xfail(strict=True, reason="it equals a plain input")
+            "a.parquet",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it equals a plain input"
+            ),
         ),
     ],
 )
