@@ -270,7 +270,7 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
         pytest.param(
             "a.parquet",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it equals a plain input"
+                strict=True, raises=pytest.fail.Exception, reason="it equals a plain input"
             ),
         ),
     ],
