@@ -26,6 +26,7 @@ from scatterfit.emulator.control import PLATFORM_FILE_NAME, LaunchRequest, Serve
 from scatterfit.emulator.faults.presets import list_rules
 from scatterfit.emulator.functions.scheduler import WatchdogEvent
 from scatterfit.emulator.functions.server import FunctionServer
+from scatterfit.emulator.pidfd import open_pidfd
 from scatterfit.emulator.store import StoreSettings, create_bucket, start_store_server
 from scatterfit.emulator.store.revisions import UNCONFIRMED_FILE_NAME
 from scatterfit.errors import EmulatorError
@@ -126,7 +127,7 @@ def open_store(
         port=address[1],
         process_count=config.store_process_count,
     ) as server:
-        exit_fd = os.pidfd_open(server.process.pid)
+        exit_fd = open_pidfd(server.process.pid)
         asyncio.get_running_loop().add_reader(exit_fd, on_exit)
         try:
             yield StoreConfig(buckets=buckets, endpoint=server.endpoint)

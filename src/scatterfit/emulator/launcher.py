@@ -20,6 +20,7 @@ from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import Credentials, FunctionConfig, PlatformConfig
 from scatterfit.emulator import control
 from scatterfit.emulator.control import LaunchRequest, ServerState
+from scatterfit.emulator.pidfd import open_pidfd
 from scatterfit.errors import EmulatorError, InvalidJobError
 
 CONTROL_TIMEOUT_SECONDS = 120
@@ -232,7 +233,7 @@ def _detach_client(
 
 
 def _wait_for_exit(pid: int) -> None:
-    with contextlib.suppress(ProcessLookupError), os.fdopen(os.pidfd_open(pid), "rb", 0) as file:
+    with contextlib.suppress(ProcessLookupError), os.fdopen(open_pidfd(pid), "rb", 0) as file:
         poller = select.poll()
         poller.register(file, select.POLLIN)
         if not poller.poll(CONTROL_TIMEOUT_SECONDS * 1000):

@@ -11,6 +11,8 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
+from scatterfit.emulator.pidfd import open_pidfd
+
 OPEN_FILE_LIMIT = 1024
 NICE_INCREMENT = 5
 """On a saturated machine the emulators run first, so their latencies stay as configured."""
@@ -55,7 +57,7 @@ class RuntimeProcess:
             raise
         finally:
             os.close(read_fd)
-        self.exit_fd = os.pidfd_open(self.pid)
+        self.exit_fd = open_pidfd(self.pid)
         """Becomes readable when the process has exited."""
         self._status_fd = os.open(f"/proc/{self.pid}/status", os.O_RDONLY)
         self._is_suspended = False
