@@ -8,8 +8,9 @@
 names.
 
 **Fix:** A new name may be a copy, or a [new bucket](replaced-bucket-hides-served-model.md) that earlier runs do not
-use, and the names cannot tell. The objects can: it is a copy if it has objects of the run, or if the original bucket
-does not exist. That takes up to two listings per renamed bucket whenever such a run is opened, and none for other runs.
+use, and the names cannot tell. The objects can: it is a copy
+[unless only the original bucket](renamed-copy-depends-on-old-buckets.md) has objects of the run.
+That takes up to four listings per renamed bucket whenever such a run is opened, and none for other runs.
 
 **Test:** `test_store_with_only_its_second_bucket_renamed_is_valid` and
 `test_copy_of_a_later_bucket_is_pruned_instead_of_its_original` in `tests/service/test_copied_store.py`.

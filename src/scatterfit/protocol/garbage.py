@@ -12,7 +12,7 @@ from itertools import filterfalse
 
 from scatterfit.core.concurrency import gather
 from scatterfit.protocol.control import Control, find_latest_control
-from scatterfit.protocol.keys import FRAME_COPY_PREFIX
+from scatterfit.protocol.keys import FRAME_COPY_PREFIX, parse_input_generation
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import is_replay_open
@@ -62,11 +62,12 @@ async def list_round_objects(run: Run, control: Control) -> list[Location]:
 
 
 async def sweep_finished_run(
-    run: Run, control: Control | None = None, keeps_frames: bool = True
+    run: Run, control: Control | None = None, keeps_frames: bool = True, abandon: bool = False
 ) -> None:
     """Delete all that a run that has succeeded no longer needs, unless it is being repaired.
 
     A later repair needs the copies of data frames, because no client can upload those again.
+    Only `abandon` deletes the uploads for a repair that has not started.
     """
     if not run.is_finished():
         raise ValueError(f"run {run.spec.run_id} has no committed result")
@@ -83,6 +84,7 @@ async def sweep_finished_run(
         for listing in listings
         for location in listing
         if not (keeps_frames and location.key.startswith(frame_prefix))
+        and (abandon or parse_input_generation(location.key) <= control.generation)
     )
     await remove_active_markers(run, control)
 

@@ -16,7 +16,7 @@ from scatterfit.errors import (
     ObjectChangedError,
     StoreUnavailableError,
 )
-from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.keys import REPLAY_INPUT_INFIX, KeyLayout
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -79,6 +79,16 @@ async def find_intact_etag(client: StoreClient, file: InputFile) -> str | None:
     return info.etag
 
 
+async def find_intact_copy(client: StoreClient, file: InputFile) -> InputFile | None:
+    """Return the newest copy of a local file that has the original bytes, with its current ETag."""
+    listing = await client.list_objects(Location(file.bucket, file.path + REPLAY_INPUT_INFIX))
+    for key in sorted([file.path, *(info.key for info in listing if info.size)], reverse=True):
+        copy = msgspec.structs.replace(file, key=key)
+        if etag := await find_intact_etag(client, copy):
+            return msgspec.structs.replace(copy, etag=etag)
+    return None
+
+
 def compute_file_digest(source: FileSource, file: InputFile) -> str:
     digest = xxhash.xxh3_64()
     for start, end in list_ranges(0, file.size, DIGEST_RANGE_SIZE):
@@ -93,8 +103,8 @@ def list_ranges(start: int, end: int, range_size: int) -> list[tuple[int, int]]:
 class StoreFileSource:
     """A `FileSource` whose calls, made from threads, run on the event loop of `bridge`.
 
-    A log may have another ETag if the run of `keys` has its marker, or if the caller
-    `checks_result` against that of the original bytes.
+    A log may have another ETag if the run of `keys` has its marker. `has_replay_inputs` saves the
+    wait for a local file's first copy, which was deleted when the run succeeded.
     """
 
     def __init__(
@@ -102,10 +112,10 @@ class StoreFileSource:
         client: StoreClient,
         bridge: ThreadBridge,
         keys: KeyLayout | None = None,
-        checks_result: bool = False,
+        has_replay_inputs: bool = False,
     ) -> None:
         self._keys = keys
-        self._checks_result = checks_result
+        self._has_replay_inputs = has_replay_inputs
         self._client = client
         self._bridge = bridge
         self.downloaded_bytes = 0
@@ -116,25 +126,26 @@ class StoreFileSource:
         return self._bridge.run(self._read_range(file, start, end))
 
     async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:
+        if self._has_replay_inputs and file.digest and file not in self._rewritten_files:
+            self._rewritten_files[file] = await self._find_rewritten_file(file) or file
         current_file = self._rewritten_files.get(file, file)
         try:
             data = await read_input_range(self._client, current_file, start, end)
         except InputUnavailableError:
-            if not (etag := await self._find_accepted_etag(file)):
+            if not (rewritten_file := await self._find_rewritten_file(file)):
                 raise
-            self._rewritten_files[file] = msgspec.structs.replace(file, etag=etag)
-            data = await read_input_range(self._client, self._rewritten_files[file], start, end)
+            self._rewritten_files[file] = rewritten_file
+            data = await read_input_range(self._client, rewritten_file, start, end)
         self.downloaded_bytes += len(data)
         return data
 
-    async def _find_accepted_etag(self, file: InputFile) -> str | None:
+    async def _find_rewritten_file(self, file: InputFile) -> InputFile | None:
         if file.digest:
             async with self._digest_lock:
-                return await find_intact_etag(self._client, file)
+                return await find_intact_copy(self._client, file)
         if self._keys is None:
             return None
         info = await self._client.head(Location(file.bucket, file.path))
-        if info is None or info.size != file.size:
-            return None
-        marker = self._keys.get_log_marker(file.name, info.etag)
-        return info.etag if self._checks_result or await self._client.head(marker) else None
+        if info and await self._client.head(self._keys.get_log_marker(file.name, info.etag)):
+            return msgspec.structs.replace(file, etag=info.etag)
+        return None

@@ -17,8 +17,20 @@ RUN_ROOT = "runs/"
 MODEL_ROOT = "models/"
 FRAME_COPY_PREFIX = "frame-"
 """Begins the name of an uploaded input that has no local file to upload again."""
+REPLAY_INPUT_INFIX = ".replays/"
 RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*-[0-9]{8}-[0-9]{6}-[0-9a-f]{8}"
 """The ids that submissions create. A bucket may also have a user's objects under these prefixes."""
+
+
+def get_replay_input(first_copy: Location, generation: int) -> Location:
+    """Return the key under which a local file is uploaded again for the replay of `generation`."""
+    return Location(first_copy.bucket, f"{first_copy.key}{REPLAY_INPUT_INFIX}{generation:04}")
+
+
+def parse_input_generation(key: str) -> int:
+    """Return the generation of a key under `inputs/`. That of the submission's copies is 0."""
+    match = re.search(rf"{re.escape(REPLAY_INPUT_INFIX)}([0-9]+)", key)
+    return int(match[1]) if match else 0
 
 
 class RecordCopies(NamedTuple):
@@ -135,7 +147,7 @@ class KeyLayout:
 
     def get_log_marker(self, name: str, etag: str) -> Location:
         """Return the key which shows that the log `name` has its original bytes under `etag`."""
-        return self._get_record(f"inputs/etag-{xxhash.xxh3_128_hexdigest((name + etag).encode())}")
+        return self._get_record(f"etags/{xxhash.xxh3_128_hexdigest((name + etag).encode())}")
 
     def list_striped_prefixes(self, directory: str) -> list[Location]:
         return [Location(bucket, f"{self.prefix}{directory}/") for bucket in self.buckets]

@@ -7,7 +7,12 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.data.dataset import Dataset
-from scatterfit.errors import BucketNotFoundError, CorruptObjectError
+from scatterfit.errors import (
+    BucketNotFoundError,
+    CorruptObjectError,
+    StoreError,
+    StoreUnavailableError,
+)
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
@@ -29,7 +34,7 @@ async def relocate_spec(
             for old, new in new_names.items()
             if old not in buckets
             and new not in spec.buckets
-            and await _is_copy(client, Location(old, prefix), Location(new, prefix))
+            and await _is_copy(client, old, new, [prefix, *_list_log_keys(spec, old)[:1]])
         }
     elif len(buckets) < len(spec.buckets):
         raise CorruptObjectError(
@@ -39,16 +44,26 @@ async def relocate_spec(
     return _rename_buckets(spec, new_names) if new_names else spec
 
 
-async def _is_copy(client: StoreClient, original: Location, prefix: Location) -> bool:
-    """Return whether `prefix` has objects of the run, or the bucket of `original` is gone."""
-    with suppress(BucketNotFoundError):
-        if await client.list_objects(prefix):
-            return True
-    try:
-        await client.list_objects(original)
-    except BucketNotFoundError:
-        return True
-    return False
+async def _is_copy(client: StoreClient, old: str, new: str, prefixes: Sequence[str]) -> bool:
+    """Return whether the bucket `new` replaces `old`: unless only `old` has objects of the run."""
+    for prefix in prefixes:
+        with suppress(BucketNotFoundError):
+            if await client.list_objects(Location(new, prefix)):
+                return True
+        try:
+            if await client.list_objects(Location(old, prefix)):
+                return False
+        except StoreUnavailableError:
+            raise
+        except StoreError:  # `old` is deleted, or the credentials cover only `store.buckets`.
+            break
+    return True
+
+
+def _list_log_keys(spec: RunSpec, bucket: str) -> list[str]:
+    datasets = msgspec.json.decode(spec.inputs, type=Inputs).list_datasets()
+    files = (file for dataset in datasets for file in dataset.files)
+    return [file.path for file in files if file.name.startswith(f"s3://{bucket}/")]
 
 
 def _rename_buckets(spec: RunSpec, new_names: Mapping[str, str]) -> RunSpec:

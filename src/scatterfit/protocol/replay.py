@@ -24,8 +24,6 @@ class Replay(msgspec.Struct, frozen=True, kw_only=True):
     """The replays in a row, this one included, of which none was followed by a new version."""
     follows_success: bool = False
     """Whether the run had succeeded before. It then stays so, however the replay ends."""
-    has_all_manifests: bool = False
-    """Whether each round of the whole run has an intact manifest to check its result against."""
 
     @property
     def round_indices(self) -> range:
@@ -38,7 +36,7 @@ class ReplayRun(Run):
     def __init__(self, run: Run, replay: Replay) -> None:
         super().__init__(run.client, run.spec, run.spec_digest)
         self.is_worker = run.is_worker
-        self.checks_results = replay.has_all_manifests
+        self.has_replay_inputs = replay.follows_success
         self._original = Run(run.client, run.spec, run.spec_digest)
         self._replay = replay
 
@@ -144,9 +142,5 @@ async def plan_next_replay(
             attempt_count=previous.attempt_count + 1,
         )
     elif previous is not None:
-        replay = replace(
-            replay,
-            follows_success=previous.follows_success,
-            has_all_manifests=previous.has_all_manifests,
-        )
+        replay = replace(replay, follows_success=previous.follows_success)
     return await plan_replay(run, replay)

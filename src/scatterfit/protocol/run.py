@@ -55,8 +55,8 @@ class Run:
         """The newest commit that this object has seen or assumed. It never moves backwards."""
         self.is_worker = False
         """Whether searches save the requests that only find a deleted record sooner."""
-        self.checks_results = False
-        """Whether a round commits only with a digest that is already known: see replay.py."""
+        self.has_replay_inputs = False
+        """Whether local files are expected under the keys of `get_replay_input`."""
         self.polled_copy_indices = cycle((0, 1))
         """Which copy of the next control record each poll requests."""
         self._commits: dict[int, Commit] = {}

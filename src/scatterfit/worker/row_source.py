@@ -26,7 +26,7 @@ class _GatedFileSource(StoreFileSource):
     """Downloads at once, but returns the bytes only after `gate` is set."""
 
     def __init__(self, run: Run, bridge: ThreadBridge, gate: asyncio.Event) -> None:
-        super().__init__(run.client, bridge, run.keys, run.checks_results)
+        super().__init__(run.client, bridge, run.keys, run.has_replay_inputs)
         self._gate = gate
 
     async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:

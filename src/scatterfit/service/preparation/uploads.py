@@ -21,9 +21,15 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.files.local import LocalStorage
 from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
 from scatterfit.platforms.interface import FileUploader
-from scatterfit.protocol.inputs import Inputs, compute_file_digest, find_intact_etag
-from scatterfit.protocol.keys import FRAME_COPY_PREFIX, KeyLayout
+from scatterfit.protocol.inputs import (
+    Inputs,
+    compute_file_digest,
+    find_intact_copy,
+    find_intact_etag,
+)
+from scatterfit.protocol.keys import FRAME_COPY_PREFIX, KeyLayout, get_replay_input
 from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.service.connection import Connection
@@ -81,32 +87,37 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
     return None
 
 
-async def restore_inputs(connection: Connection, run: Run) -> None:
-    """Accept restored logs, and upload the local files again whose copies are damaged or gone."""
+async def restore_inputs(connection: Connection, run: Run, replay: Replay | None) -> None:
+    """Accept restored logs, and upload the local files again whose copies are damaged or gone.
+
+    After a success, the deletion of any earlier copy may be on its way. `replay` then gets copies
+    of its own generation, which a sweep spares until it has seen the end of that replay.
+    """
     await confirm_restored_logs(run)
     client = run.client
     uploader = connection.platform.create_uploader(client)
     storage = LocalStorage()
 
     async def restore_copy(file: InputFile) -> bool:
-        if await find_intact_etag(client, file):
+        location = Location(file.bucket, file.path)
+        if replay is not None and replay.follows_success:
+            location = get_replay_input(location, replay.generation)
+        copy = replace(file, key=location.key)
+        if await find_intact_etag(client, copy):
             return True
         # See `InputFile.name` for the suffix of a table's file.
         path = file.name.rsplit("#/", 1)[0] if file.table_key else file.name
         local_file = InputFile(path, file.size)
         with suppress(InvalidInputError):
             if await asyncio.to_thread(compute_file_digest, storage, local_file) == file.digest:
-                location = Location(file.bucket, file.path)
                 read_range = partial(storage.read_file, local_file)
                 await uploader.upload_object(location, file.size, read_range)
-                return await wait_briefly(lambda: find_intact_etag(client, file)) is not None
-        return False
+                return await wait_briefly(lambda: find_intact_etag(client, copy)) is not None
+        return await find_intact_copy(client, file) is not None
 
     datasets = msgspec.json.decode(run.spec.inputs, type=Inputs).list_datasets()
     files = [file for dataset in datasets for file in dataset.files if file.digest]
     results = await map_concurrently(restore_copy, files, UPLOAD_CONCURRENCY)
-    if all(results):  # Until the run is resumed, `prune` may delete the first copies again.
-        results = await map_concurrently(restore_copy, files, UPLOAD_CONCURRENCY)
     if not all(results):
         _logger.warning(
             "note: the store has no intact copy of %s, and the local file is missing or changed",

@@ -89,7 +89,7 @@ async def resume_run(
     changes: RunChanges = NO_CHANGES,
     is_fleet_alive: bool | None = None,
     invoke: Invoke | None = None,
-    restore_inputs: Callable[[Run], Awaitable[None]] | None = None,
+    restore_inputs: Callable[[Run, Replay | None], Awaitable[None]] | None = None,
 ) -> Control:
     """Make sure that `run` has workers with the requested settings, and return the last record.
 
@@ -107,7 +107,7 @@ async def resume_run(
     if view.is_finished():
         verdict = await read_latest_verdict(view)
         if restore_inputs is not None and verdict is not None and not verdict.is_final:
-            await restore_inputs(run)
+            await restore_inputs(run, None)
         return await _accept_result(launcher, view, control)
     await _check_kernel_version(run)
     fleet, limits = changes.apply_to(control, run.spec.shard_count)
@@ -119,7 +119,7 @@ async def resume_run(
         if is_fleet_alive or view.is_finished():
             return control
     if restore_inputs is not None:
-        await restore_inputs(run)
+        await restore_inputs(run, replay)
     control = await _relaunch_run(launcher, view, control, fleet, limits, replay, invoke)
     if control.author == launcher.launcher_id or control.state == "cancelled":
         return control

@@ -6,7 +6,12 @@ import time
 from collections import defaultdict
 
 from scatterfit.core.concurrency import gather, map_concurrently
-from scatterfit.protocol.keys import RUN_ID_PATTERN, RUN_INDEX_PREFIX, KeyLayout
+from scatterfit.protocol.keys import (
+    RUN_ID_PATTERN,
+    RUN_INDEX_PREFIX,
+    KeyLayout,
+    parse_input_generation,
+)
 from scatterfit.protocol.run import list_index_markers
 from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.uploads import (
@@ -24,7 +29,7 @@ from scatterfit.storage.multipart import IncompleteUpload
 
 MISSED_HEARTBEAT_COUNT = 7
 UNLEASED_TIMEOUT_SECONDS = 24 * 3600
-"""Applies once an upload is complete, and to the uploads of version 0.1.0, with no lease."""
+"""Applies once an upload is complete, and to those of a repair or version 0.1.0, with no lease."""
 
 _RUN_KEY = re.compile(rf"runs/({RUN_ID_PATTERN})/(.+)")
 _SUBMISSION_KEY = re.compile(r"runs/[^/]+/(inputs/[^/]+|rounds/write-probe)")
@@ -58,6 +63,8 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     for upload in uploads:
         if _SUBMISSION_KEY.fullmatch(key := upload.location.key) and (match := _RUN_KEY.match(key)):
             uploads_by_run[match[1]].append(upload)
+        elif _RUN_KEY.match(key) and parse_input_generation(key) and _has_expired(upload):
+            await uploader.abort_upload(upload)
 
     async def prune_orphan(run_id: str) -> PruneResult | None:
         objects = objects_by_run[run_id]
@@ -89,6 +96,10 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
 
     results = await map_concurrently(prune_orphan, sorted({*objects_by_run, *uploads_by_run}))
     return [result for result in results if result is not None]
+
+
+def _has_expired(upload: IncompleteUpload) -> bool:
+    return time.time() > upload.start_time + UNLEASED_TIMEOUT_SECONDS
 
 
 def _belongs_to_other_store(objects: Objects, buckets: tuple[str, ...]) -> bool:

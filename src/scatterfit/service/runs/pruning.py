@@ -77,7 +77,7 @@ async def prune_run(
     # A replay needs the versions and the intermediate objects of committed rounds.
     if not (control.state == "running" and await is_replay_open(run, control.replay)):
         pruned_versions = await prune_versions(run, control, kept_count)
-        await _delete_intermediate_objects(launcher, run, control)
+        await _delete_intermediate_objects(launcher, run, control, abandon)
     remaining_bytes = await _count_bytes(run)
     return PruneResult(
         run_id=run.spec.run_id,
@@ -117,10 +117,10 @@ async def _abandon_promotion(launcher: WorkerLauncher, run: Run) -> bool:
 
 
 async def _delete_intermediate_objects(
-    launcher: WorkerLauncher, run: Run, control: Control
+    launcher: WorkerLauncher, run: Run, control: Control, abandon: bool
 ) -> None:
     if has_succeeded(run, control):
-        await sweep_finished_run(run, control, keeps_frames=False)
+        await sweep_finished_run(run, control, keeps_frames=False, abandon=abandon)
     else:
         await run.client.delete(await _list_garbage(launcher, run, control))
         if control.state != "running":

@@ -33,7 +33,6 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
     """
     last_index = await find_last_round_index(run, control)
     damaged_indices = await _restore_records(run, control, last_index)
-    has_intact_manifests = not damaged_indices
     final_version = run.spec.round_count
     if last_index >= final_version and not {final_version - 1, final_version} & damaged_indices:
         problems = await verify_version(run, await open_version(run, final_version))
@@ -55,7 +54,6 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
         last_round_index=max(damaged_indices),
         generation=control.generation + 1,
         follows_success=follows_success,
-        has_all_manifests=follows_success and has_intact_manifests,
     )
     return await plan_replay(run, replay)
 
