@@ -23,10 +23,8 @@ def train_damaged_run(directory, platform):
     content = job["data"]["train"].read_bytes()
     write_log(platform, content)
     del job["data"]["holdout"]
-    job["data"] |= {
-        "train": f"s3://{platform.store.buckets[0]}/logs/1.csv",
-        "holdout_fraction": 0.2,
-    }
+    job["data"]["train"] = f"s3://{platform.store.buckets[0]}/logs/1.csv"
+    job["data"]["holdout_fraction"] = 0.2
     result = scatterfit.train(job, platform=platform)
     scatterfit.prune(result.run_id, platform=platform)
     damage_objects(platform, f"runs/{result.run_id}/versions/0002/", "delete")
