@@ -14,6 +14,7 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.runs import promotion
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.scheduling import operations
+from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import compare_stored_metrics, create_finished_run, promote_night
 from tests.nightly.test_transient_errors import create_failing_comparison
@@ -40,7 +41,10 @@ async def create_open_runs(log_loss=0.4):
 
 @pytest.mark.parametrize("chosen_index", [0, 1])
 @pytest.mark.parametrize(("log_loss", "is_manual"), [(0.4, False), (0.5, True)])
-def test_run_that_is_promoted_by_hand_stays_served(monkeypatch, chosen_index, log_loss, is_manual):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_run_that_is_promoted_by_hand_stays_served(
+    monkeypatch, chosen_index, log_loss, is_manual, is_deleted
+):
     runs = asyncio.run(create_open_runs(log_loss))
     chosen = runs.pop(chosen_index)
     connection = SimpleNamespace(platform=SimpleNamespace(create_launcher=RecordingLauncher))
@@ -51,6 +55,10 @@ def test_run_that_is_promoted_by_hand_stays_served(monkeypatch, chosen_index, lo
     monkeypatch.setattr(operations, "operate_on_run", operate_on_run)
     entry = scatterfit.promote("job", chosen.spec.run_id)
     assert (entry.number, entry.is_manual) == (2, is_manual)
+    if is_deleted:
+        bucket = chosen.spec.buckets[0]
+        listing = asyncio.run(chosen.client.list_objects(Location(bucket, chosen.keys.prefix)))
+        asyncio.run(chosen.client.delete(Location(bucket, info.key) for info in listing))
     assert asyncio.run(promote_run(runs[0], compare_stored_metrics, 0.0)).failures == SUPERSEDED
 
 

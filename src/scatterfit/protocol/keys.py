@@ -71,7 +71,7 @@ class KeyLayout:
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
         self.manual_promotion = self._get_record("promotion/manual.json")
-        self.manual_request = self._get_record("promotion/manual-request")
+        self.manual_request = Location(buckets[0], f"backups/manual-requests/{run_id}")
         self.open_verdict = self._get_record("promotion/open-verdict.json")
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")
         self.index_marker = Location(buckets[0], RUN_INDEX_PREFIX + run_id)
