@@ -7,9 +7,15 @@
 **Cause:** The replay's control record, which protects the copies, follows the uploads. It cannot precede them,
 because the watchdog would start workers during a long upload.
 
-**Fix:** `resume` checks all copies again after the last upload, for one more HEAD each. A deletion between that
-check and the record still fails the repair. Nothing is lost then, and another `resume` succeeds.
+**Fix:** The copies for the repair of a run that has succeeded have the replay's generation in their keys. A sweep
+deletes only the generations up to that of the control record that it has read, as for task outputs. It can thus delete
+them only after it has seen the end of that replay, however late its request arrives. The markers of restored logs are
+never deleted, and `prune --all` aborts the multipart upload of such a copy only after a day.
 
-**Test:** `tests/service/runs/test_repair_inputs.py::test_repair_uploads_again_what_a_concurrent_prune_has_deleted`
+The costs are one listing per file and worker in a repair, and an upload even if the first copy still exists. If `resume`
+dies before its record, the copies stay until the next repair ends or `prune --abandon` runs.
 
-For the open case, `test_repair_survives_a_prune_after_its_last_upload` is expected to fail.
+The first fix checked all copies again after the last upload, which only shortened the interval.
+
+**Test:** `tests/service/runs/test_prune_before_repair.py` and `tests/service/runs/test_repair_inputs.py`. On the
+emulator, six of six repairs from 151 local files reached the original digest during 170 calls of `prune --all`.

@@ -11,17 +11,19 @@ ETag, which a restore can change.
 **Fix:** Each case has its own evidence that the bytes are the original ones.
 
 - The sweep keeps the copy of a frame, and only `prune` deletes it. That costs the storage of one Parquet file.
-- The replay of a run that has succeeded and has all its manifests reads a log of the same size under any ETag.
-  Other rows give another digest than the committed one, and the repair fails.
-- For an unfinished run, `resume` computes the original ETag from the restored bytes: their MD5, or that of their
+- For a log, `resume` computes the original ETag from the restored bytes: their MD5, or that of their
   parts' MD5s for each usual part size with the recorded part count. A marker tells the workers and the gate. That
   costs one HEAD per log in each `resume`, and a read of each log that has another ETag.
 
-**Status:** open for an unfinished run whose original ETag is opaque, as with SSE-KMS or the emulator. After one of two
+A repair that read any log of the same size and relied on the committed digests was tried, and
+[gave a wrong model](repair-on-replaced-log-changes-later-result.md).
+
+**Status:** open for a run whose original ETag is opaque, as with SSE-KMS or the emulator. After one of two
 rounds, the log `AB` that was restored and the log `AC` of the same size have the same listing, and reproduce all
 that the run has stored, since nobody has read `B`. The first must resume, and the second must stall. A digest at
 submission would make the client download every log.
 
 **Test:** `tests/service/runs/test_repair_inputs.py`, `tests/service/preparation/test_restored_logs.py`.
 
-For the open case, `test_cancelled_run_resumes_on_a_restored_log_with_an_opaque_etag` is expected to fail.
+For the open case, `test_cancelled_run_resumes_on_a_restored_log_with_an_opaque_etag` and
+`test_run_is_repaired_from_a_restored_log_with_an_opaque_etag` are expected to fail.

@@ -33,18 +33,14 @@ def assert_repair(result, platform):
     assert scatterfit.verify(result.run_id, platform=platform).is_valid
 
 
-def test_log_with_another_etag_repairs_a_run_only_with_the_same_bytes(tmp_path, platform):
+@pytest.mark.xfail(strict=True, raises=RepairError, reason="an opaque ETag identifies no bytes")
+def test_run_is_repaired_from_a_restored_log_with_an_opaque_etag(tmp_path, platform):
     job = create_job(tmp_path, 1, registry=None)
     content = job["data"]["train"].read_bytes()
     location = Location("scatterfit-0", "logs/1.csv")
     job["data"]["train"] = f"s3://{location.bucket}/{location.key}"
     asyncio.run(Connection(platform).client.put(location, content))
     result = scatterfit.train(job, platform=platform)
-    asyncio.run(Connection(platform).client.put(location, content))
-    assert_repair(result, platform)
-    asyncio.run(Connection(platform).client.put(location, content.replace(b"1,a3", b"0,a3")))
-    with pytest.raises(RepairError, match="differs from the committed one"):
-        assert_repair(result, platform)
     asyncio.run(Connection(platform).client.put(location, content))
     assert_repair(result, platform)
 
@@ -59,7 +55,7 @@ def test_run_on_a_frame_is_repaired_until_it_is_pruned(tmp_path, platform):
     assert list_locations(platform, f"runs/{result.run_id}/inputs/") == []
 
 
-def test_repair_uploads_again_what_a_concurrent_prune_has_deleted(tmp_path, platform, monkeypatch):
+def test_repair_survives_a_prune_between_its_uploads(tmp_path, platform, monkeypatch):
     result = scatterfit.train(create_job(tmp_path, 1, registry=None), platform=platform)
     names = []
 
@@ -74,9 +70,6 @@ def test_repair_uploads_again_what_a_concurrent_prune_has_deleted(tmp_path, plat
     assert_repair(result, platform)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RepairError, reason="the protecting record follows the check"
-)
 def test_repair_survives_a_prune_after_its_last_upload(tmp_path, platform, monkeypatch):
     result = scatterfit.train(create_job(tmp_path, 1, registry=None), platform=platform)
 
