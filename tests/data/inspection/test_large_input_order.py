@@ -105,3 +105,12 @@ def test_clicks_of_their_own_date_stay_within_it(request, is_large, layout):
     tables = {f"2026-03-0{index}/a": day for index, day in enumerate(days, 1)}
     order = inspect_tables(tables, "csv").dataset.order
     assert (order.interleaves_labels, order.file_periods) == (True, (0, 1, 2, 3, 4))
+
+
+@pytest.mark.xfail(strict=True, reason="only the periods put these files in time order")
+def test_final_run_is_spread_over_dates_that_recur():
+    names = [f"{region}/2026-03-0{day}" for region in "ab" for day in range(1, 6)]
+    tables = {name: generate_table(20_000, 0.01, seed) for seed, name in enumerate(names)}
+    tables[names[-1]] = pa.concat_tables([tables[names[-1]], generate_table(3000, 0.3)])
+    rate = pa.concat_tables(tables.values())["clicked"].to_numpy().mean()
+    assert list_round_rates(inspect_tables(tables, "csv")) == pytest.approx([rate] * 5, rel=0.15)
