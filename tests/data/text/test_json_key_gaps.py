@@ -115,3 +115,33 @@ def test_lost_key_is_refused_in_a_range_that_starts_inside_the_gap():
     config = inspect_files(sample.files, config, sample)[0].config
     with pytest.raises(InvalidInputError, match="key 'bot'"):
         list(read_file_range(MemoryStorage(text), config, len(first) + 100, len(text)))
+
+
+@pytest.mark.parametrize("batch_size", [40_000, 2 << 20])
+def test_lost_key_is_refused_although_the_filter_drops_its_first_values(
+    tmp_path, monkeypatch, batch_size
+):
+    monkeypatch.setattr("scatterfit.data.text.table_parser.BATCH_TEXT_SIZE", batch_size)
+    records = [
+        {"label": i % 2, "kind": 1} | ({"second": i} if i < 3000 else {}) for i in range(6000)
+    ]
+    path = tmp_path / "clicks.jsonl"
+    path.write_text("\n".join(map(json.dumps, records)))
+    data = {
+        "train": path,
+        "categorical": ["kind"],
+        "filter": "(second > 2500 AND kind = 1) IS TRUE",
+    }
+    with pytest.raises(InvalidInputError, match="key 'second'"):
+        scatterfit.train_reference({"data": data})
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a null test exempts all inputs of its operand",
+)
+def test_lost_key_is_refused_despite_a_null_test_of_a_case(tmp_path):
+    data = {"filter": "kind IS NOT NULL", "derived": {"kind": "CASE WHEN NOT bot THEN 1 END"}}
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        train_records(tmp_path, {"bot": False}, {}, **data)

@@ -39,8 +39,7 @@ def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
         files, key=lambda f: (times[f.name], f.commit_order, get_natural_sort_key(f.name))
     )
     if has_date_partition(files):
-        rotated = sort_across_new_year(ordered)
-        return rotated if rotated[0].commit_order <= rotated[-1].commit_order else ordered
+        return _sort_months(ordered)
     committed = sorted(ordered, key=lambda file: file.origin_order or file.commit_order)
     names = committed[0].ranges if committed else ()
     columns = [[file.ranges[name] for file in committed if name in file.ranges] for name in names]
@@ -52,6 +51,13 @@ def sort_live_files(files: Sequence[LiveFile]) -> list[LiveFile]:
     return (
         _move_rewritten_files(committed, max(columns, key=_is_ascending)) if columns else committed
     )
+
+
+def _sort_months(files: list[LiveFile]) -> list[LiveFile]:
+    """Start before the new year, unless all those files were committed after the last month."""
+    rotated = sort_across_new_year(files)
+    moved = rotated[: rotated.index(files[0])]
+    return rotated if any(f.commit_order <= rotated[-1].commit_order for f in moved) else files
 
 
 def _has_several_days(hours: Sequence[Hashable], columns: list[list[ValueRange]]) -> bool:

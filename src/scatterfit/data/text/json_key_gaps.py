@@ -26,16 +26,19 @@ class KeyGapDetector:
         self._gap_sizes: dict[str, int] = {}
         """By key, the records of the gap in which the previous batch has ended."""
         self._examples: dict[str, pa.Array] = {}
-        """By key of the filter, its first values."""
+        """By key of the filter, values from all parts of a recent batch, the last one first."""
         self._null_tested_keys = list_null_tested_names(list_steps(config, [], has_filter=True))
 
     def record_examples(self, arrays: Mapping[str, pa.Array]) -> None:
         """Keep values for `fill_keys`, except of keys whose absence the filter tests on purpose."""
         for key in self._filter_keys:
-            if key in arrays and key not in self._examples and key not in self._null_tested_keys:
+            if key in arrays and key not in self._null_tested_keys:
                 values = arrays[key].drop_null()
-                if count := min(len(values), MAX_GAP_ROW_COUNT):
-                    self._examples[key] = values.take(np.arange(count))
+                count = min(len(values), MAX_GAP_ROW_COUNT)
+                if 2 * count > len(self._examples.get(key, ())):
+                    self._examples[key] = values.take(
+                        np.linspace(len(values) - 1, 0, count, dtype=int)
+                    )
 
     def fill_keys(self, keys: Sequence[str], row_count: int) -> dict[str, pa.Array]:
         """Return a column of values that other records have, for those `keys` that have any."""
