@@ -1,11 +1,20 @@
-# A worker ended with an uncaught `StoreError`
+# A half-closed connection to MinIO raised a permanent `StoreError`
 
-**Found by:** the [audit](../promise-audit.md) on MinIO with random faults.
+**Found by:** the [audit](../promise-audit.md) on MinIO with random faults, which saw one `StoreError` in a run with
+the right result. It recorded no message, so it is not proven that its error had the cause below.
 
-**Symptom:** One invocation raised the error. The run had the right result.
+**Symptom:** Behind a proxy that half-closes 5% of the requests, 4 of 6 runs stalled and 2 raised `StoreError`.
 
-**Cause:** Unknown. No seed was recorded.
+**Cause:** If a proxy closes only its sending side, MinIO answers 499 `ClientDisconnected`. If that cuts the
+headers short, it answers 400 without an S3 code. Both counted as permanent. Of 3,600 requests of all kinds under
+resets, closes and half-closes in both directions, no other failure was misclassified.
 
-**Status:** seen once, and without an effect on the run. No reproduction was tried apart from later fault runs, in which it was not seen.
+**Fix:** Both responses are retried. With half-closes after the headers, 3 of 3 runs had the reference digest, and
+with half-closes at a random byte, 2 of 3 (measured).
 
-**Test:** none.
+**Status:** open for a HEAD whose headers are cut short, which stalled that third run. Its 400 has no body, and
+neither has the 400 of an expired token, which would be retried until the timeout too. A forked client uses boto3,
+whose error omits the body for every method.
+
+**Test:** `test_request_on_a_half_closed_connection_is_retryable` and `test_request_with_truncated_headers_is_retryable`
+in `tests/storage/test_s3_errors.py`. The open cases are expected to fail.

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from types import SimpleNamespace
 
@@ -10,16 +11,19 @@ import pytest
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig
 from scatterfit.storage import credentials
+from scatterfit.storage.boto_store import BotoStore
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
 
 LOCATION = Location("bucket", "key")
 OPERATIONS = {
     "get": lambda store: store.get(LOCATION),
+    "head": lambda store: store.head(LOCATION),
     "create": lambda store: store.create(LOCATION, b"x"),
     "put": lambda store: store.put(LOCATION, b"x"),
     "delete": lambda store: store.delete("bucket", ["key", "other"]),
 }
+STORE_FACTORIES = {"obstore": S3Store, "boto3": partial(BotoStore, connection_count=1)}
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -31,7 +35,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(self.server.body.encode())
 
-    do_PUT = do_POST = do_GET
+    do_HEAD = do_PUT = do_POST = do_GET
 
 
 @pytest.fixture
@@ -45,10 +49,16 @@ def server():
 
 def capture_error(server, operation, status, code, details=""):
     body = f"<Error><Key>key</Key><Code>{code}</Code><Message>text</Message>{details}</Error>"
+    body = f"<DeleteResult>{body}</DeleteResult>" if status == 200 else body
+    return capture_response_error(server, operation, status, body)
+
+
+def capture_response_error(server, operation, status, body, library="obstore"):
     server.status = status
-    server.body = f"<DeleteResult>{body}</DeleteResult>" if status == 200 else body
+    server.body = "" if operation == "head" else body
     config = StoreConfig(buckets=("bucket",), endpoint=f"http://127.0.0.1:{server.server_port}")
-    store = S3Store(config, Credentials(access_key_id="id", secret_access_key="secret"))
+    create_store = STORE_FACTORIES[library]
+    store = create_store(config, Credentials(access_key_id="id", secret_access_key="secret"))
     with pytest.raises(errors.StoreError) as caught:
         asyncio.run(OPERATIONS[operation](store))
     return caught.value
@@ -70,6 +80,43 @@ def capture_error(server, operation, status, code, details=""):
 )
 def test_response_is_classified(server, operation, status, code, expected_type):
     assert type(capture_error(server, operation, status, code)) is expected_type
+
+
+@pytest.mark.parametrize("library", STORE_FACTORIES)
+@pytest.mark.parametrize("operation", OPERATIONS)
+def test_request_on_a_half_closed_connection_is_retryable(server, operation, library):
+    error = capture_response_error(server, operation, 499, "", library)
+    assert type(error) is errors.StoreUnavailableError
+
+
+WITHOUT_BODY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the error lacks the body of the response"
+)
+
+
+@pytest.mark.parametrize(
+    ("operation", "library"),
+    [
+        *((operation, "obstore") for operation in OPERATIONS if operation != "head"),
+        pytest.param("head", "obstore", marks=WITHOUT_BODY),
+        pytest.param("get", "boto3", marks=WITHOUT_BODY),
+    ],
+)
+def test_request_with_truncated_headers_is_retryable(server, operation, library):
+    error = capture_response_error(server, operation, 400, "400 Bad Request", library)
+    assert type(error) is errors.StoreUnavailableError
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "400 Bad Request: malformed Host header",
+        "Client sent an HTTP request to an HTTPS server.",
+        "<Error><Code>ExpiredToken</Code></Error>",
+    ],
+)
+def test_status_400_with_a_cause_is_permanent(server, body):
+    assert type(capture_response_error(server, "get", 400, body)) is errors.StoreError
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,8 @@ TRANSIENT_CODES = (
     "XAmzContentSHA256Mismatch",
 )
 """The codes of status 400 for a request body that arrived late, truncated or altered."""
+TRANSIENT_STATUSES = (408, 499)
+"""MinIO answers 499 if a proxy closes its side of the connection before the response."""
 _ERROR_TYPES: dict[int, type[errors.StoreError]] = {
     404: errors.ObjectNotFoundError,
     412: errors.ObjectChangedError,
@@ -130,5 +132,6 @@ def _classify_response(response: dict[str, Any]) -> type[errors.StoreError]:
         return errors.BucketNotFoundError
     if status in _ERROR_TYPES:
         return _ERROR_TYPES[status]
-    is_transient = status >= 500 or status in (408, 409, 429) or code in TRANSIENT_CODES
+    is_transient = status >= 500 or status in (409, 429, *TRANSIENT_STATUSES)
+    is_transient |= code in TRANSIENT_CODES
     return errors.StoreUnavailableError if is_transient else errors.StoreError

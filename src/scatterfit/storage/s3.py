@@ -18,7 +18,7 @@ from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.storage.boto_requests import TRANSIENT_CODES, BotoRequests
+from scatterfit.storage.boto_requests import TRANSIENT_CODES, TRANSIENT_STATUSES, BotoRequests
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
 from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import (
@@ -49,6 +49,8 @@ MAX_SUBDIRECTORY_COUNT = 400
 LISTING_CONCURRENCY = 16
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
+_TRUNCATED_HEADERS = re.compile(r"code: 400 Bad Request: 400 Bad Request$", re.MULTILINE)
+"""MinIO's HTTP server sends this body, without an S3 code, for a request that ends too early."""
 _ECHOED_CREDENTIALS = re.compile(
     r"<(AWSAccessKeyId|CanonicalRequest|StringToSign|SignatureProvided|Token-0).*", re.DOTALL
 )
@@ -76,7 +78,8 @@ def _classify_error(error: Exception) -> type[errors.StoreError]:
     if status in (429, 503):
         return errors.StoreThrottledError
     is_transient = any(f"<Code>{code}</Code>" in str(error) for code in TRANSIENT_CODES)
-    if status is None or status >= 500 or status == 408 or is_transient:
+    is_transient |= _TRUNCATED_HEADERS.search(str(error)) is not None
+    if status is None or status >= 500 or status in TRANSIENT_STATUSES or is_transient:
         return errors.StoreUnavailableError
     return RangeOutsideObjectError if status == 416 else errors.StoreError
 
