@@ -7,7 +7,20 @@ the features nearly determine the label. Of ten generated inputs, only the two w
 
 **Cause:** Each combination occurs once in training and has the same label in the holdout, as a copy would.
 
-**Status:** open. No fix was tried. Use `holdout_fraction`.
+**Status:** open. Use `holdout_fraction`. Two prototypes changed the rows that `check_overlap` gets. One counts a
+row as often as its weight, and the other hashes the weight with the features. Refusals in 10 seeds (measured):
+
+| Training rows | Holdout | Expected | Today | Weight as count | Weight hashed |
+| --- | --- | --- | --- | --- | --- |
+| Counts | Independent single rows | 0 | 10 | 0 | 10 |
+| Counts | Independent counts | 0 | 10 | 0 | 10 |
+| Counts | Copied counts | 10 | 10 | 0 | 10 |
+| Counts | Single rows that were counted | 10 | 10 | 10 | 10 |
+| Sampling weight 10 | Copies | 10 | 10 | 0 | 10 |
+| Sampling weight 10 | Copies with weight 1 | 10 | 10 | 0 | 0 |
+
+The first fixes the refusal but accepts copied holdouts, whose metrics would silently overstate the model. A job
+does not say whether its weights are counts. Neither prototype was kept.
 
 **Test:**
 `tests/models/test_default_quality.py::test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accepted`,

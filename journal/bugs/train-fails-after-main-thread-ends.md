@@ -7,8 +7,14 @@
 **Cause:** When the main thread ends, Python stops every `ThreadPoolExecutor`, including asyncio's, before it
 joins the other threads.
 
-**Status:** open. Join the thread in the main thread. Two designs were considered and not built. Delaying the
-shutdown needs the private `threading._register_atexit`, and does not help a call that starts afterwards. An
-executor of our own would have to replace every pool of the client and asyncio's default one.
+**Status:** open. Join the thread in the main thread. Two prototypes were run once each on Python 3.11:
+
+| Prototype | The main thread ends during the call | It ends before the call |
+| --- | --- | --- |
+| A hook of `threading._register_atexit` waits for the call | Succeeds | Fails |
+| The call resets `concurrent.futures.thread._shutdown` | Fails | Succeeds |
+
+A fix needs both. They use private names of CPython, and the second reopens every executor of the calling program,
+so neither was kept. An executor of our own would have to replace every pool of the client and asyncio's default one.
 
 **Test:** `tests/service/test_calling_thread.py`, which is expected to fail.

@@ -14,7 +14,7 @@ with half-closes at a random byte, 2 of 3 (measured).
 
 **Status:** open for a HEAD whose headers are cut short, which stalled that third run. Its 400 has no body, and
 neither has the 400 of an expired token, which would be retried until the timeout too. A forked client uses boto3,
-whose error omits the body for every method.
+and retries this 400 for no method.
 
 **Test:** `test_request_on_a_half_closed_connection_is_retryable` and `test_request_with_truncated_headers_is_retryable`
 in `tests/storage/test_s3_errors.py`. The open cases are expected to fail.
