@@ -50,6 +50,7 @@ def test_body_that_differs_from_its_checksum_is_retried(store):
         asyncio.run(store.get(Location("main", "a/1")))
 
 
+@pytest.mark.filterwarnings("ignore:tzname")
 def test_bit_error_in_a_listing_raises_no_other_error(store, body):
     prefix = Location("main", "a/")
     assert [info.size for info in asyncio.run(store.list_objects(prefix))] == [10]

@@ -1,9 +1,10 @@
 import random
+import re
 from functools import partial
 
 import numpy as np
 import pytest
-from hypothesis import assume, given, settings
+from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -54,11 +55,16 @@ def test_hashes_match_the_specification(data, numeric_count, categorical_count):
 
 @settings(deadline=None, derandomize=True, max_examples=1000)
 @given(st.text("0123456789+-.eE:/x", min_size=1, max_size=9))
+@example("00:00")
+@example("23:59:59")
+@example("24:00")
 def test_number_syntax_matches_python(text):
     try:
         expected = hash_number(0, text)
     except ValueError:
-        with pytest.raises(MalformedRowError, match="invalid number"):
+        is_time = re.fullmatch(r"([01]\d|2[0-3])(:[0-5]\d){1,2}", text)
+        message = "has another unit" if is_time else "invalid number"
+        with pytest.raises(MalformedRowError, match=message):
             parse_number_hash(text.encode())
     else:
         assert parse_number_hash(text.encode()) == expected
