@@ -15,7 +15,8 @@ DuckDB, pandas and Arrow all merge such rows of CSV silently: each read 21 of 23
 CSV is malformed only if it has three or more lines, each with all columns and the label `0` or `1`. The cost is that a
 valid value which embeds such rows is refused too.
 
-**Status:** Open for CSV if the quotes are in adjacent rows, or the labels have another form. With the header
+**Status:** Open for CSV if the quotes are in adjacent rows, the labels have another form, or a file to score has no
+label column. With the header
 `label,a,b`, the lines `1,2,"large` and `0,4,55"` are two rows, but `1,2,"price` and `1,000,000"` are one.
 
 **Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/text/test_damaged_text.py`, and

@@ -7,7 +7,8 @@
 **Cause:** Each open file holds its window of up to 128 MiB.
 
 **Fix:** A window above 8 MiB counts like a Parquet footer: in the plan, the cursor cache and the client's concurrency.
-The prediction is then 2,687 MB, since it allows each stream two open files, so such jobs pay for more memory than they use.
+Each stream counts one window, up to its file's estimated content. A first fix counted two, and five times that content. It
+predicted 2,687 MB for this job, and refused another one that fits.
 Only the first frame of a sampled file is examined.
 
 **Test:** `test_long_zstd_window_is_planned` in `tests/data/inspection/test_memory_sizes.py`.

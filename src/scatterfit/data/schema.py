@@ -39,6 +39,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     column_count: int = 0
     label: Source | None = None
     """None if the rows have no label."""
+    label_index: int = -1
+    """The column with the name of the label, even if the label is not read, or -1."""
     fields: tuple[Source, ...] = ()
     column_names: tuple[str, ...] = ()
     """The columns of delimited text."""

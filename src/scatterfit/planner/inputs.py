@@ -66,6 +66,8 @@ class DatasetProfile:
     """The bytes that a stream downloads and releases together."""
     decoded_size: int = 0
     """See `Layout.decoded_size`."""
+    window_size: int = 0
+    """The part of `decoded_size` that fills only while a cursor is read."""
     uses_arrow: bool = False
     has_expressions: bool = False
     is_resident: bool = False
@@ -137,6 +139,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         stream_count=stream_count,
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         decoded_size=layout.decoded_size,
+        window_size=layout.window_size,
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

@@ -94,7 +94,8 @@ def _estimate_cursor_bytes(train: DatasetProfile, shard_count: int) -> float:
     task_bytes = train.stream_count * train.decoded_size
     cached_bytes = min((shard_count - 1) * task_bytes, CURSOR_CACHE_SIZE + task_bytes)
     # Each stream also has the cursor of its next range, and decoding a footer takes as much again.
-    return 2 * task_bytes + train.decoded_size + (not train.is_resident) * cached_bytes
+    opening_bytes = (train.stream_count + 1) * (train.decoded_size - train.window_size)
+    return task_bytes + opening_bytes + (not train.is_resident) * cached_bytes
 
 
 def estimate_peak_bytes(

@@ -118,3 +118,10 @@ def test_final_run_is_spread_over_dates_that_recur():
     tables[names[-1]] = pa.concat_tables([tables[names[-1]], generate_table(3000, 0.3)])
     rate = pa.concat_tables(tables.values())["clicked"].to_numpy().mean()
     assert list_round_rates(inspect_tables(tables, "csv")) == pytest.approx([rate] * 5, rel=0.15)
+
+
+def test_final_run_keeps_the_dates_of_short_lived_partitions():
+    names = [f"date=2026-03-0{1 + batch // 2}/batch={batch}/a" for batch in range(6)]
+    tables = {name: generate_table(20_000, 0.01, seed) for seed, name in enumerate(names)}
+    tables[names[-1]] = pa.concat_tables([tables[names[-1]], generate_table(3000, 0.3)])
+    assert inspect_tables(tables, "csv").dataset.order.file_periods == (0, 0, 1, 1, 2, 2)

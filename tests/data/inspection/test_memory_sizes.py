@@ -3,10 +3,12 @@
 import pyarrow as pa
 import pytest
 import zstandard
+from msgspec.structs import replace
 
 from scatterfit.planner.inputs import profile_dataset
 from tests.data.formats import encode_table
 from tests.data.inspection.test_sample_coverage import encode_csv, generate_table, inspect_contents
+from tests.planner.datasets import describe_logs, plan_logs
 
 
 @pytest.mark.parametrize(
@@ -30,3 +32,11 @@ def test_large_footer_of_a_small_file_is_planned():
     contents = {f"part-{index}": unusual if index == 200 else typical for index in range(401)}
     layout = inspect_contents(contents).dataset.layout
     assert layout.footer_size == int.from_bytes(unusual[-8:-4], "little")
+
+
+def test_one_stream_is_planned_with_one_window():
+    logs = describe_logs(10**7, is_compressed=True)
+    larger = replace(logs, layout=replace(logs.layout, window_size=128 << 20))
+    tables = {"training": {"shard_count": 1}, "workers": {"memory_mb": 3008}}
+    usual_mb, larger_mb = (plan_logs(d, **tables).peak_memory_mb for d in (logs, larger))
+    assert larger_mb - usual_mb == pytest.approx(128, abs=1)

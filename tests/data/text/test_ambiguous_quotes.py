@@ -3,6 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from scatterfit.core.input_files import FileRange
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.reader import RangeReader
 from scatterfit.data.text import boundaries
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
@@ -52,3 +56,11 @@ def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit(m
     config = replace(CONFIG, max_skipped_row_count=10**7)
     batches = read_file_range(MemoryStorage(text), config, len(text) - len(row), len(text))
     assert list_rows(batches) == read_text(b"label,a,b\n" + row)[0]
+
+
+def test_prediction_does_not_merge_rows_between_stray_quotes():
+    text = b'label,a,b\n1,2,"large\n0,3,y\n0,4,55"\n'
+    storage = MemoryStorage(text)
+    request = RowRequest(CONFIG, get_columns(CONFIG), is_prediction=True)
+    with pytest.raises(InvalidInputError, match=r"data\.quoting"):
+        RangeReader(storage.files, request, storage).read_range(FileRange(0, 0, len(text)))

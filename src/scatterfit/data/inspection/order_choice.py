@@ -136,8 +136,8 @@ def _choose_order(
             order = replace(order, file_periods=tuple(periods.tolist()), reason=reason)
         return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
     has_runs = order.final_run_length or any(label is not None for _, label, _ in order.ranges)
-    if periods is not None and has_runs and not (is_label_sorted or is_shuffled):
-        periods = _merge_ordered_periods(dataset.files, periods, groups)
+    if periods is not None and has_runs and not (is_label_sorted or is_shuffled or groups.any()):
+        periods = _merge_ordered_periods(dataset.files, periods)
     if periods is not None and periods.any():
         order = replace(order, file_periods=tuple(periods.tolist()))
     dataset = replace(dataset, order=order)
@@ -147,12 +147,10 @@ def _choose_order(
 
 
 def _merge_ordered_periods(
-    files: Sequence[InputFile], periods: NDArray[np.int64], groups: NDArray[np.int64]
+    files: Sequence[InputFile], periods: NDArray[np.int64]
 ) -> NDArray[np.int64]:
-    """Return one period if file order has each group in time order, so that a run spans all."""
-    has_rows = np.array([file.size > 0 for file in files])
-    sequences = (periods[has_rows & (groups == group)] for group in np.unique(groups))
-    is_ordered = all((np.diff(sequence) >= 0).all() for sequence in sequences)
+    """Return one period if file order is time order, so that a run spans all dates."""
+    is_ordered = (np.diff(periods[[file.size > 0 for file in files]]) >= 0).all()
     return 0 * periods if is_ordered else periods
 
 

@@ -14,6 +14,7 @@ from scatterfit.data.schema import (
     MAX_ROW_SIZE,
     Schema,
     create_criteo_schema,
+    fold_name,
     format_names,
     list_source_names,
     match_columns,
@@ -138,6 +139,7 @@ def _create_delimited_schema(
         )
     label, fields = match_columns(header.names, config, name, has_label=not is_prediction)
     is_criteo = config.format == "criteo" and not header.size
+    indices = {fold_name(column): index for index, column in enumerate(header.names)}
     return Schema(
         "tsv" if header.delimiter == "\t" else "csv",
         delimiter=header.delimiter,
@@ -146,6 +148,7 @@ def _create_delimited_schema(
         column_count=len(header.names),
         column_names=tuple(header.names),
         label=label,
+        label_index=indices.get(fold_name(config.label), -1),
         fields=fields,
     )
 

@@ -112,7 +112,7 @@ class TextParser(Parser):
             has_escapes=schema.quoting == "backslash",
             column_count=schema.column_count,
             skips_empty_rows=isinstance(schema.label, int),
-            label_index=schema.label if isinstance(schema.label, int) else -1,
+            label_index=schema.label if isinstance(schema.label, int) else schema.label_index,
         )
         label = None if is_partial else schema.label
         constants = [source for source in (label, *schema.fields) if isinstance(source, str)]
