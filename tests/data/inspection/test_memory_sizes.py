@@ -12,13 +12,15 @@ from tests.planner.datasets import describe_logs, plan_logs
 
 
 @pytest.mark.parametrize(
-    ("window_log", "row_count", "expected_mb"), [(21, 600_000, 0), (24, 600_000, 16), (27, 1000, 0)]
+    ("window_log", "row_count", "expected_mb"),
+    [(21, 3_500_000, 0), (24, 3_500_000, 16), (27, 1000, 0)],
 )
 def test_long_zstd_window_is_planned(window_log, row_count, expected_mb):
     parameters = zstandard.ZstdCompressionParameters(window_log=window_log)
     stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
     text = encode_csv(generate_table(row_count))
-    contents = {"a": text, "b": stream.compress(text) + stream.flush(), "c": text}
+    small = encode_csv(generate_table(1000))
+    contents = {"a": small, "b": stream.compress(text) + stream.flush(), "c": small}
     assert profile_dataset(inspect_contents(contents).dataset).decoded_size >> 20 == expected_mb
 
 
