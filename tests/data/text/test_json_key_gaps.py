@@ -145,3 +145,9 @@ def test_lost_key_is_refused_despite_a_null_test_of_a_case(tmp_path):
     data = {"filter": "kind IS NOT NULL", "derived": {"kind": "CASE WHEN NOT bot THEN 1 END"}}
     with pytest.raises(InvalidInputError, match="key 'bot'"):
         train_records(tmp_path, {"bot": False}, {}, **data)
+
+
+@pytest.mark.parametrize("function", ["coalesce", "ifnull"])
+def test_absence_of_a_key_with_a_fallback_is_accepted(tmp_path, function):
+    first, later = {"geo": "de", "country": "us"}, {"country": "us"}
+    assert train_records(tmp_path, first, later, filter=f"{function}(geo, country) = 'de'") == 2010

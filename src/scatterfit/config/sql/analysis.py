@@ -84,10 +84,14 @@ def _format_condition(node: Node, is_negated: bool) -> str:
 
 @lru_cache(maxsize=1024)
 def find_null_tested_columns(sql: str) -> frozenset[int]:
-    """Return the columns that an operand of `IS NULL` or `IS NOT NULL` reads."""
-    types = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
-    tests = (node for node in iterate_nodes(parse_tree(sql)) if node.get("type") in types)
-    return frozenset(index for node in tests for index in _find_columns(node))
+    """Return the columns that `IS NULL`, `IS NOT NULL` or `coalesce` tests."""
+    operands: list[Node] = []
+    for node in iterate_nodes(parse_tree(sql)):
+        if node.get("type") in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"):
+            operands += list_children(node)
+        elif node.get("type") == "OPERATOR_COALESCE":
+            operands += list_children(node)[:-1]
+    return frozenset(index for node in operands for index in _find_columns(node))
 
 
 def list_column_groups(sql: str) -> list[list[int]]:
