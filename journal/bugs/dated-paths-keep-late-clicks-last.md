@@ -12,3 +12,5 @@ within their date if other rows are sorted too, or if the rows before them have 
 partitions are read side by side: merging those periods lost the time order of short-lived partitions, and 21% of the gain.
 
 **Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_is_spread_over_all_dates`.
+
+For the open case, `test_final_run_is_spread_over_dates_that_recur` is expected to fail.

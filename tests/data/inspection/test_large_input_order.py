@@ -111,7 +111,9 @@ def test_clicks_of_their_own_date_stay_within_it(request, is_large, layout):
     assert (order.interleaves_labels, order.file_periods) == (True, (0, 1, 2, 3, 4))
 
 
-@pytest.mark.xfail(strict=True, reason="only the periods put these files in time order")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the periods put these files in time order"
+)
 def test_final_run_is_spread_over_dates_that_recur():
     names = [f"{region}/2026-03-0{day}" for region in "ab" for day in range(1, 6)]
     tables = {name: generate_table(20_000, 0.01, seed) for seed, name in enumerate(names)}

@@ -58,8 +58,14 @@ def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit(m
     assert list_rows(batches) == read_text(b"label,a,b\n" + row)[0]
 
 
-def test_prediction_does_not_merge_rows_between_stray_quotes():
-    text = b'label,a,b\n1,2,"large\n0,3,y\n0,4,55"\n'
+NO_LABELS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only labels tell rows from lines of text"
+)
+
+
+@pytest.mark.parametrize("first_name", [b"label", pytest.param(b"id", marks=NO_LABELS)])
+def test_prediction_does_not_merge_rows_between_stray_quotes(first_name):
+    text = first_name + b',a,b\n1,2,"large\n0,3,y\n0,4,55"\n'
     storage = MemoryStorage(text)
     request = RowRequest(CONFIG, get_columns(CONFIG), is_prediction=True)
     with pytest.raises(InvalidInputError, match=r"data\.quoting"):

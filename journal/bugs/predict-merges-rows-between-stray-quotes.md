@@ -1,0 +1,14 @@
+# `predict` merged the rows between two stray quotes
+
+**Found by:** a model that tested the recent fixes independently.
+
+**Symptom:** Of 3,000 rows of CSV, 900 got no prediction, so all later ones were misaligned.
+
+**Cause:** The [check for such rows](stray-quotes-merge-tsv-rows.md) needs the label column, which `predict` ignored.
+
+**Fix:** The check uses that column if the file has it.
+
+**Status:** open without it, since lines of text with commas then look like rows.
+
+**Test:** `test_prediction_does_not_merge_rows_between_stray_quotes` in `tests/data/text/test_ambiguous_quotes.py`, whose
+second case is expected to fail.
