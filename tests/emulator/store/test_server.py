@@ -1,6 +1,7 @@
 """The server's life cycle, limits and bill."""
 
 import asyncio
+import contextlib
 import socket
 import subprocess
 import time
@@ -100,7 +101,7 @@ def test_worker_transfers_share_one_link(start_server, credentials):
         worker = issue_worker_credentials(credentials, WorkerIdentity(7, *listener.getsockname()))
         store = connect_store(server, worker)
         data = bytes(range(250)) * 800
-        async with await start_link_arbiter(listener, credentials):
+        with contextlib.closing(await start_link_arbiter(listener, credentials)):
             start_time = time.monotonic()
             await asyncio.gather(*[store.put(LOCATION, data) for _ in range(8)])
             results = await asyncio.gather(*[store.get(LOCATION) for _ in range(8)])
