@@ -11,6 +11,9 @@ METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration", "accurac
 Column = list[object]
 """A heading, and a value for each model."""
 
+HIDDEN_KEYS = ("import_directory", "divergence_check_fraction")
+"""They differ between the runs of one job, and do not change the model."""
+
 
 def _create_metric_columns(metrics: Sequence[Metrics | None]) -> list[Column]:
     """Return a column for each metric that at least one model has."""
@@ -29,7 +32,7 @@ def _create_settings_column(settings: Sequence[dict[str, Any] | None]) -> Column
         {
             key: value
             for key, value in (tables["model"] | tables["training"] if tables else {}).items()
-            if not isinstance(value, dict | list) and key != "import_directory"
+            if not isinstance(value, dict | list) and key not in HIDDEN_KEYS
         }
         for tables in settings
     ]

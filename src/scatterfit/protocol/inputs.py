@@ -47,6 +47,11 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
             )
         except ObjectChangedError:
             raise InputUnavailableError(f"{file.name}: the file changed during the run") from None
+        if data is None and file.digest:
+            raise InputUnavailableError(
+                f"{file.name}: the file was deleted from the store, and `resume` can upload it "
+                "again only if the local file exists unchanged"
+            )
         if data is None:
             raise InputUnavailableError(f"{file.name}: the file was deleted during the run")
         if len(data) != end - start:

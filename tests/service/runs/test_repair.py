@@ -85,7 +85,7 @@ def test_final_version_is_repaired_only_while_the_input_exists(tmp_path, platfor
     scatterfit.prune(run_id, platform=platform)
     damage_objects(platform, f"runs/{run_id}/versions/0040/", "corrupt")
     (tmp_path / "train.tsv").unlink()
-    with pytest.raises(RepairError, match="the file was deleted"):
+    with pytest.raises(RepairError, match=r"was deleted from the store.*exists unchanged"):
         scatterfit.resume(run_id, platform=platform)
     assert scatterfit.get_status(run_id, platform=platform).state == "succeeded"
 

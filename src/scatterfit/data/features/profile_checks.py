@@ -50,13 +50,21 @@ def note_constant_fields(features: FeatureSpec, is_exact: bool) -> None:
     if row_count < MIN_ROW_COUNT:
         return
     names = [
-        repr(field.name) + (" (always missing)" if profile.missing_share == 1 else "")
+        _describe_constant(field, profile)
         for field, profile in zip(features.fields, features.profiles, strict=True)
         if _is_constant(field, profile, is_exact) and not _is_redundant(field, features)
     ]
     if names:
         rows = f"all {row_count:,}" if is_exact else f"a sample of {row_count:,}"
         _logger.warning("note: constant in %s training rows: %s", rows, _join_items(names))
+
+
+def _describe_constant(field: Field, profile: FieldProfile) -> str:
+    if profile.missing_share == 1:
+        return f"{field.name!r} (always missing)"
+    return repr(field.name) + (
+        " (after binning: its values share one bin)" if field.boundaries else ""
+    )
 
 
 class ShiftDetector:

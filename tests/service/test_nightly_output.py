@@ -1,0 +1,34 @@
+"""What a second night prints about values that follow from its logs."""
+
+import numpy as np
+import pandas as pd
+
+import scatterfit
+from scatterfit.cli.comparison import print_comparison
+from scatterfit.emulator.launcher import open_local_emulator
+from tests.released.sample_store import EMULATOR, create_job
+
+
+def test_settings_column_omits_the_fraction_of_the_divergence_check(capsys):
+    settings = [
+        {"model": {"type": "fm"}, "training": {"seed": seed, "divergence_check_fraction": 1 / seed}}
+        for seed in (1, 2)
+    ]
+    print_comparison([["RUN"], ["a"], ["b"]], [None, None], settings)
+    assert capsys.readouterr().out.splitlines()[1].split() == ["a", "fm", "seed=1"]
+
+
+def test_note_names_the_shared_bin_of_a_timestamp_that_varies(tmp_path, caplog):
+    run_id = None
+    with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
+        for day in (1, 2):
+            job = create_job(tmp_path, day, registry=None) | {"warm_start_run": run_id}
+            rows = pd.read_csv(job["data"]["train"])
+            rows["timestamp"] = (
+                1_700_000_000 + 86_400 * day + np.linspace(0, 86_000, len(rows), dtype=int)
+            )
+            rows.to_csv(job["data"]["train"], index=False)
+            del job["data"]["holdout"]
+            job["data"]["numeric"] = ["timestamp"]
+            run_id = scatterfit.train(job, platform=platform).run_id
+    assert "'timestamp' (after binning: its values share one bin)" in caplog.text
