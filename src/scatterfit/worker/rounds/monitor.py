@@ -10,7 +10,7 @@ from scatterfit.fleet.launch import has_descendants
 from scatterfit.fleet.watchdog import read_write_time
 from scatterfit.protocol.claims import Claim, Heartbeat
 from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.progress import read_object_age
+from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS, read_clock_offset, read_object_age
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
@@ -51,6 +51,7 @@ class TakeoverMonitor:
         self._is_late_joiner = not worker.claim_manager.has_joined
         self._first_seen_times: dict[Task | Claim | Heartbeat, float] = {}
         self._blocked_indices: set[int] = set()
+        self._clock_offset: float | None = None
         self._end_times: dict[int, float] = {}
 
     async def watch_waits(self) -> None:
@@ -248,4 +249,9 @@ class TakeoverMonitor:
         age_seconds = self._worker.runtime.get_wall_time() - stated_time
         if is_wrong or age_seconds < 0:
             age_seconds = await read_object_age(run, location)
+        elif age_seconds > MAX_CLOCK_ERROR_SECONDS:  # This worker's clock may be ahead.
+            get_wall_time = self._worker.runtime.get_wall_time
+            if self._clock_offset is None:
+                self._clock_offset = await read_clock_offset(run, get_wall_time())
+            age_seconds = max(0.0, get_wall_time() + self._clock_offset - stated_time)
         return get_monotonic_time() - age_seconds
