@@ -3,6 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from scatterfit.core.input_files import FileRange
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.reader import RangeReader
 from scatterfit.data.text import boundaries
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
@@ -32,7 +36,11 @@ def test_quoted_lines_that_only_resemble_rows_are_one_value(value):
     assert (len(rows), skipped_count) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a value whose second line is 1,000,000 has the same form")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a value whose second line is 1,000,000 has the same form",
+)
 def test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted():
     rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,4,55"\n', SKIPPING_CONFIG)
     assert len(rows) + skipped_count == 2
@@ -48,3 +56,17 @@ def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit(m
     config = replace(CONFIG, max_skipped_row_count=10**7)
     batches = read_file_range(MemoryStorage(text), config, len(text) - len(row), len(text))
     assert list_rows(batches) == read_text(b"label,a,b\n" + row)[0]
+
+
+NO_LABELS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only labels tell rows from lines of text"
+)
+
+
+@pytest.mark.parametrize("first_name", [b"label", pytest.param(b"id", marks=NO_LABELS)])
+def test_prediction_does_not_merge_rows_between_stray_quotes(first_name):
+    text = first_name + b',a,b\n1,2,"large\n0,3,y\n0,4,55"\n'
+    storage = MemoryStorage(text)
+    request = RowRequest(CONFIG, get_columns(CONFIG), is_prediction=True)
+    with pytest.raises(InvalidInputError, match=r"data\.quoting"):
+        RangeReader(storage.files, request, storage).read_range(FileRange(0, 0, len(text)))
