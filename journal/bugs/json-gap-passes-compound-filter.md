@@ -8,7 +8,7 @@ dropped without an error.
 **Cause:** A gap counted only if the filter was null, or a condition read nothing but absent keys.
 
 **Fix:** The rows of a gap are also evaluated with values that other records have for the absent keys. If the filter
-then keeps one, the absence has dropped it. A key that `IS NULL`, `IS NOT NULL` or `coalesce` tests gets no value, because the filter
+then keeps one, the absence has dropped it. A key that `IS NULL`, `IS NOT NULL` or [some `coalesce`](json-gap-passes-coalesce.md) tests gets no value, because the filter
 handles its absence on purpose. A first version exempted all keys of such a filter, so `user IS NOT NULL AND ...` still
 dropped the rows silently. It also lacked `coalesce`, and so refused `coalesce(geo, country) = 'de'`.
 

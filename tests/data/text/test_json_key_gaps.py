@@ -43,6 +43,7 @@ def train_records(directory, first, later, later_count=1500, **data):
         ({"kind": 1, "bot": False}, {}, {"filter": "kind = 1 AND NOT bot"}, "(bot|kind)"),
         ({"kind": 1, "bot": False}, {"kind": 1}, {"filter": "kind = 2 OR NOT bot"}, "bot"),
         ({"bot": False}, {}, {"filter": "bot IS FALSE"}, "bot"),
+        ({"bot": False}, {}, {"filter": "coalesce(NOT bot AND user >= 0, false)"}, "bot"),
         ({"kind": 1, "bot": False}, {"kind": 1}, {"filter": "bot IS FALSE OR kind = 2"}, "bot"),
         ({"kind": 1, "bot": False}, {"kind": 1}, SEGMENT_FILTER, "bot"),
     ],

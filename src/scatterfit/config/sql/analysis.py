@@ -84,13 +84,15 @@ def _format_condition(node: Node, is_negated: bool) -> str:
 
 @lru_cache(maxsize=1024)
 def find_null_tested_columns(sql: str) -> frozenset[int]:
-    """Return the columns that `IS NULL`, `IS NOT NULL` or `coalesce` tests."""
+    """Return the columns that `IS [NOT] NULL` tests, or `coalesce` replaces by other columns."""
     operands: list[Node] = []
     for node in iterate_nodes(parse_tree(sql)):
         if node.get("type") in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"):
             operands += list_children(node)
         elif node.get("type") == "OPERATOR_COALESCE":
-            operands += list_children(node)[:-1]
+            children = list_children(node)
+            indices = (index for index, child in enumerate(children) if _find_columns(child))
+            operands += children[: max(indices, default=0)]
     return frozenset(index for node in operands for index in _find_columns(node))
 
 
