@@ -42,3 +42,11 @@ def test_one_stream_is_planned_with_one_window():
     tables = {"training": {"shard_count": 1}, "workers": {"memory_mb": 3008}}
     usual_mb, larger_mb = (plan_logs(d, **tables).peak_memory_mb for d in (logs, larger))
     assert larger_mb - usual_mb == pytest.approx(128, abs=1)
+
+
+def test_planned_window_covers_a_file_whose_head_compresses_less():
+    parameters = zstandard.ZstdCompressionParameters(window_log=27, enable_ldm=True)
+    stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    text = encode_csv(pa.concat_tables([generate_table(1_500_000)] * 3))
+    layout = inspect_contents({"a": stream.compress(text) + stream.flush()}).dataset.layout
+    assert layout.window_size >= len(text)

@@ -27,6 +27,8 @@ from scatterfit.data.text.factory import create_parser
 from scatterfit.data.text.parser import Parser, count_line_feeds, create_tokenizer
 from scatterfit.errors import InvalidInputError
 
+MAX_EXPANSION_ERROR = 5
+"""The part of a window beyond the file's content takes no memory, but that size is an estimate."""
 _ZEROED_BLOCK = bytes(4096)
 """The smallest block of the usual file systems."""
 _ZEROED_END = bytes(16)
@@ -91,7 +93,7 @@ class TextCursor:
             unit_size=0 if is_seekable else self._size,
             expansion=expansion,
             is_streamed=True,
-            window_size=min(window_size, round(expansion * self._size)),
+            window_size=min(window_size, round(MAX_EXPANSION_ERROR * expansion * self._size)),
             delimiter=None if self._schema.format == "jsonl" else self._schema.delimiter,
         )
 
