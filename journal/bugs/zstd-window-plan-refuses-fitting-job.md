@@ -7,6 +7,6 @@
 **Cause:** The [plan](zstd-windows-are-not-planned.md) counted two windows per stream, each of up to five times its
 file's content.
 
-**Fix:** It counts one, of at most the estimated content.
+**Fix:** It counts one. Removing the factor of five too [made the plan too small](zstd-window-plan-is-too-small.md).
 
 **Test:** `tests/data/inspection/test_memory_sizes.py::test_one_stream_is_planned_with_one_window`.

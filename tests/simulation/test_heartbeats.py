@@ -1,10 +1,14 @@
 """The heartbeats of a busy worker protect it from takeovers."""
 
+import math
+from dataclasses import replace
+
 import pytest
 
-from simulation.faults import Fault
+from simulation.faults import WRITES, Fault
 from simulation.inputs import SimulatedRowSource
 from simulation.scenario import Scenario, Workload
+from simulation.world import simulate
 from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
 from tests.simulation.test_slow_workers import SCENARIO
 
@@ -28,3 +32,12 @@ def test_a_worker_whose_clock_is_ahead_takes_over_no_healthy_worker(skew_seconds
     scenario = Scenario(shard_count=3, worker_count=2, workload=Workload(train_seconds=20))
     skew = Fault("clock_skew", "1", ("start",), skew_seconds)
     assert not list_writes(simulate_and_check(scenario, skew), "claim-1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe that times out gives 0")
+def test_a_fast_clock_with_a_slow_clock_probe_takes_over_no_healthy_worker():
+    scenario = Scenario(shard_count=3, worker_count=2, workload=Workload(train_seconds=20))
+    skew = Fault("clock_skew", "1", ("start",), 76)
+    drop = Fault("drop", "clock", WRITES, max_count=math.inf)
+    world = simulate(replace(scenario, faults=(skew, drop), fault_end_seconds=math.inf))
+    assert not list_writes(world, "claim-1")

@@ -60,3 +60,15 @@ def test_function_time_ignores_skew_and_ends_with_the_lifetime(
         return await read_unreported_usage(run, [])
 
     assert asyncio.run(estimate_usage()).gb_seconds == FAILED_START_SECONDS + expected_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only function time is estimated")
+def test_requests_of_a_worker_without_an_entry_are_counted():
+    async def estimate_usage():
+        run = await start_idle_run(MemoryStore(lambda: 0.0))
+        await create_claim(run, 0.0)
+        await ClaimLog(run, 0).write_heartbeat(0, Heartbeat(0.0, 3.0))
+        await reduce_usage_margins(run)
+        return await read_unreported_usage(run, [])
+
+    assert asyncio.run(estimate_usage()).requests.put >= 2
