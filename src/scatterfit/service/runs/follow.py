@@ -12,7 +12,7 @@ from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.fleet.meter import UsageMeter
+from scatterfit.fleet.meter import UsageMeter, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.stalls import (
     OBSERVER_MARGIN_SECONDS,
     describe_timeout,
@@ -94,7 +94,7 @@ async def follow_run(
             if watcher is not None:
                 scope.start(watcher.replace_dead_workers(run))
             scope.start(_record_stalls(launcher, run, lambda: control))
-            scope.start(meter.wait_for_limit())  # The workers stop the run.
+            scope.start(_record_cost_limit(launcher, run, meter))
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
             with suppress(StoreError, TimeoutError):
@@ -145,6 +145,20 @@ async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) ->
         if not control.follows_success:
             raise
         raise RepairError(f"cannot follow the repair of run {run.spec.run_id}: {error}") from error
+
+
+async def _record_cost_limit(launcher: WorkerLauncher, run: Run, meter: UsageMeter) -> None:
+    """Stall the run at its limit. Without a live worker, this client's polls would exceed it."""
+    await meter.wait_for_limit()
+    control = await find_latest_control(run)
+    if control.state == "running" and await is_budget_spent(run, control):
+        await run.find_latest_commit()
+        if not run.is_finished():
+            now = launcher.get_wall_time()
+            reason = describe_cost_limit(run, control)
+            await append_control(
+                run, control, launcher.launcher_id, now, state="stalled", reason=reason
+            )
 
 
 async def _record_stalls(
