@@ -6,12 +6,10 @@
 on a `CASE` without `ELSE`.
 
 **Cause:** The [check](json-gap-passes-compound-filter.md) filled a gap with the key's first values, which the filter
-drops too. And a null test exempts all inputs of its operand.
+drops too. And a null test exempted all inputs of its operand.
 
-**Fix:** The values come from all parts of a recent batch.
+**Fix:** The [rule that needs no values](json-gap-passes-compound-filter.md). Taking the values from all parts of a recent
+batch fixed only the first filter.
 
-**Status:** open for the null test. The same form, as in `lower(ad) IS NOT NULL`, drops rows without `ad` on purpose.
-Treating only the conditions of a `CASE` differently was not built.
-
-**Test:** `test_lost_key_is_refused_although_the_filter_drops_its_first_values` in
-`tests/data/text/test_json_key_gaps.py`. `test_lost_key_is_refused_despite_a_null_test_of_a_case` is expected to fail.
+**Test:** `test_lost_key_is_refused_although_the_filter_drops_its_first_values` and
+`test_lost_key_is_refused_despite_a_null_test_of_a_case` in `tests/data/text/test_json_key_gaps.py`.

@@ -7,13 +7,15 @@ dropped without an error.
 
 **Cause:** A gap counted only if the filter was null, or a condition read nothing but absent keys.
 
-**Fix:** The rows of a gap are also evaluated with values that other records have for the absent keys. If the filter
-then keeps one, the absence has dropped it. A key that `IS NULL`, `IS NOT NULL` or [some `coalesce`](json-gap-passes-coalesce.md) tests gets no value, because the filter
-handles its absence on purpose. A first version exempted all keys of such a filter, so `user IS NOT NULL AND ...` still
-dropped the rows silently. It also lacked `coalesce`, and so refused `coalesce(geo, country) = 'de'`.
+**Fix:** An absent value counts as unknown, and `expressions/absences.py` propagates that through the filter and its
+derived columns for each row. A gap is an error if one of its rows is dropped with an unknown result. This also covers a
+gap of which the filter keeps other rows, which every earlier check accepted. A construct without a rule of its own is
+unknown, so an omission gives an error and never a lost row.
 
-**Status:** open for a range that has had no value of the key yet, which gets only the two other checks.
+A first fix evaluated the gap with values from other records. It failed in a range that starts inside the gap, and if
+the filter [drops those values too](json-gap-escapes-example-values.md).
 
-**Test:** `tests/data/text/test_json_key_gaps.py`.
+**Cost:** `ios_version > 9 OR android_version > 7` is refused on a file that is sorted by platform, until both keys are
+optional. Its records cannot be told from those of `is_bot IS FALSE OR kind = 2` with a lost key.
 
-For the open case, `test_lost_key_is_refused_in_a_range_that_starts_inside_the_gap` is expected to fail.
+**Test:** `tests/data/text/test_json_key_gaps.py`, which also compares random filters with DuckDB.

@@ -9,7 +9,6 @@
 **Fix:** If most of a file's first 256 records have a required key of the weight or the filter, more than
 1,000 consecutive records without it are an error, provided that they are dropped or get the weight 1. An
 explicit `null` and `data.optional_columns` are accepted. Features are not checked, because a file that is
-sorted by platform lacks some for long stretches. A gap is counted within one cursor, so tasks of fewer than
-1,000 rows of a large input can miss it.
+sorted by platform lacks some for long stretches.
 
 **Test:** `tests/data/text/test_json_key_gaps.py`.

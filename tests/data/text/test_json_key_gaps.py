@@ -1,12 +1,16 @@
 """A key of the weight or the filter that disappears within a file of JSON records."""
 
 import json
+import random
+from itertools import product
 
+import duckdb
 import pytest
 
 import scatterfit
 from scatterfit.config.data import DataConfig
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.text import json_key_gaps
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage, read_file_range
 
@@ -105,9 +109,6 @@ def test_absence_of_a_key_with_a_null_test_is_accepted(tmp_path, condition):
     assert train_records(tmp_path, first, {"kind": 1}, filter=condition, derived=derived) == 2010
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the range has no value to fill in"
-)
 def test_lost_key_is_refused_in_a_range_that_starts_inside_the_gap():
     first = b'{"label": 1, "kind": 1, "bot": false}\n' * 2000
     text = first + b'{"label": 0, "kind": 1}\n' * 2000
@@ -137,11 +138,6 @@ def test_lost_key_is_refused_although_the_filter_drops_its_first_values(
         scatterfit.train_reference({"data": data})
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a null test exempts all inputs of its operand",
-)
 def test_lost_key_is_refused_despite_a_null_test_of_a_case(tmp_path):
     data = {"filter": "kind IS NOT NULL", "derived": {"kind": "CASE WHEN NOT bot THEN 1 END"}}
     with pytest.raises(InvalidInputError, match="key 'bot'"):
@@ -152,3 +148,94 @@ def test_lost_key_is_refused_despite_a_null_test_of_a_case(tmp_path):
 def test_absence_of_a_key_with_a_fallback_is_accepted(tmp_path, function):
     first, later = {"geo": "de", "country": "us"}, {"country": "us"}
     assert train_records(tmp_path, first, later, filter=f"{function}(geo, country) = 'de'") == 2010
+
+
+def encode_records(members):
+    records = ({"label": index % 2, "user": 1} | extra for index, extra in enumerate(members))
+    return "".join(json.dumps(record) + "\n" for record in records).encode()
+
+
+def count_rows(first, later, range_size=1 << 20, **data):
+    """Inspect the records `first`, and read all records in ranges with separate cursors."""
+    sample = MemoryStorage(encode_records(first))
+    config = DataConfig(train=(), categorical=("user",), **data)
+    config = inspect_files(sample.files, config, sample)[0].config
+    text = encode_records(first + later)
+    storage = MemoryStorage(text)
+    return sum(
+        batch.row_count
+        for start in range(0, len(text), range_size)
+        for batch in read_file_range(storage, config, start, min(start + range_size, len(text)))
+    )
+
+
+@pytest.mark.parametrize("data", [{"filter": "rate > 0"}, {"weight": "rate"}])
+def test_gap_is_measured_across_short_ranges(data):
+    first = [{"rate": 2}] * 300
+    expected_count = 600 if "filter" in data else 2600
+    later = [{}] * 1000 + first + [{}] * 1000
+    assert count_rows(first, later, 5000, **data) == expected_count
+    with pytest.raises(InvalidInputError, match="key 'rate'"):
+        count_rows(first, [{}] * 1001 + first, 5000, **data)
+
+
+def test_lost_key_is_refused_although_the_filter_keeps_some_rows_of_the_gap():
+    first, later = [{"kind": 1, "bot": False}] * 300, [{"kind": 1}, {"kind": 2}] * 600
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        count_rows(first, later, filter="bot IS FALSE OR kind = 2")
+
+
+def test_row_that_lacks_another_key_does_not_count_for_the_gap():
+    first = [{"kind": 1, "bot": False, "price": 1}] * 300
+    later = [{"kind": 2, "price": 1}, {"kind": 2}] * 600
+    assert count_rows(first, later, filter="kind = 1 AND NOT bot OR kind = 2 AND price > 0") == 900
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "coalesce(geo, country) = 'de'",
+        "coalesce(geo, coalesce(country, '')) = 'de'",
+        "coalesce(CASE WHEN geo = 'de' THEN 2 END, user) = 2",
+        "nullif(geo, 'us') IS NOT NULL",
+        "list_position(['de'], geo) IS NOT NULL",
+        "geo = ANY(['de', 'fr'])",
+        "len(list_filter(['de'], lambda x: x = geo AND x <> '')) > 0",
+    ],
+)
+def test_lost_key_is_refused_in_a_function(condition):
+    with pytest.raises(InvalidInputError, match="key 'geo'"):
+        count_rows(
+            [{"geo": "de", "country": "de"}] * 300, [{"country": None}] * 1001, filter=condition
+        )
+
+
+def test_operand_that_the_filter_does_not_evaluate_may_fail():
+    first, later = [{"code": "1", "bot": False}] * 299, [{"code": "x"}] * 1001
+    condition = "code <> 'x' AND code::INTEGER = 1 AND NOT bot"
+    assert count_rows(first + later[:1], later, filter=condition) == 299
+
+
+def draw_condition(generator, depth):
+    if not depth:
+        return generator.choice(["bot", "kind = 1", "kind = 2", "price > 1", "kind < price"])
+    templates = ["{} AND {}", "{} OR {}", "NOT {}", "{} IS FALSE", "{} IS NOT TRUE"]
+    templates += ["coalesce({}, false)", "if({}, {}, {})", "CASE WHEN {} THEN 1 END IS NOT NULL"]
+    operands = (f"({draw_condition(generator, generator.randrange(depth))})" for _ in range(3))
+    return generator.choice(templates).format(*operands)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_row_is_dropped_that_a_value_of_the_lost_keys_would_keep(monkeypatch, seed):
+    monkeypatch.setattr(json_key_gaps, "MAX_GAP_ROW_COUNT", 2)
+    condition = f"kind = 0 OR ({draw_condition(random.Random(seed), 3)})"
+    query = f"SELECT 1 FROM (VALUES (?, ?::BOOL, ?::INT)) t(kind, bot, price) WHERE {condition}"
+    first = [{"kind": 0, "bot": False, "price": 1}] * 10
+    for kind in (1, 2):
+        values = product([kind], [None, False, True], [None, 0, 2, 3])
+        is_kept = [bool(duckdb.execute(query, row).fetchall()) for row in values]
+        if is_kept[0]:
+            assert count_rows(first, [{"kind": kind}] * 3, filter=condition) == 13
+        elif any(is_kept):
+            with pytest.raises(InvalidInputError, match="consecutive rows lack it"):
+                count_rows(first, [{"kind": kind}] * 3, filter=condition)

@@ -24,6 +24,8 @@ _EXTRACTING_FUNCTIONS = (
     *("->>", "array_extract", "element_at", "json_extract", "json_extract_string"),
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
+_EXTRACTING_TYPES = ("ARRAY_EXTRACT", "LAMBDA", "STRUCT_EXTRACT")
+"""The JSON operator `->` is parsed as a lambda."""
 _PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
 _LOWER_BOUND_TYPES = ("COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHAN")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
@@ -82,18 +84,15 @@ def _format_condition(node: Node, is_negated: bool) -> str:
     return operator.join(f"({_format_condition(c, is_negated)})" for c in list_children(node))
 
 
-@lru_cache(maxsize=1024)
-def find_null_tested_columns(sql: str) -> frozenset[int]:
-    """Return the columns that `IS [NOT] NULL` tests, or `coalesce` replaces by other columns."""
-    operands: list[Node] = []
-    for node in iterate_nodes(parse_tree(sql)):
-        if node.get("type") in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"):
-            operands += list_children(node)
-        elif node.get("type") == "OPERATOR_COALESCE":
-            children = list_children(node)
-            indices = (index for index, child in enumerate(children) if _find_columns(child))
-            operands += children[: max(indices, default=0)]
-    return frozenset(index for node in operands for index in _find_columns(node))
+def count_null_propagating_operands(node: Node) -> int:
+    """Return of how many first operands a null test of `node` tests only the presence."""
+    name = get_function_name(node)
+    if name in _EXTRACTING_FUNCTIONS or node["type"] in _EXTRACTING_TYPES:
+        return 1
+    if node["class"] == "CAST":
+        return int(not node["try_cast"])
+    count = len(list_children(node))
+    return count if node.get("is_operator") or (name and count == 1) else 0
 
 
 def list_column_groups(sql: str) -> list[list[int]]:

@@ -64,21 +64,6 @@ def list_input_names(steps: Iterable[Step]) -> list[str]:
     return list(dict.fromkeys(name for step in steps for name in step.input_names))
 
 
-def list_null_tested_names(steps: Iterable[Step]) -> list[str]:
-    """Return the columns of the input that `steps` test for null, also through derived columns."""
-    steps_by_name = {step.name: step for step in steps}
-    names: list[str] = []
-    for step in steps_by_name.values():
-        from scatterfit.config.sql.analysis import find_null_tested_columns
-
-        for index in find_null_tested_columns(step.expression.sql):
-            if derived_name := step.derived_names[index]:
-                names += steps_by_name[derived_name].input_names
-            else:
-                names.append(step.expression.column_names[index])
-    return names
-
-
 def check_expressions(config: DataConfig) -> None:
     """Raise `ValueError` unless every expression is allowed and no feature reads the label."""
     if len(config.derived) > MAX_DERIVED_COUNT:

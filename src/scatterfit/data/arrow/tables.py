@@ -122,11 +122,12 @@ class TableConverter:
                 yield replace(converted, excluded_row_count=end - offset - len(indices))
                 offset = end
 
-    def is_dropped_for_absence(self, batch: pa.RecordBatch, absent_names: Collection[str]) -> bool:
-        """Return whether only the filter's conditions on `absent_names` drop a row of `batch`."""
+    def find_dropping_names(
+        self, batch: pa.RecordBatch, absences: Mapping[str, NDArray[np.bool_]]
+    ) -> set[str]:
+        """See `Evaluator.find_dropping_names`."""
         assert self._evaluator is not None
-        arrays = self.selector.select_columns(batch)
-        return self._evaluator.is_dropped_for_absence(arrays, range(len(batch)), absent_names)
+        return self._evaluator.find_dropping_names(self.selector.select_columns(batch), absences)
 
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""

@@ -3,6 +3,7 @@
 import re
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import chain
 from weakref import WeakKeyDictionary
 
@@ -20,7 +21,7 @@ from scatterfit.data.files.content import (
 )
 from scatterfit.data.files.reading import FileReader
 from scatterfit.data.formats.interface import Layout, RowRequest
-from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError, create_row_error
 from scatterfit.data.schema import Schema
 from scatterfit.data.text.detection import read_schema
 from scatterfit.data.text.factory import create_parser
@@ -79,6 +80,9 @@ class TextCursor:
         for batch in self._parse_until(end, self._parser, limit):
             self._skipped_count += batch.skipped_row_count
             yield batch
+        with suppress(OverlongRowError):  # The range that has the row reports it.
+            while not self._parser.check_following_text(self._text, self._is_final):
+                self._append_block()
 
     def describe_layout(self) -> Layout:
         """See `Cursor`."""

@@ -89,6 +89,13 @@ class Parser(ABC):
             offset += size
         return collect_batches(batches, self.columns), offset
 
+    def check_following_text(self, text: Buffer, is_final: bool) -> bool:
+        """Complete the checks of the parsed rows that depend on `text`, which follows them.
+
+        Return False if that needs a longer `text`.
+        """
+        return True
+
     @abstractmethod
     def _parse_batch(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int

@@ -2,8 +2,7 @@
 
 import dataclasses
 import sys
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Mapping
 from functools import cache, partial
 
 import numpy as np
@@ -17,7 +16,7 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.tables import TableConverter
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import create_empty_batch
-from scatterfit.data.features.columns import ExpressionError, get_features
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError
 from scatterfit.data.schema import (
     Schema,
@@ -33,6 +32,8 @@ from scatterfit.data.text.parser import DecodedRows, Parser, TextParser, create_
 
 BATCH_TEXT_SIZE = 2 << 20
 """About the bytes that are decoded to Arrow at a time, which bounds the memory of the columns."""
+
+_FIRST_LOOKAHEAD_SIZE = 1024
 
 DecodedColumns = tuple[DecodedRows, dict[str, pa.Array]]
 """Every value is a string, or null if it is empty or absent."""
@@ -55,7 +56,8 @@ class TableParser(Parser):
             plain_names = [key for key in plain_names if "." not in key and key not in defaults]
         self.columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
-        create_stages = partial(_create_stages, name, schema, config, columns)
+        self._detector = KeyGapDetector(name, config)
+        create_stages = partial(_create_stages, name, schema, config, columns, self._detector)
         self._stages = create_stages(plain_names)
         self._get_arrow_stages = cache(partial(create_stages, []))
         factor = 1 + len(plain_names) // (1 + len(self._stages[1].column_names))
@@ -70,6 +72,27 @@ class TableParser(Parser):
             stop = find_lines_end(text, stop, is_final)
             return super().parse_text(memoryview(text)[:stop], stop, True, max_skipped_count)
         return super().parse_text(text, stop, is_final, max_skipped_count)
+
+    def check_following_text(self, text: Buffer, is_final: bool) -> bool:
+        """See `Parser`. A range can be far shorter than the gap of a JSON key in which it ends."""
+        gaps = self._detector.gaps
+        sizes = {key: gap.row_count for key, gap in gaps.items() if gap.affected_count}
+        self._detector.gaps = later_gaps = dict(gaps)
+        offset = 0
+        while sizes:
+            decode, _ = self._get_arrow_stages()
+            stop = min(offset + _FIRST_LOOKAHEAD_SIZE, BATCH_TEXT_SIZE)
+            rows, _ = decode(memoryview(text)[offset:], stop, is_final, sys.maxsize)
+            if not rows.size:
+                break
+            offset += rows.size
+            sizes = {
+                key: gap.row_count
+                for key, gap in later_gaps.items()
+                if gap.affected_count and sizes.get(key) == gap.row_count - len(rows.row_offsets)
+            }
+        self._detector.gaps = gaps
+        return is_final or not sizes
 
     def _parse_batch(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
@@ -96,7 +119,12 @@ class TableParser(Parser):
 
 
 def _create_stages(
-    name: str, schema: Schema, config: DataConfig, columns: Columns, plain_names: list[str]
+    name: str,
+    schema: Schema,
+    config: DataConfig,
+    columns: Columns,
+    detector: KeyGapDetector,
+    plain_names: list[str],
 ) -> tuple[Decoder, TableConverter]:
     has_label = schema.label is not None
     is_json = schema.format == "jsonl"
@@ -124,7 +152,7 @@ def _create_stages(
         schema.usual_keys,
         {config.label, config.weight or config.label, *config.numeric}.difference(config.derived),
     )
-    return partial(_decode_json, decoder, converter, KeyGapDetector(name, config)), converter
+    return partial(_decode_json, decoder, converter, detector), converter
 
 
 def _decode_json(
@@ -138,21 +166,15 @@ def _decode_json(
 ) -> DecodedColumns:
     rows, arrays = decoder.decode_text(text, stop, is_final, max_skipped_count)
 
-    def convert_rows(part: slice, filled_keys: Sequence[str] = ()) -> RowBatch:
+    def convert_rows(part: slice) -> RowBatch:
         hashes = rows.hashes[part].copy() if rows.hashes.shape[1] else None
-        columns = {name: array[part] for name, array in arrays.items()}
-        columns |= detector.fill_keys(filled_keys, part.stop - part.start)
-        return converter.convert_batch(pa.record_batch(columns), sys.maxsize, hashes)
+        return converter.convert_batch(pa.record_batch(arrays)[part], sys.maxsize, hashes)
 
-    def is_dropped_for_absence(part: slice) -> bool:
-        keys = [key for key, is_absent in decoder.get_absences().items() if is_absent[part].all()]
-        with suppress(ExpressionError):  # Values of different records may not fit together.
-            if convert_rows(part, keys).row_count:
-                return True
-        return converter.is_dropped_for_absence(pa.record_batch(arrays)[part], keys)
+    def find_dropping_keys(part: slice) -> set[str]:
+        absences = {key: is_absent[part] for key, is_absent in decoder.get_absences().items()}
+        return converter.find_dropping_names(pa.record_batch(arrays)[part], absences)
 
-    detector.record_examples(arrays)
-    detector.check_batch(decoder.get_absences(), convert_rows, is_dropped_for_absence)
+    detector.check_batch(decoder.get_absences(), convert_rows, find_dropping_keys)
     return rows, arrays
 
 

@@ -1,9 +1,8 @@
 """Applies the filter and the derived columns to the columns of a batch."""
 
 import dataclasses
-from collections import deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import suppress
+from itertools import compress
 from typing import NamedTuple
 
 import duckdb
@@ -20,6 +19,7 @@ from scatterfit.config.sql.program import Step, list_input_names
 from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
 from scatterfit.data.arrow.column_selection import filter_rows
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
+from scatterfit.data.arrow.expressions.absences import AbsenceTracer, BoundStep, Mask
 from scatterfit.data.arrow.expressions.comparisons import check_date_comparisons
 from scatterfit.data.arrow.expressions.conversion import convert_column
 from scatterfit.data.arrow.expressions.detection import TEXT_ORIGINS, Origin, detect_type
@@ -65,43 +65,49 @@ class Evaluator:
         Raises `ExpressionError` if an expression fails, or if the values contradict the
         provisional types of inspection.
         """
+        for state, inputs in self._split_rows(arrays, rows):
+            yield self._run_steps(state, inputs)
+
+    def find_dropping_names(self, arrays: Arrays, absences: Mapping[str, Mask]) -> set[str]:
+        """Return the columns for lack of which the filter drops a row.
+
+        `absences` has for at least one column which rows lack it. `evaluate_rows` must have
+        succeeded on all rows.
+        """
+        names: set[str] = set()
+        for state, _ in self._split_rows(arrays, range(len(next(iter(absences.values()))))):
+            bound_steps = []
+            for step in self.steps:
+                types = self.features.get_input_types(step.key, step.input_names)
+                sql, arguments = state.bind_step(step, types)
+                bound_steps.append(BoundStep(step, sql, arguments))
+                if step.name is None:
+                    break
+                state.derived[step.name] = run_query(sql, arguments, state.row_count)
+            is_kept = _evaluate_condition(sql, arguments, state.row_count)
+            masks = {name: mask[state.row_indices[:-1]] for name, mask in absences.items()}
+            trace = AbsenceTracer(bound_steps, masks).trace_step(None, "is_true")
+            dropped_trace = trace[:, ~is_kept.to_numpy(zero_copy_only=False)]
+            names.update(compress(masks, map(np.any, dropped_trace)))
+        return names
+
+    def _split_rows(self, arrays: Arrays, rows: range) -> Iterator[tuple["_Slice", Arrays]]:
+        """Yield each slice with its input columns."""
         columns = {name: array[rows.start : rows.stop] for name, array in arrays.items()}
         inputs = {name: columns[name] for name in list_input_names(self.steps)}
         value_sizes = {name: _measure_values(array) for name, array in inputs.items()}
         step_sizes = [_bound_row_size(step, value_sizes) for step in self.steps]
         if sum(step_sizes) * len(rows) <= MAX_SLICE_SIZE:
-            yield self._run_steps(_Slice(columns, rows, self), inputs)
+            yield _Slice(columns, rows, self), inputs
         elif len(rows) > 1:
             for half in (rows[: len(rows) // 2], rows[len(rows) // 2 :]):
-                yield from self.evaluate_rows(arrays, half)
+                yield from self._split_rows(arrays, half)
         else:
             key = self.steps[step_sizes.index(max(step_sizes))].key
             raise InvalidInputError(
                 f"{self.file_name}: {key}: a row could take {sum(step_sizes)} bytes, more than "
                 f"the limit of {MAX_SLICE_SIZE}"
             )
-
-    def is_dropped_for_absence(self, arrays: Arrays, rows: range, names: Collection[str]) -> bool:
-        """Return whether the filter is null for a row, or false only by conditions on `names`.
-
-        `evaluate_rows` must have succeeded on the same rows.
-        """
-        null_steps = [
-            s
-            if s.name
-            else s._replace(expression=s.expression._replace(sql=f"({s.expression.sql}) IS NULL"))
-            for s in self.steps
-        ]
-        evaluator = dataclasses.replace(self, optional_names=())
-        checker = dataclasses.replace(evaluator, added_names=names)
-        try:
-            deque(checker.evaluate_rows(arrays, rows), maxlen=0)
-        except InvalidInputError:
-            return True
-        with suppress(ExpressionError):  # An operand that the filter does not evaluate may fail.
-            slices = dataclasses.replace(evaluator, steps=null_steps).evaluate_rows(arrays, rows)
-            return any(len(kept.row_indices) > 1 for kept in slices)
-        return False
 
     def _run_steps(self, state: "_Slice", inputs: Arrays) -> EvaluatedRows:
         absent_names = {name for name in self.optional_names if inputs[name].type == pa.null()}
