@@ -1,5 +1,9 @@
 """Quoted text that has two valid parses."""
 
+import csv
+import io
+import random
+
 import pytest
 from msgspec.structs import replace
 
@@ -36,11 +40,6 @@ def test_quoted_lines_that_only_resemble_rows_are_one_value(value):
     assert (len(rows), skipped_count) == (1, 0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a value whose second line is 1,000,000 has the same form",
-)
 def test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted():
     rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,4,55"\n', SKIPPING_CONFIG)
     assert len(rows) + skipped_count == 2
@@ -58,15 +57,61 @@ def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit(m
     assert list_rows(batches) == read_text(b"label,a,b\n" + row)[0]
 
 
-NO_LABELS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only labels tell rows from lines of text"
-)
-
-
-@pytest.mark.parametrize("first_name", [b"label", pytest.param(b"id", marks=NO_LABELS)])
+@pytest.mark.parametrize("first_name", [b"label", b"id"])
 def test_prediction_does_not_merge_rows_between_stray_quotes(first_name):
     text = first_name + b',a,b\n1,2,"large\n0,3,y\n0,4,55"\n'
+    with pytest.raises(InvalidInputError, match=r"data\.quoting"):
+        count_scored_rows(text)
+
+
+def count_scored_rows(text):
     storage = MemoryStorage(text)
     request = RowRequest(CONFIG, get_columns(CONFIG), is_prediction=True)
+    batches = RangeReader(storage.files, request, storage).read_range(FileRange(0, 0, len(text)))
+    return sum(batch.row_count for batch in batches)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        b'a, b, label\n2, "large, 1\n4, 55", 0\n',
+        b'label,a,b\r\nTrue,2,"large\r\nFalse,4,55"\r\n',
+        b'label;a;b\n1.0;2;"large\n-1;400;550"\n',
+        b'label,a,b\n2.5,2,"large\n,3,y\n0,4,55"\n',
+        b'a,b,c,d,e\n1,2,"exact phrase",4,5\n1,2,"large,4,5\n1,2,55",4,5\n',
+    ],
+)
+def test_stray_quotes_are_an_error_with_any_form_of_label(text):
     with pytest.raises(InvalidInputError, match=r"data\.quoting"):
-        RangeReader(storage.files, request, storage).read_range(FileRange(0, 0, len(text)))
+        count_scored_rows(text)
+
+
+@pytest.mark.parametrize("head", [b'"id",a,b\n1,2,x\n', b'id,a,b\n1,2,"x, y"\n'])
+def test_file_that_certainly_has_quoting_may_have_lines_with_all_columns(head):
+    assert count_scored_rows(head + b'1,2,"large\n0,3,y\n0,4,55"\n') == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an address or free text has the same form"
+)
+@pytest.mark.parametrize("head", [b"id,a,b\n", b'label,a,b\n1,2,"x, y"\n'])
+def test_stray_quotes_that_resemble_a_value_are_an_error(head):
+    with pytest.raises(InvalidInputError, match=r"data\.quoting"):
+        count_scored_rows(head + b'1,2,"large\n0,4,55"\n')
+
+
+def test_addresses_of_one_form_are_values():
+    assert count_scored_rows(b"id,a,b\n" + b'1,2,"4 Main St\nYork, PA, 17401"\n' * 9) == 9
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_free_text_of_a_quoting_writer_is_read(seed):
+    generator = random.Random(seed)
+    names = ["a", "b", "c", "label", "d", "e"][: 2 + seed % 5]
+    generator.shuffle(names)
+    stream = io.StringIO()
+    writer = csv.DictWriter(stream, names, restval=1)
+    writer.writeheader()
+    for _ in range(2000):
+        writer.writerow({"b": "".join(generator.choices(["word", "12", ", ", "\n"], k=8))})
+    assert count_scored_rows(stream.getvalue().encode()) == 2000
