@@ -7,13 +7,19 @@
 **Cause:** The search for a record that follows a truncated one accepted any object with half of the job's
 keys.
 
-**Fix:** Where a nested object could stand, a record must also start with the first key of the truncated one,
-and have no comma after it. If the line ends with it, it must also have the key in whose value it stands, such as
-`history`, as a record of the same writer does. Two rare cases keep the same bytes as their opposites: an element
-that has a `history` of its own becomes a row, and a record that follows a truncation exactly at the value of an
-optional key, which it lacks, is skipped with that line.
+**Fix:** Where a nested object could stand, a record needs all of the job's keys, or half of them and the first key of
+the truncated one. It must also show that no such object belongs there, by having another kind of value at that path
+itself. If its own value is absent, null or empty, the bytes fit both the end of a recursive record and a next record.
+The object is then skipped and counted. A first fix looked only for the top-level key, so an element with
+`"history": []` became a row, and a record without an optional key was skipped uncounted.
 
-**Test:** `test_element_of_a_truncated_line_is_no_record` and
-`test_element_with_the_first_key_of_its_truncated_line_is_no_record` in `tests/data/text/test_damaged_text.py`.
+**Cost:** Such a line counts twice although it may be one record. A record whose value at that path is null or empty is
+skipped although it may be valid. That was so for 8 and for up to 30 of 1,000 random truncations.
 
-For the first open case, `test_element_with_all_keys_of_its_truncated_line_is_no_record` is expected to fail.
+**Status:** Open for two cases with the same bytes as their opposites. `{"label": 0, "parent": {"label": 1, "parent": 17}`
+gives a row, since that is how any truncation before a scalar looks. And a record is skipped uncounted if it stands at a
+value and has too few of the job's keys, or stands in an array, has an empty one itself and is followed by a comma.
+Counting those would count most truncated lines with nested objects twice.
+
+**Test:** `test_truncated_recursive_record_adds_no_row_and_hides_none` and its neighbors in
+`tests/data/text/test_damaged_text.py`, of which the last two are expected to fail.

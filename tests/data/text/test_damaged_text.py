@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import random
 
 import pytest
 import zstandard
@@ -131,14 +132,59 @@ def test_element_of_a_truncated_line_is_no_record():
         assert read_text(text, SKIPPING_CONFIG) == (expected, 1), line[:size]
 
 
-def test_element_with_the_first_key_of_its_truncated_line_is_no_record():
-    line = b'{"label": 1, "a": 1, "b": 2}\n'
-    text = line + b'{"label": 0, "history": [' + line
-    assert read_text(text, SKIPPING_CONFIG) == (read_text(line)[0], 1)
+@pytest.mark.parametrize("members", [b"", b', "history": []', b', "history": null'])
+@pytest.mark.parametrize("bracket", [b"", b"["])
+@pytest.mark.parametrize("separator", [b"", b"\n"])
+def test_object_that_may_be_nested_or_a_record_is_counted_and_no_row(members, bracket, separator):
+    line = b'{"label": 1, "a": 1, "b": 2' + members + b"}" + separator
+    text = line + b'{"label": 0, "history": ' + bracket + line
+    assert read_text(text, SKIPPING_CONFIG) == (read_text(line)[0], 2)
+    assert read_text(text + line, SKIPPING_CONFIG) == (read_text(line * 2)[0], 2)
+    with pytest.raises(InvalidInputError, match="expected a JSON object"):
+        read_text(text, replace(CONFIG, max_skipped_row_count=1))
+
+
+@pytest.mark.parametrize("separator", [b"\n", b",\n", b","])
+def test_record_with_another_key_order_after_a_truncated_one_is_kept(separator):
+    row = {"label": 1, "time": "12:30", "c": {"d": [1, 2]}, "a": 2, "b": "x"}
+    truncated = json.dumps(row).encode()
+    record = json.dumps(row, sort_keys=True).encode() + separator
+    for size in range(1, len(truncated)):
+        text = record + truncated[:size] + record * 2
+        assert read_text(text, SKIPPING_CONFIG) == (read_text(record * 3)[0], 1), truncated[:size]
+
+
+def draw_record(generator, depth=0):
+    """The key `a` has the depth."""
+    record = {"label": 1, "a": depth, "b": 2}
+    for key in generator.sample(["previous", "history", "context"], generator.randrange(4)):
+        items = [draw_record(generator, depth + 1) for _ in range(generator.randrange(3 - depth))]
+        item = items[0] if items else None
+        record[key] = {"previous": item, "history": items, "context": {"last": item}}[key]
+    return record
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("separator", [b"", b"\n"])
+def test_truncated_recursive_record_adds_no_row_and_hides_none(seed, separator):
+    generator = random.Random(seed)
+    first, second = (json.dumps(draw_record(generator)).encode() + b"\n" for _ in range(2))
+    expected, _ = read_text(second)
+    for size in range(1, len(first) - 1):
+        rows, count = read_text(second + first[:size] + separator + second, SKIPPING_CONFIG)
+        assert rows == expected * len(rows), first[:size]
+        assert len(rows) + count in (3, 4 if first[:size].endswith((b"}", b",", b", ")) else 3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a next record gives the same bytes")
-def test_element_with_all_keys_of_its_truncated_line_is_no_record():
-    line = b'{"label": 1, "a": 1, "b": 2, "history": []}\n'
-    text = line + b'{"label": 0, "history": [' + line
-    assert read_text(text, SKIPPING_CONFIG) == (read_text(line)[0], 1)
+def test_nested_record_with_a_scalar_at_its_own_path_is_no_row():
+    line = b'{"label": 1, "a": 1, "b": 2, "parent": 17}\n'
+    text = line + b'{"label": 0, "parent": ' + line
+    assert read_text(text, SKIPPING_CONFIG)[0] == read_text(line)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nested object has the same bytes")
+def test_sparse_record_after_a_truncated_one_is_read_or_counted():
+    text = b'{"label": 1, "a": 1, "b": 2}\n{"label": 0, "c": {"label": 1}\n'
+    rows, skipped_count = read_text(text, SKIPPING_CONFIG)
+    assert len(rows) + skipped_count == 3

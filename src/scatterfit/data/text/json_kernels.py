@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.data.features.value_kernels import truncate_word
 from scatterfit.data.text.field_kernels import Workspace, hash_block
+from scatterfit.data.text.json_navigation import find_value_at_own_path, is_same_key
 from scatterfit.data.text.json_syntax import (
     BACKSLASH,
     CLOSE_BRACE,
@@ -181,49 +182,29 @@ def _skip_malformed_record(address: int) -> int:
 
 
 @kernel
-def _is_same_key(address: int, other: int) -> bool:
-    """Compare the valid string at `address` with the earlier text at `other`."""
-    end = skip_string(address)
-    while address < end and load_byte(address) == load_byte(other):
-        address += 1
-        other += 1
-    return address == end
-
-
-@kernel
-def _find_next_key(key: int) -> int:
-    """Return the address after the valid member at `key` and its comma, or else 0."""
-    start = skip_colon(skip_string(key))
-    end = skip_value(start) if start > 0 else start
-    has_comma = end > 0 and load_byte(skip_spaces(end)) == COMMA
-    return skip_spaces(skip_spaces(end) + 1) if has_comma else 0
-
-
-@kernel
-def _resembles_record(address: int, start: int, may_be_nested: bool) -> bool:
-    """Compare the valid, non-empty object at `address` with the truncated record at `start`.
-
-    Unlike a nested object, another record has the key in whose value the truncated one ends.
-    """
-    key, last_key = skip_spaces(address + 1), skip_spaces(start + 1)
-    if not _is_same_key(key, last_key):
+def _resembles_record(
+    address: int, start: int, table: Integers, spans: Integers, scratch: int
+) -> bool:
+    """Return whether the valid value at `address` has all keys of `table`, or half of them and the
+    first key of the record at `start`. Overwrites `spans[:, 0]`."""
+    _scan_object(start, address, table, spans, 0, scratch)
+    key_count = int(np.count_nonzero(spans[:, 0]))
+    if 2 * key_count < len(spans):
         return False
-    while _find_next_key(last_key):
-        last_key = _find_next_key(last_key)
-    while may_be_nested and key and not _is_same_key(key, last_key):
-        key = _find_next_key(key)
-    return key > 0
+    return key_count == len(spans) or is_same_key(skip_spaces(address + 1), skip_spaces(start + 1))
 
 
 @kernel
 def _find_joined_record(
     start: int, error: int, stop: int, limit: int, table: Integers, spans: Integers, scratch: int
-) -> int:
-    """Return the address of a record that follows the truncated one at `start`, or else `stop`.
+) -> tuple[int, int]:
+    """Return the address of a record that follows the truncated one at `start`, or else `stop`,
+    and the number of records to skip before it.
 
-    The text is valid up to `error`. Where a nested object could stand, a record needs half of the
-    keys of `table`, `_resembles_record`, and no comma after it. The result is `limit` if it depends
-    on text from there. Overwrites `spans[:, 0]`.
+    The text is valid up to `error`. An object that may be a value of the truncated record is a
+    record only if it has another kind of value at that path itself. Otherwise both readings are
+    possible, so it is no row, but is counted. The address is `limit` if it depends on text from
+    there. Overwrites `spans[:, 0]`.
     """
     previous = load_byte(start)
     for address in range(start + 1, stop):
@@ -231,18 +212,26 @@ def _find_joined_record(
             end = _scan_object(start, address, table, spans, 0, scratch)
             following = _skip_separators(end) if end > 0 else -end
             if following + _MAX_TOKEN_SIZE >= limit:
-                return limit
-            key_count = np.count_nonzero(spans[:, 0]) if end > 0 else 0
+                return limit, 1
+            has_key = end > 0 and np.count_nonzero(spans[:, 0]) > 0
             next_byte = load_byte(skip_spaces(abs(end)))
-            if key_count and (load_byte(following) == OPEN_BRACE or next_byte == _LINE_FEED):
-                may_be_nested = error >= end and next_byte == _LINE_FEED
-                is_similar = 2 * key_count >= len(spans)
-                is_similar = is_similar and _resembles_record(address, start, may_be_nested)
-                if previous not in _VALUE_PREFIXES or (is_similar and next_byte != COMMA):
-                    return address
+            is_candidate = has_key and (
+                load_byte(following) == OPEN_BRACE or next_byte == _LINE_FEED
+            )
+            if is_candidate and previous not in _VALUE_PREFIXES:
+                return address, 1
+            if is_candidate and _resembles_record(address, start, table, spans, scratch):
+                is_in_array = previous == OPEN_BRACKET or (
+                    previous == COMMA and not address <= error < end
+                )
+                own = find_value_at_own_path(start, address) if error >= end else 0
+                if own and not _resembles_record(own, start, table, spans, scratch):
+                    return address, 1
+                if not (is_in_array and next_byte == COMMA):
+                    return (end, 2) if error >= end else (address, 1)
         if load_byte(address) > _SPACE:
             previous = load_byte(address)
-    return stop
+    return stop, 1
 
 
 @kernel
@@ -274,14 +263,14 @@ def scan_records(
             error = -end
             end = _skip_malformed_record(address)
             known_end = base + 2 * len(text) if is_final else limit
-            end = _find_joined_record(
+            end, count = _find_joined_record(
                 address, error, end, known_end, table, probe, get_address(scratch)
             )
             if not is_final and max(end, error + _MAX_TOKEN_SIZE) >= limit:
                 break
-            if skipped_count >= max_skipped_count:
+            if skipped_count + count > max_skipped_count:
                 return row, skipped_count, address - base, error - base
-            skipped_count += 1
+            skipped_count += count
         address = _skip_separators(end)
     return row, skipped_count, min(address, limit) - base, -1
 
