@@ -6,8 +6,8 @@
 limit, against 0.98 at 64e03f7.
 
 **Cause:** The client's meter noticed the limit, but left the stall to the workers. With none alive, it kept polling
-until the watchdog's next check. It also sends about 57 more listings in that minute than at 64e03f7.
+until the watchdog's next check. It also listed the control log once a second to detect a dead fleet.
 
-**Fix:** The client records the stall itself. The further listings remain.
+**Fix:** The client records the stall itself. It detects a dead fleet with the control record that it has polled.
 
 **Test:** `tests/service/test_client_cost_limit.py`.

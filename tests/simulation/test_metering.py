@@ -8,12 +8,16 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
+from scatterfit.fleet import watchdog
 from scatterfit.platforms.interface import Platform
+from scatterfit.protocol.run import open_run
+from scatterfit.service.runs import follow
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
+from simulation.runtime import SimulatedRuntime
 from simulation.store import StoreConnection
-from simulation.world import simulate
+from simulation.world import RUN_ID, simulate
 from tests.simulation.test_limits import LONG_RUN
 from tests.simulation.test_repair import SimulatedRun
 
@@ -70,6 +74,38 @@ def test_a_cost_limit_that_is_lowered_long_after_a_kill_holds(old_limit_usd, fac
     run.wait_for(lambda _: asyncio.sleep(300))
     assert "max_cost_usd" in run.get_status().reason
     assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize(
+    ("old_limit_usd", "new_limit_usd"), [(0.001, 0.0015), (0.001, 0.003), (10.0, 0.002)]
+)
+def test_an_attached_client_meters_the_limit_that_another_client_has_set(
+    monkeypatch, old_limit_usd, new_limit_usd
+):
+    """No worker starts and no watchdog runs, so only the client can end its polls."""
+
+    async def skip_check(*_, **__):
+        pass
+
+    monkeypatch.setattr(follow, "check_run", skip_check)
+    monkeypatch.setattr(watchdog, "check_run", skip_check)
+    drop = Fault("drop", "*", ("invoke",), max_count=math.inf)
+    limits = LimitsConfig(max_cost_usd=old_limit_usd, stall_timeout_seconds=3000)
+    run = SimulatedRun(replace(ONE_WORKER, memory_mb=1024, faults=(drop,), limits=limits))
+    run.world.limits.billed_clients.add("follower")
+    agent = SimulatedRuntime(run.world, "follower")
+
+    async def open_and_follow():
+        opened_run = await open_run(agent.create_client(), agent.buckets, RUN_ID)
+        return await follow.follow_run(agent, opened_run, lambda _: None)
+
+    follower = agent.start(open_and_follow())
+    run.wait_for(lambda _: asyncio.sleep(5))
+    changes = RunChanges(max_cost_usd=new_limit_usd)
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_until(follower.done)
+    assert f"max_cost_usd = {new_limit_usd}" in follower.result().reason
+    assert 0.8 <= run.world.limits.compute_bill() / new_limit_usd <= 1.2
 
 
 @pytest.mark.parametrize("fault_profile", ["outages", "full_disk"])

@@ -21,8 +21,8 @@ BATCH_SECONDS = 0.5
 """Deaths that are reported within this time count as simultaneous."""
 FLEET_POLL_SECONDS = 1.0
 
-FindDeadLaunch = Callable[[Run], Awaitable[int | None]]
-"""Returns the current `launch_epoch` if the platform reports that none of its workers is alive."""
+FindDeadLaunch = Callable[[Run, Control], Awaitable[int | None]]
+"""Returns a record's `launch_epoch` if the platform reports that none of its workers is alive."""
 
 
 class DeathWatcher:
@@ -45,7 +45,7 @@ class DeathWatcher:
         """Start `invocation`. `replace_dead_workers` records a `FunctionError` as a stall."""
         self._watches[asyncio.create_task(self.invoke_and_watch(invocation))] = invocation
 
-    async def replace_dead_workers(self, run: Run) -> None:
+    async def replace_dead_workers(self, run: Run, get_control: Callable[[], Control]) -> None:
         """React to the deaths of watched invocations, and then poll for that of the whole fleet."""
         await self._watch_invocations(run)
         dead_round_index = None
@@ -53,11 +53,13 @@ class DeathWatcher:
             await asyncio.sleep(FLEET_POLL_SECONDS)
             if run.get_open_round_index() == dead_round_index:
                 continue  # The watchdog handles further deaths in one round.
-            if (launch_epoch := await self._find_dead_launch(run)) is None:
+            if (launch_epoch := await self._find_dead_launch(run, get_control())) is None:
                 continue
             dead_round_index = run.get_open_round_index()
             control = await _read_restartable_control(run)
-            if control is not None and control.launch_epoch == launch_epoch:
+            if control is not None and control.launch_epoch != launch_epoch:
+                dead_round_index = None  # `get_control` returned a stale record.
+            elif control is not None:
                 await restart_or_stall(self._launcher, run, control, self.invoke)
                 await self._watch_invocations(run)
 

@@ -77,6 +77,15 @@ class UsageMeter:
         self._keys = keys
         self._agent_id = launcher_id
         self._get_cost_usd = get_cost_usd
+        self._update_seconds = 0.0
+        """The time since this process was last up to date with its listings and entries."""
+        self._is_listing = False
+        self._entry_count = 0
+        self._stored_entry: UsageEntry | None = None
+        self.set_budget(budget_usd, share_count)
+
+    def set_budget(self, budget_usd: float, share_count: int) -> None:
+        """Replace the budget, and discard the allowance and the due costs of the previous one."""
         self._budget_usd = budget_usd
         self._share_count = share_count
         self._max_allowance_usd = ALLOWANCE_FRACTION * budget_usd / share_count
@@ -87,11 +96,6 @@ class UsageMeter:
         self._write_due_usd = FIRST_ENTRY_FRACTION * budget_usd / share_count
         self._early_write_due_usd = self._write_due_usd
         self._read_due_usd = self._write_due_usd
-        self._update_seconds = 0.0
-        """The time since this process was last up to date with its listings and entries."""
-        self._is_listing = False
-        self._entry_count = 0
-        self._stored_entry: UsageEntry | None = None
 
     def assume_empty_listing(self) -> None:
         """Skip the first listing, since nothing was spent before the run's first launch.

@@ -12,7 +12,7 @@ from scatterfit.errors import RepairError, StoreError, StoreUnavailableError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.fleet.meter import UsageMeter, describe_cost_limit, is_budget_spent
+from scatterfit.fleet.meter import UsageMeter, describe_cost_limit
 from scatterfit.fleet.stalls import (
     OBSERVER_MARGIN_SECONDS,
     describe_timeout,
@@ -69,11 +69,7 @@ async def follow_run(
     def get_cost() -> float:
         return compute_cost(run.client.usage).total - earlier_usd
 
-    share_count = CLIENTS_PER_WORKER_SHARE * control.fleet.worker_count
-    budget_usd = control.get_budget_usd()
-    meter = UsageMeter(
-        run.client, run.keys, launcher.launcher_id, get_cost, budget_usd, share_count
-    )
+    meter = UsageMeter(run.client, run.keys, launcher.launcher_id, get_cost, *_get_budget(control))
 
     async def poll_until_end() -> None:
         nonlocal control
@@ -85,16 +81,19 @@ async def follow_run(
             round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
             interval = min(POLL_DELAY_FRACTION * round_seconds, MAX_POLL_INTERVAL_SECONDS)
             await asyncio.sleep(max(POLL_INTERVAL_SECONDS, interval))
+            previous_budget = _get_budget(control)
             control = await find_latest_control(run, control)
+            if _get_budget(control) != previous_budget:
+                meter.set_budget(*_get_budget(control))
             await run.find_latest_commit()
 
     try:
         async with TaskScope() as scope:
             scope.start(_act_as_watchdog(launcher, run))
             if watcher is not None:
-                scope.start(watcher.replace_dead_workers(run))
+                scope.start(watcher.replace_dead_workers(run, lambda: control))
             scope.start(_record_stalls(launcher, run, lambda: control))
-            scope.start(_record_cost_limit(launcher, run, meter))
+            scope.start(_record_cost_limit(launcher, run, meter, lambda: control))
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
             with suppress(StoreError, TimeoutError):
@@ -147,13 +146,24 @@ async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) ->
         raise RepairError(f"cannot follow the repair of run {run.spec.run_id}: {error}") from error
 
 
-async def _record_cost_limit(launcher: WorkerLauncher, run: Run, meter: UsageMeter) -> None:
-    """Stall the run at its limit. Without a live worker, this client's polls would exceed it."""
-    await meter.wait_for_limit()
-    control = await find_latest_control(run)
-    if control.state == "running" and await is_budget_spent(run, control):
+def _get_budget(control: Control) -> tuple[float, int]:
+    """Return the `budget_usd` and the `share_count` of a client's meter."""
+    return control.get_budget_usd(), CLIENTS_PER_WORKER_SHARE * control.fleet.worker_count
+
+
+async def _record_cost_limit(
+    launcher: WorkerLauncher, run: Run, meter: UsageMeter, get_control: Callable[[], Control]
+) -> None:
+    """Stall the run at its limit. Without a live worker, this client's polls would exceed it.
+
+    `meter` has the budget of `get_control()`. If a newer record exists, metering continues.
+    """
+    while True:
+        await meter.wait_for_limit()
+        metered_epoch = get_control().epoch
+        control = await find_latest_control(run, get_control())
         await run.find_latest_commit()
-        if not run.is_finished():
+        if control.epoch == metered_epoch and control.state == "running" and not run.is_finished():
             now = launcher.get_wall_time()
             reason = describe_cost_limit(run, control)
             await append_control(

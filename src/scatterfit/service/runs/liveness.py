@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.platforms.interface import FleetReport, Platform
-from scatterfit.protocol.control import find_last_control_record, find_latest_control
+from scatterfit.protocol.control import Control, find_last_control_record, find_latest_control
 from scatterfit.protocol.failures import list_latest_messages
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
@@ -37,14 +37,12 @@ async def is_known_dead(run: Run, fleet: FleetReport | None) -> bool:
     return fleet.is_conclusive((await find_last_control_record(run)).launch_epoch)
 
 
-async def find_dead_launch(platform: Platform, run: Run) -> int | None:
-    """Return the run's `launch_epoch` if its workers are dead. A live fleet causes no request."""
+async def find_dead_launch(platform: Platform, run: Run, control: Control) -> int | None:
+    """Return `control.launch_epoch` if its workers are dead. This sends no store request."""
     fleet = await platform.fetch_fleet_report(run.spec.run_id)
     if fleet is None or fleet.invocation_count:
         return None
-    now = time.time()
-    control = await find_last_control_record(run)
-    is_alive = fleet.is_alive(control.launch_time, now)
+    is_alive = fleet.is_alive(control.launch_time, time.time())
     is_conclusive = fleet.is_conclusive(control.launch_epoch)
     # A platform that has restarted may not have learned of the surviving workers yet.
     has_restarted = fleet.platform_start_time > control.launch_time
