@@ -38,6 +38,8 @@ MIN_ALLOWANCE_USD = 4 * USD_PER_PUT
 MIN_OUTAGE_SECONDS = 1.5
 OUTAGE_GRACE_FRACTION = 0.125
 """Near the limit, a worker exits once an entry is overdue by that time and this allowance share."""
+CLIENT_GRACE_FRACTION = OUTAGE_GRACE_FRACTION * ALLOWANCE_FRACTION
+"""A client has the grace of a whole fleet near the limit, as a fraction of the budget."""
 FAR_FROM_LIMIT_SECONDS = 120.0
 """A worker whose share of the remaining budget pays for more function time is far from the limit.
 It may spend `ALLOWANCE_FRACTION` of the surplus without the store."""
@@ -135,15 +137,23 @@ class UsageMeter:
                 self._update_seconds = 0.0  # The store has answered, and now confirms the listing.
             if self._update_seconds <= MIN_OUTAGE_SECONDS:
                 continue
-            if self._get_cost_usd() - self._get_due_usd() > self._grace_usd:
+            if self._get_overdue_usd() > self._grace_usd:
                 cause = self._client.get_retried_error() or "the store does not respond"
                 raise StoreUnavailableError(f"cannot record usage for limits.max_cost_usd: {cause}")
+
+    def is_client_blocked(self) -> bool:
+        """Return whether a client must save requests, because it cannot record their cost."""
+        is_overdue = self._get_overdue_usd() > CLIENT_GRACE_FRACTION * self._budget_usd
+        return is_overdue and self._client.get_retried_error() is not None
 
     async def write_final_entry(self, cost_usd: float) -> None:
         await self._write_entry(cost_usd + USD_PER_PUT, is_final=True)
 
     def _get_due_usd(self) -> float:
         return min(self._write_due_usd, self._read_due_usd)
+
+    def _get_overdue_usd(self) -> float:
+        return self._get_cost_usd() - self._get_due_usd()
 
     def _compute_grace(self, remaining_usd: float, scale: float) -> float:
         """Return the USD that this process may spend while an entry or a listing is overdue."""

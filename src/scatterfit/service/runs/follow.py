@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -40,6 +41,8 @@ POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0
 POLL_DELAY_FRACTION = 0.03
 """Polls are billed, so they get rarer in a long round, at this fraction of its duration."""
+BLOCKED_POLL_INTERVAL_SECONDS = 10.0
+"""The interval while `UsageMeter.is_client_blocked` is true."""
 WATCHDOG_INTERVAL_SECONDS = 5.0
 MIN_REFRESH_SECONDS = 15.0
 RECORD_TIMEOUT_SECONDS = 5.0
@@ -48,6 +51,11 @@ CLIENTS_PER_WORKER_SHARE = 4
 """A client spends less than a worker, so its usage entries must be less uncertain too."""
 
 ProgressCallback = Callable[[RunResult], None]
+
+
+class _MergeControl(Protocol):
+    def __call__(self, record: Control | None = None) -> Control:
+        """Return the newest record that any task of the follower has seen, including `record`."""
 
 
 async def follow_run(
@@ -70,6 +78,15 @@ async def follow_run(
         return compute_cost(run.client.usage).total - earlier_usd
 
     meter = UsageMeter(run.client, run.keys, launcher.launcher_id, get_cost, *_get_budget(control))
+    newest_control = control
+
+    def merge_control(record: Control | None = None) -> Control:
+        nonlocal newest_control
+        if record is not None and record.epoch > newest_control.epoch:
+            if _get_budget(record) != _get_budget(newest_control):
+                meter.set_budget(*_get_budget(record))
+            newest_control = record
+        return newest_control
 
     async def poll_until_end() -> None:
         nonlocal control
@@ -81,19 +98,21 @@ async def follow_run(
             round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
             interval = min(POLL_DELAY_FRACTION * round_seconds, MAX_POLL_INTERVAL_SECONDS)
             await asyncio.sleep(max(POLL_INTERVAL_SECONDS, interval))
-            previous_budget = _get_budget(control)
+            while newest_control.state == "running" and meter.is_client_blocked():
+                if get_monotonic_time() > now + BLOCKED_POLL_INTERVAL_SECONDS:
+                    break
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
             control = await find_latest_control(run, control)
-            if _get_budget(control) != previous_budget:
-                meter.set_budget(*_get_budget(control))
+            merge_control(control)
             await run.find_latest_commit()
 
     try:
         async with TaskScope() as scope:
-            scope.start(_act_as_watchdog(launcher, run))
+            scope.start(_act_as_watchdog(launcher, run, meter))
             if watcher is not None:
-                scope.start(watcher.replace_dead_workers(run, lambda: control))
-            scope.start(_record_stalls(launcher, run, lambda: control))
-            scope.start(_record_cost_limit(launcher, run, meter, lambda: control))
+                scope.start(watcher.replace_dead_workers(run, merge_control))
+            scope.start(_record_stalls(launcher, run, merge_control))
+            scope.start(_record_cost_limit(launcher, run, meter, merge_control))
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
             with suppress(StoreError, TimeoutError):
@@ -152,32 +171,37 @@ def _get_budget(control: Control) -> tuple[float, int]:
 
 
 async def _record_cost_limit(
-    launcher: WorkerLauncher, run: Run, meter: UsageMeter, get_control: Callable[[], Control]
+    launcher: WorkerLauncher, run: Run, meter: UsageMeter, merge_control: _MergeControl
 ) -> None:
     """Stall the run at its limit. Without a live worker, this client's polls would exceed it.
 
-    `meter` has the budget of `get_control()`. If a newer record exists, metering continues.
+    `meter` has the budget of `merge_control()`. If a newer record exists, metering continues.
     """
     while True:
         await meter.wait_for_limit()
-        metered_epoch = get_control().epoch
-        control = await find_latest_control(run, get_control())
+        metered_epoch = merge_control().epoch
+        control = merge_control(await find_latest_control(run, merge_control()))
         await run.find_latest_commit()
         if control.epoch == metered_epoch and control.state == "running" and not run.is_finished():
-            now = launcher.get_wall_time()
-            reason = describe_cost_limit(run, control)
-            await append_control(
-                run, control, launcher.launcher_id, now, state="stalled", reason=reason
+            merge_control(
+                await _append_stall(launcher, run, control, describe_cost_limit(run, control))
             )
 
 
-async def _record_stalls(
-    launcher: WorkerLauncher, run: Run, get_control: Callable[[], Control]
-) -> None:
+async def _append_stall(
+    launcher: WorkerLauncher, run: Run, control: Control, reason: str
+) -> Control:
+    now = launcher.get_wall_time()
+    return await append_control(
+        run, control, launcher.launcher_id, now, state="stalled", reason=reason
+    )
+
+
+async def _record_stalls(launcher: WorkerLauncher, run: Run, merge_control: _MergeControl) -> None:
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
-    refresh_seconds = max(MIN_REFRESH_SECONDS, get_control().limits.stall_timeout_seconds / 4)
+    refresh_seconds = max(MIN_REFRESH_SECONDS, merge_control().limits.stall_timeout_seconds / 4)
     try:
-        control = get_control()
+        control = merge_control()
         while True:
             # The round is older than this wait after a restart or a slow submission. A restart may
             # also have taken the epoch of the previous iteration's record.
@@ -185,7 +209,7 @@ async def _record_stalls(
             is_late = launcher.get_wall_time() > control.time + MAX_ATTACH_DELAY_SECONDS
             age_seconds = await read_round_age(run, control) if is_restarted or is_late else 0.0
             control = await wait_for_stall(
-                run, get_control, OBSERVER_MARGIN_SECONDS, refresh_seconds, age_seconds
+                run, merge_control, OBSERVER_MARGIN_SECONDS, refresh_seconds, age_seconds
             )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
                 now = launcher.get_wall_time()
@@ -193,17 +217,19 @@ async def _record_stalls(
                     await record_success(run, control, launcher.launcher_id, now)
                     return
                 reason = await describe_stall(run, control, describe_timeout(control))
-                control = await append_control(
-                    run, control, launcher.launcher_id, now, state="stalled", reason=reason
-                )
+                control = merge_control(await _append_stall(launcher, run, control, reason))
     except TimeoutError:
         raise StoreUnavailableError(run.client.get_retried_error() or "no response") from None
 
 
-async def _act_as_watchdog(launcher: WorkerLauncher, run: Run) -> None:
+async def _act_as_watchdog(
+    launcher: WorkerLauncher, run: Run, meter: UsageMeter | None = None
+) -> None:
     """React sooner than the schedule. Rounds of a few seconds cause no request here."""
     while True:
         round_index = run.get_open_round_index()
         await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
+        if meter is not None and meter.is_client_blocked():
+            continue
         if run.get_open_round_index() == round_index:
             await check_run(launcher, run)
