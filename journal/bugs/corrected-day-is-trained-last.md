@@ -6,9 +6,12 @@
 
 **Cause:** An appended file was never moved by its statistics, and PyIceberg overwrites by a delete and an append.
 
-**Fix:** The statistics of a time column place every file.
+**Fix:** A file that precedes an earlier one in a time column gets the position of a removed file with the same times.
+This applies only if such removals explain every late file of that column, so an attribute that repeats moves nothing.
 
-**Status:** open if the correction also sets a column such as `updated_at`. Two columns then follow time and disagree,
-as they do for new rows about old orders, and the one that agrees with the commits wins.
+At first the statistics alone placed every file. That failed if the correction also set `updated_at`, because two columns
+then followed time, and it [trusted wrong clocks](table-order-regressions.md).
 
-**Test:** `tests/service/preparation/test_corrected_days.py`, whose second case is expected to fail.
+**Cost:** For an Iceberg table without a date partition, the manifests of snapshots that only delete are read too.
+
+**Test:** `tests/service/preparation/test_corrected_days.py`.

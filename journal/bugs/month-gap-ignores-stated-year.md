@@ -6,6 +6,6 @@
 
 **Cause:** The [rule for the new year](months-without-year-start-in-january.md) saw only a year partition.
 
-**Fix:** Months keep their order if all paths have the same year, or if a table has committed them in it.
+**Fix:** Whole months keep their order if all paths have the same year. So do months that a table has committed in it.
 
 **Test:** `test_stated_year_or_order_precedes_the_distance_of_the_months`.

@@ -6,12 +6,16 @@
 
 **Cause:** The partitions have no year, and were ordered by their numbers.
 
-**Fix:** Within one directory, glob or table, the months after a gap of six or more missing ones come first. A list
-of paths keeps its order, and so does `predict`. Taking the year from the time of writing was rejected, because a
-copy or a bulk load changes it. Logs of more than six months across a new year are still read from January: they
-have the months of one year with a gap. Conversely, a directory with only January and December of one year is read
-from December.
+**Fix:** Within one directory or glob, up to six consecutive months are read across the new year if the last day of
+December is at most a week before the first of January. In a table the commits decide, unless they interleave. A list of
+paths keeps its order, and so does `predict`.
 
-**Test:** `tests/service/preparation/test_incomplete_dates.py`.
+The first fix rotated the months after any gap of six, and so misordered February and October, or sampled days of two
+quarters. Taking the year from the time of writing was rejected, because a copy or a bulk load changes it.
 
-For the open case, `test_months_without_a_year_may_span_the_new_year` has an expected failure.
+**Status:** open where two inputs have the same paths. December 1 to January 31 equals January and December of one year,
+and is read from December, though 64e03f7 read it from January: every rolling window crosses the new year. Over six
+months across a new year equal one year with a gap, and are read from January.
+
+**Test:** `tests/service/preparation/test_incomplete_dates.py`, where `test_months_without_a_year_may_span_the_new_year`
+and `test_one_year_with_a_long_gap_keeps_its_order` each have an expected failure.

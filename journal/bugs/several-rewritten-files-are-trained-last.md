@@ -16,7 +16,7 @@ that both adds and removes files is wrong, so there are these exceptions:
 | An upsert | Only as many rows inherit as were removed |
 | It drops the oldest day and inserts the newest, which the first version of this fix trained first | A file that lies above all removed ones in any column is new |
 | An unconditional overwrite in Delta Lake | All files are new |
-| It has expired | The statistics of a time column still move its files |
+| It has expired | The statistics of a time column move its files if they then leave no gap |
 
 42 tables of ten daily appends got a deletion, an update, an upsert, a compaction or an overwrite. The correlation of
 a row's day with its position (measured) was never lower than with either earlier order. Without a time column:

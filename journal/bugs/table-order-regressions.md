@@ -4,21 +4,27 @@
 
 **Symptom:** On ten daily appends from December 27, the holdout's AUC fell from 0.80 to 0.20 in three cases.
 
-**Cause:**
+| Table | Cause | Fix |
+| --- | --- | --- |
+| `month=/day=`, and the oldest day is overwritten | Only the commit of that one file was compared with January's | The commits decide only if all files of one side precede those of the other |
+| `month=/day=`, and the table is named `clicks_2026` | A [year in a name](month-gap-ignores-stated-year.md) held for every month | It holds only if the first and the last month are whole |
+| No partitions, and one day's `event_time` is a year ahead | A time column that advanced in two thirds of the files placed every file | That rule is removed. A file leaves the order of the commits only if it is a [correction](corrected-day-is-trained-last.md), or if the files then cover their times without a gap or a repeat |
 
-| Table | Cause |
-| --- | --- |
-| `month=/day=`, and the oldest day is overwritten | Only the commit of that one file was compared with January's |
-| `month=/day=`, and the table is named `clicks_2026` | A [stated year](month-gap-ignores-stated-year.md) precedes the commits |
-| No partitions, and one day's `event_time` is a year ahead | A time column [places every file](corrected-day-is-trained-last.md) |
+**Cost:** 600 seeded Delta Lake and Iceberg tables got one to three of ten changes, such as a wrong clock, a correction,
+a backfill, a late batch and an expiry. These were read in time order (measured):
 
-**Fix:** December precedes January if any of its files was committed no later than January's last one.
+| Version | Tables in time order | Out of order, though in order with 64e03f7 |
+| --- | --- | --- |
+| 64e03f7 | 239 | |
+| Before the fix | 396 | 21 |
+| After the fix | 444 | 2 |
 
-**Status:** open for the other two. The second has the commits of a table of 2026 whose January was backfilled. The third
-has those of a backfill after one recent day, and the test shows both with equal statistics. Release 64e03f7 read such
-a table by commit, which is right for the wrong year, and wrong for the backfill and for every corrected day. Ignoring
-times after their commit would separate only a wrong year in the future. It was not built.
+In one of those two, the wrong clock has exactly the times of a deleted day. In the other, the event time has a wrong
+clock while a random date attribute has neither a gap nor a repeat. They equal a correction and a backfill.
 
-**Test:** `test_corrected_day_of_december_precedes_january` in `tests/service/preparation/test_corrected_days.py`.
-`test_table_with_a_year_in_its_name_may_continue_in_the_next_year` and one case of `test_second_append_is_a_year_ahead`
-are expected to fail.
+**Status:** open for a late batch of an existing day, and for a backfill that leaves a gap or sets `updated_at`. They are
+read by commit, as in 64e03f7, though the removed rule placed the first two. They have the commits and statistics of a
+wrong clock, or of new rows about old orders.
+
+**Test:** `tests/service/preparation/test_corrected_days.py`. `test_second_append_is_a_year_ahead` builds both meanings
+of one table, and its backfill is expected to fail.

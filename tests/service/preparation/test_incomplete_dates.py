@@ -1,6 +1,7 @@
 """The order of logs whose partitions do not state a whole date."""
 
 import asyncio
+from calendar import monthrange
 from pathlib import Path
 
 import pyarrow as pa
@@ -60,9 +61,58 @@ def test_table_whose_hours_wrap_around_is_read_in_time_order():
     ],
 )
 def test_months_without_a_year_may_span_the_new_year(months, append_row):
-    for row_id, month in enumerate(months):
-        append_row("logs", row_id, month=month, day=1)
-    assert_training_order("logs", len(months))
+    assert_days_keep_order("logs", list_month_bounds(months), append_row)
+
+
+def list_month_bounds(months):
+    return [(month, day) for month in months for day in (1, monthrange(2026, month)[1])]
+
+
+def assert_days_keep_order(root, days, append_row):
+    for row_id, (month, day) in enumerate(days):
+        append_row(root, row_id, month=month, day=day)
+    assert_training_order(root, len(days))
+
+
+@pytest.mark.parametrize(
+    "days",
+    [
+        list_month_bounds([1, 2, 9, 10]),
+        list_month_bounds([3, 11, 12]),
+        list_month_bounds([1, 3, 12]),
+        [(month, 15) for month in (1, 2, 3, 10, 11, 12)],
+        [(1, 1), (1, 31), (12, 1), (12, 24)],
+        pytest.param(
+            list_month_bounds([1, 12]),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a new year gives the same paths"
+            ),
+        ),
+    ],
+)
+def test_one_year_with_a_long_gap_keeps_its_order(days):
+    assert_days_keep_order("logs", days, append_plain_row)
+
+
+@pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
+@pytest.mark.parametrize("root", ["logs", "clicks_2026"])
+@pytest.mark.parametrize(("last_day", "first_day"), [(31, 1), (25, 1), (30, 4)])
+def test_days_that_meet_at_the_new_year_start_in_december(root, last_day, first_day, append_row):
+    assert_days_keep_order(root, [(12, 20), (12, last_day), (1, first_day), (1, 9)], append_row)
+
+
+@pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
+@pytest.mark.parametrize(("root", "months"), [("clicks_2026", [1, 12]), ("logs", [2, 11])])
+def test_backfilled_month_of_the_same_year_is_first(root, months, append_row):
+    for row_id, (month, day) in reversed(list(enumerate(list_month_bounds(months)))):
+        append_row(root, row_id, month=month, day=day)
+    assert_training_order(root, 4)
+
+
+def test_commits_show_the_new_year_of_a_table_without_days():
+    for row_id, month in enumerate([11, 12, 1]):
+        append_delta_row("table", row_id, month=month)
+    assert_training_order("table", 3)
 
 
 def test_stated_year_or_order_precedes_the_distance_of_the_months():

@@ -173,3 +173,18 @@ def test_table_of_one_day_is_read_by_hour(commits, has_time):
         rows = create_rows(hours, has_time).append_column("hour", [hours])
         write_deltalake("table", rows, mode="append", partition_by=["hour"])
     assert read_row_ids("table") == sorted(hour for hours in commits for hour in hours)
+
+
+def test_time_column_shows_that_the_hours_wrap_around():
+    for row_id in range(22, 26):
+        rows = create_rows([row_id], has_time=True).append_column("hour", [[row_id % 24]])
+        write_deltalake("table", rows, mode="append", partition_by=["hour"])
+    assert read_row_ids("table") == list(range(22, 26))
+
+
+def test_time_of_loading_does_not_order_a_table_of_one_day():
+    for day in (2, 3):
+        rows = create_rows([2, 10], has_time=True).append_column("hour", [[2, 10]])
+        rows = rows.append_column("loaded_at", [[datetime.datetime(2026, 3, day)] * 2])
+        write_deltalake("table", rows, mode="append", partition_by=["hour"])
+    assert read_row_ids("table") == [2, 2, 10, 10]

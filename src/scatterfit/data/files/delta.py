@@ -103,9 +103,10 @@ def _list_ranges(actions: pa.Table) -> list[dict[str, ValueRange]]:
     for field in columns.schema:
         prefix, _, name = field.name.partition(".")
         has_bounds = prefix == "min" and f"max.{name}" in columns.column_names
-        if has_bounds and pa.types.is_temporal(field.type):
-            kind = f"int{field.type.bit_width}"
-            bounds = (columns[f"{key}.{name}"].cast(kind).to_pylist() for key in ("min", "max"))
+        if has_bounds and (pa.types.is_date(field.type) or pa.types.is_timestamp(field.type)):
+            arrays = (columns[f"{key}.{name}"] for key in ("min", "max"))
+            times = (array.cast(pa.timestamp("us"), safe=False) for array in arrays)
+            bounds = (array.cast(pa.int64()).to_pylist() for array in times)
             for file_ranges, lower, upper in zip(ranges, *bounds, strict=True):
                 if None not in (lower, upper):
                     file_ranges[name] = ValueRange(lower, upper)

@@ -3,9 +3,12 @@
 import json
 import math
 from collections.abc import Hashable, Iterable, Iterator
+from contextlib import suppress
+from datetime import UTC, datetime
 from typing import Any
 from urllib.parse import unquote
 
+from scatterfit.data.files.snapshots import ValueRange
 from scatterfit.data.files.table_history import Commit, LoggedFile
 
 _COPYING_OPERATIONS = ("DELETE", "OPTIMIZE", "REORG", "UPDATE")
@@ -38,7 +41,20 @@ def parse_commits(contents: Iterable[bytes]) -> Iterator[Commit]:
         files.update((file.name, file) for file in added)
         if removed and not is_copy and "predicate" not in (info.get("operationParameters") or ()):
             removed = [unlogged_file]  # An unconditional overwrite copies no row.
-        yield Commit(added, removed, may_insert=not is_copy)
+        removed = [file._replace(times=dict(_iterate_times(file))) for file in removed]
+        yield Commit((time,), added, removed, may_insert=not is_copy)
+
+
+def _iterate_times(file: LoggedFile) -> Iterator[tuple[str, ValueRange]]:
+    for (column, kind), bounds in file.ranges.items():
+        with suppress(ValueError):  # The log has dates and timestamps as strings, without a type.
+            if kind is str:
+                yield column, ValueRange(*map(_parse_time, bounds))
+
+
+def _parse_time(text: str) -> int:
+    time = datetime.fromisoformat(text)
+    return round(1e6 * time.replace(tzinfo=time.tzinfo or UTC).timestamp())
 
 
 def _convert_add(action: dict[str, Any], time: int) -> LoggedFile:

@@ -36,6 +36,7 @@ from scatterfit.data.files.iceberg_commits import decode_ranges, read_changes
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.files.snapshots import (
     ICEBERG_KEY,
+    MICROSECONDS_PER_DAY,
     FileSystem,
     LiveFile,
     Snapshot,
@@ -111,12 +112,12 @@ def _list_files(
         file._replace(ranges=dict(converter.iterate_ranges(entry.data_file)))
         for file, entry in zip(files, entries, strict=True)
     ]
-    rewrites = [
+    removals = [
         (s, parent)
         for parent, s in pairwise([None, *reversed(snapshots)])
-        if s and s.summary and s.summary["added-data-files"] and s.summary["deleted-data-files"]
+        if s and s.summary and s.summary["deleted-data-files"]
     ]
-    commits = map_ahead(lambda pair: _read_commit(*pair, converter, file_io), rewrites)
+    commits = map_ahead(lambda pair: _read_commit(*pair, converter, file_io), removals)
     return apply_history(files, commits)
 
 
@@ -130,13 +131,15 @@ def _read_commit(
         file = entry.data_file
         name = file_io.resolve_name(file.file_path)
         ranges = decode_ranges(file, converter.types)
-        return LoggedFile(name, converter.get_order(entry), file.record_count, ranges)
+        times = dict(converter.iterate_ranges(file))
+        return LoggedFile(name, converter.get_order(entry), file.record_count, ranges, times)
 
+    order = converter.get_order(snapshot)
     try:
         added, removed = read_changes(snapshot, parent, file_io)
     except InvalidInputError:  # A copy of a table may have only the files of its current snapshot.
-        return Commit([], [])
-    return Commit(list(map(convert_entry, added)), list(map(convert_entry, removed)))
+        return Commit(order, [], [])
+    return Commit(order, list(map(convert_entry, added)), list(map(convert_entry, removed)))
 
 
 def _iterate_mapped_names(fields: Iterable[MappedField]) -> Iterator[tuple[int | None, list[str]]]:
@@ -244,7 +247,7 @@ class _EntryConverter:
         order = self.get_order(entry)
         return LiveFile(name, file.file_size_in_bytes, partition, order, feature, bounds)
 
-    def get_order(self, entry: ManifestEntry) -> tuple[int, int]:
+    def get_order(self, entry: ManifestEntry | IcebergSnapshot) -> tuple[int, int]:
         ranks = self._snapshot_ranks
         return entry.sequence_number or 0, ranks.get(entry.snapshot_id, ranks[None])
 
@@ -254,7 +257,8 @@ class _EntryConverter:
             bounds = [(b or {}).get(field.field_id) for b in (file.lower_bounds, file.upper_bounds)]
             if all(bounds) and isinstance(kind, DateType | TimestampType | TimestamptzType):
                 lower, upper = (int.from_bytes(b or b"", "little", signed=True) for b in bounds)
-                yield field.name, ValueRange(lower, upper)
+                unit = MICROSECONDS_PER_DAY if isinstance(kind, DateType) else 1
+                yield field.name, ValueRange(lower * unit, upper * unit)
 
     def _get_key(self, field: PartitionField) -> str | None:
         """Return the current name of a partition field, or None if it was removed."""

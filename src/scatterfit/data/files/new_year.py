@@ -1,40 +1,72 @@
 """Orders partitions that have a month but no year."""
 
 import re
-from itertools import pairwise
 from typing import TypeVar
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.files.snapshots import LiveFile
 
-MAX_MONTH_STEP = 6
-"""If consecutive months are further apart, they are closer across the new year."""
+MAX_MONTH_COUNT = 6
+"""More months may as well be one year with a gap."""
+MAX_DAY_STEP = 7
+"""The distance from the last day of December to the first of January, as in weekly logs."""
+MIN_MONTH_LENGTH = 28
 
 _YEAR = re.compile(r"(?<![0-9])(?:19|20)[0-9]{2}(?=(?:[0-9]{2}){0,2}(?![0-9]))")
 _MONTH_WITHOUT_YEAR = re.compile(r"(?<!/[0-9]{4})/(?:\w+_)?month=(0?[1-9]|1[0-2])/")
+_DAY = re.compile(r"/(?:\w+_(?<!week_))?(?:day|dd?)=([0-9]{1,2})(?![0-9])")
 _YEAR_PARTITION = re.compile(r"(?:year|[/_]y+r?)=|=(?:19|20)[0-9]{2}(?:/|-[01][0-9]|[01][0-9]{3}/)")
 
 File = TypeVar("File", InputFile, LiveFile)
 
 
 def sort_across_new_year(files: list[File]) -> list[File]:
-    """Return the files of one pattern with December before January, if they span the new year."""
-    months: dict[str, int] = {}
+    """Return the files of one pattern with December first, if its days continue in January."""
+    old_files, new_files = _split_at_new_year(files)
+    if not old_files:
+        return files
+    _, last_day = max(map(_parse_date, old_files))
+    _, first_day = min(map(_parse_date, new_files))
+    return old_files + new_files if 31 - last_day + first_day <= MAX_DAY_STEP else files
+
+
+def sort_table_across_new_year(files: list[LiveFile]) -> list[LiveFile]:
+    """Like `sort_across_new_year`, unless all files of one side were committed before the other."""
+    old_files, new_files = _split_at_new_year(files)
+    for first, second in ((old_files, new_files), (new_files, old_files)):
+        if old_files and max(f.commit_order for f in first) < min(f.commit_order for f in second):
+            return first + second
+    return sort_across_new_year(files)
+
+
+def _split_at_new_year(files: list[File]) -> tuple[list[File], list[File]]:
+    """Return the files up to December and from January, or no files if they span no new year."""
+    dates = []
     for file in files:
-        if (month := parse_month_without_year(file.name)) is None:
-            return files
-        months[file.name] = month
-    for previous, month in pairwise(sorted(set(months.values()))):
-        if month - previous > MAX_MONTH_STEP and not _has_common_year(list(months)):
-            return sorted(files, key=lambda file: months[file.name] < month)
-    return files
+        dates.append(_parse_date(file))
+        if not dates[-1][0]:
+            return [], []
+    months = {month for month, _ in dates}
+    starts = sorted(month for month in months if month - 1 not in months)
+    if len(starts) != 2 or not {1, 12}.issubset(months) or len(months) > MAX_MONTH_COUNT:
+        return [], []
+    old_files = [file for file, (month, _) in zip(files, dates, strict=True) if month >= starts[1]]
+    new_files = [file for file, (month, _) in zip(files, dates, strict=True) if month < starts[1]]
+    # A name such as `clicks_2026` may outlive its year, but whole months are rather a part of it.
+    _, first_day = min(map(_parse_date, old_files))
+    _, last_day = max(map(_parse_date, new_files))
+    has_partial_month = first_day > 1 or 0 < last_day < MIN_MONTH_LENGTH
+    return (old_files, new_files) if has_partial_month or not _has_common_year(files) else ([], [])
 
 
-def parse_month_without_year(path: str) -> int | None:
-    """Return the value of a partition such as `month=03`, unless `path` also states its year."""
-    match = _MONTH_WITHOUT_YEAR.search(path := path.lower())
-    return int(match[1]) if match and not _YEAR_PARTITION.search(path) else None
+def _parse_date(file: InputFile | LiveFile) -> tuple[int, int]:
+    """Return the month and the day of partitions without a year. An absent one is 0."""
+    path = file.name.lower()
+    if not (month := _MONTH_WITHOUT_YEAR.search(path)) or _YEAR_PARTITION.search(path):
+        return 0, 0
+    day = _DAY.search(path)
+    return int(month[1]), int(day[1]) if day else 0
 
 
-def _has_common_year(paths: list[str]) -> bool:
-    return bool(set.intersection(*(set(_YEAR.findall(path)) for path in paths)))
+def _has_common_year(files: list[File]) -> bool:
+    return bool(set.intersection(*(set(_YEAR.findall(file.name)) for file in files)))

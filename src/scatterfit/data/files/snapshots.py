@@ -12,6 +12,7 @@ if TYPE_CHECKING:
 ICEBERG_KEY = b"iceberg"
 """In an Iceberg schema's metadata: the JSON of its name mapping, by field id, and of the ids of
 the fields that have a default value."""
+MICROSECONDS_PER_DAY = 86_400_000_000
 
 
 class FileSystem(FileSource, Protocol):
@@ -28,7 +29,7 @@ class FileSystem(FileSource, Protocol):
 
 
 class ValueRange(NamedTuple):
-    """The lowest and highest value of a time column in one file, in units since the epoch."""
+    """The lowest and highest value of a time column in one file, in Unix microseconds."""
 
     lower: int
     upper: int

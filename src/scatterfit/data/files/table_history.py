@@ -8,9 +8,13 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from scatterfit.data.files.snapshots import LiveFile
-
-Order = tuple[int, ...]
+from scatterfit.data.files.snapshots import LiveFile, ValueRange
+from scatterfit.data.files.table_times import (
+    Order,
+    Removal,
+    find_corrected_orders,
+    list_time_columns,
+)
 
 
 class LoggedFile(NamedTuple):
@@ -20,30 +24,43 @@ class LoggedFile(NamedTuple):
     order: Order
     """That of the commit that added it."""
     row_count: float
-    ranges: Mapping[Hashable, tuple[Any, Any]] = {}
+    ranges: Mapping[Any, tuple[Any, Any]] = {}
     """The lowest and the highest value of each column. Values with one key are comparable."""
+    times: Mapping[str, ValueRange] = {}
+    """Like `LiveFile.ranges`. Only a removed file needs them."""
 
     def list_bounds(self) -> list[Hashable]:
         return [(key, *bound) for key, bounds in self.ranges.items() for bound in enumerate(bounds)]
 
 
 class Commit(NamedTuple):
+    order: Order
     added: list[LoggedFile]
     removed: list[LoggedFile]
     may_insert: bool = True
 
 
 def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[LiveFile]:
-    """Set `origin_order` of the files that `commits`, oldest first, add."""
+    """Set `origin_order` of `files` from `commits`, which are given oldest first."""
     orders: dict[str, Order] = {}
-    for added, removed, may_insert in commits:
+    removals: dict[str, list[Removal]] = defaultdict(list)
+    for order, added, removed, may_insert in commits:
         sources = [file._replace(order=orders.get(file.name, file.order)) for file in removed]
+        for file in sources:
+            for column, times in file.times.items():
+                removals[column].append(Removal(file.order, order, times))
         for file in added:
             orders.setdefault(file.name, file.order)  # A restored file keeps its position.
         if sources:
             copies = _exclude_new_files(added, sources) if may_insert else added
             orders.update(_match_sources(copies, sources))
-    return [file._replace(origin_order=orders.get(file.name, ())) for file in files]
+    origins = [orders.get(file.name, file.commit_order) for file in files]
+    corrections = (
+        find_corrected_orders(list(zip(origins, ranges, strict=True)), removals[column])
+        for column, ranges in list_time_columns(files).items()
+    )
+    origins = next(filter(None, corrections), origins)
+    return [file._replace(origin_order=order) for file, order in zip(files, origins, strict=True)]
 
 
 def _exclude_new_files(added: list[LoggedFile], removed: list[LoggedFile]) -> list[LoggedFile]:

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from itertools import groupby, product, takewhile
+from itertools import groupby, pairwise, product, takewhile
 
 from scatterfit.data.schema import parse_partitions
 
@@ -39,6 +39,7 @@ _EXTENSION = re.compile(r"\.[^/]*\Z")
 """The last part of a date may be the name of a file, as in `hour=07.gz`."""
 _QUERY_ID = re.compile(r"[0-9]{8}_[0-9]{6}_[0-9]{5}_[a-z0-9]{5}[^/]*\Z")
 """Athena and Trino name a file by the time at which they write it."""
+_YEAR_IN_NAME = re.compile(r"(?<=[a-z_-])([0-9]{4})(?=/month=([0-9]+))")
 
 
 def parse_path_dates(paths: Sequence[str]) -> list[Date] | None:
@@ -47,7 +48,7 @@ def parse_path_dates(paths: Sequence[str]) -> list[Date] | None:
     `paths` are in the job's order. The day of a directory precedes a date in a file's name, which
     may be the time of writing. A date that all paths share, such as an export's, is passed over.
     """
-    paths = [_remove_write_time(path.lower()) for path in paths]
+    paths = _remove_outdated_year([_remove_write_time(path.lower()) for path in paths])
     partition_dates = list(takewhile(bool, map(_parse_partition_date, paths)))
     if len(partition_dates) == len(paths) and len(set(partition_dates)) > 1:
         return partition_dates
@@ -81,6 +82,16 @@ def _remove_write_time(path: str) -> str:
     directory = _QUERY_ID.sub("", path)
     patterns = () if directory == path else (*_FULL_DATE_PATTERNS, *_DAY_PATTERNS)
     return directory if any(pattern.search(directory) for pattern in patterns) else path
+
+
+def _remove_outdated_year(paths: list[str]) -> list[str]:
+    """Remove the year of a name such as `clicks_2026` if its December continues in January."""
+    matches = list(filter(None, map(_YEAR_IN_NAME.search, paths)))
+    months = [int(match[2]) for match in matches]
+    spans_new_year = (12, 1) in pairwise(months) and months[-1] < months[0]
+    if not spans_new_year or len({match[1] for match in matches}) > 1:
+        return paths
+    return [_YEAR_IN_NAME.sub("", path) for path in paths]
 
 
 def _match_dates(
