@@ -15,7 +15,10 @@ unknown, so an omission gives an error and never a lost row.
 A first fix evaluated the gap with values from other records. It failed in a range that starts inside the gap, and if
 the filter [drops those values too](json-gap-escapes-example-values.md).
 
-**Cost:** `ios_version > 9 OR android_version > 7` is refused on a file that is sorted by platform, until both keys are
-optional. Its records cannot be told from those of `is_bot IS FALSE OR kind = 2` with a lost key.
+The first version of this rule refused `old_key > 5 OR new_key > 5` after a rename. An operand of `OR` now stands in for
+the others if it reads a key that the row has and most of the first rows lack.
+
+**Cost:** A filter whose result only seems to depend on the key, such as `greatest(a, b) < 5` with `b = 9`, is refused
+until the key is optional.
 
 **Test:** `tests/data/text/test_json_key_gaps.py`, which also compares random filters with DuckDB.

@@ -51,6 +51,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     start of these JSON lines has."""
     usual_keys: tuple[str, ...] = ()
     """The required keys of the weight and the filter that most of the first JSON records have."""
+    rare_keys: tuple[str, ...] = ()
+    """The keys of the weight and the filter that at most half of those records have."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

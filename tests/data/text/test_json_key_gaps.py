@@ -239,3 +239,17 @@ def test_no_row_is_dropped_that_a_value_of_the_lost_keys_would_keep(monkeypatch,
         elif any(is_kept):
             with pytest.raises(InvalidInputError, match="consecutive rows lack it"):
                 count_rows(first, [{"kind": kind}] * 3, filter=condition)
+
+
+@pytest.mark.parametrize("range_size", [5000, 1 << 20])
+def test_key_that_replaces_a_usual_one_in_a_disjunction_is_accepted(range_size):
+    first, later = [{"old": 9}] * 299 + [{"new": 9}], [{"new": 9}, {"new": 1}, {"new": None}] * 500
+    assert count_rows(first, later, range_size, filter="old > 5 OR new > 5") == 800
+    with pytest.raises(InvalidInputError, match="key 'old'"):
+        count_rows(first, [{"new": 1}, {}] * 600, range_size, filter="old > 5 OR new > 5")
+
+
+def test_optional_key_that_the_first_rows_have_replaces_no_other():
+    first, later = [{"bot": False, "vip": False}] * 300, [{"vip": False}] * 1001
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        count_rows(first, later, filter="NOT bot OR vip", optional_columns=("vip",))

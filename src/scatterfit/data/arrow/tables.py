@@ -123,11 +123,15 @@ class TableConverter:
                 offset = end
 
     def find_dropping_names(
-        self, batch: pa.RecordBatch, absences: Mapping[str, NDArray[np.bool_]]
+        self,
+        batch: pa.RecordBatch,
+        absences: Mapping[str, NDArray[np.bool_]],
+        substitutes: Mapping[str, NDArray[np.bool_]],
     ) -> set[str]:
         """See `Evaluator.find_dropping_names`."""
         assert self._evaluator is not None
-        return self._evaluator.find_dropping_names(self.selector.select_columns(batch), absences)
+        arrays = self.selector.select_columns(batch)
+        return self._evaluator.find_dropping_names(arrays, absences, substitutes)
 
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""

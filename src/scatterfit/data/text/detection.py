@@ -26,7 +26,7 @@ from scatterfit.data.text.headers import (
     select_header,
     split_first_row,
 )
-from scatterfit.data.text.json_keys import find_absent_keys, find_usual_keys
+from scatterfit.data.text.json_keys import classify_keys, find_absent_keys
 from scatterfit.data.text.other_formats import check_format
 from scatterfit.errors import InvalidInputError
 
@@ -72,11 +72,11 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
         if declared_format not in (None, "jsonl"):
             raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
         absent_keys = find_absent_keys(text[:HEAD_SIZE], name, config, not is_prediction)
-        usual_keys = () if is_prediction else find_usual_keys(text[:HEAD_SIZE], name, config)
+        if not is_prediction:
+            usual_keys, rare_keys = classify_keys(text[:HEAD_SIZE], name, config)
+            json_schema = replace(json_schema, usual_keys=usual_keys, rare_keys=rare_keys)
         is_sequential = len(first_line) > MAX_ROW_SIZE
-        return replace(
-            json_schema, is_sequential=is_sequential, absent_keys=absent_keys, usual_keys=usual_keys
-        )
+        return replace(json_schema, is_sequential=is_sequential, absent_keys=absent_keys)
     if _has_cr_line_ends(text[start : start + MAX_ROW_SIZE]):
         schema = detect_schema(text.replace(b"\r", b"\n"), name, config, is_prediction)
         return replace(schema, is_sequential=True, has_cr_line_ends=True)

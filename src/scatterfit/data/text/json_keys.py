@@ -55,19 +55,23 @@ def find_absent_keys(
     return tuple(absent_names)
 
 
-def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ...]:
-    """Return `Schema.usual_keys` of the file that starts with `head`."""
+def classify_keys(
+    head: bytes, name: str, config: DataConfig
+) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """Return `Schema.usual_keys` and `Schema.rare_keys` of the file that starts with `head`."""
     names = list_filter_keys(config) + list_weight_keys(config)
-    keys = {key for key in names if not is_optional(key, config)}
+    keys = set(names)
     keys.difference_update(find_partition_values(name, names))
     if not keys:
-        return ()
+        return (), ()
     rows = list(islice(iterate_records(head.decode(errors="replace")), FIRST_ROW_COUNT))
     prefixes = {key.rsplit(".", count)[0] for key in keys for count in range(key.count(".") + 1)}
     counts: Counter[str] = Counter()
     for row in rows:
         counts.update(keys.intersection(list_paths({k: row[k] for k in prefixes & row.keys()})))
-    return tuple(sorted(key for key, count in counts.items() if 2 * count > len(rows)))
+    rare_keys = sorted(key for key in keys if 2 * counts[key] <= len(rows))
+    usual_keys = sorted(key for key in keys.difference(rare_keys) if not is_optional(key, config))
+    return tuple(usual_keys), tuple(rare_keys)
 
 
 def list_filter_keys(config: DataConfig) -> list[str]:

@@ -149,13 +149,14 @@ def _create_stages(
             columns,
             {key: 2 * index for index, key in enumerate(keys)},
         ),
-        schema.usual_keys,
+        schema.usual_keys and schema.usual_keys + schema.rare_keys,
         {config.label, config.weight or config.label, *config.numeric}.difference(config.derived),
     )
-    return partial(_decode_json, decoder, converter, detector), converter
+    return partial(_decode_json, schema, decoder, converter, detector), converter
 
 
 def _decode_json(
+    schema: Schema,
     decoder: JsonDecoder,
     converter: TableConverter,
     detector: KeyGapDetector,
@@ -171,10 +172,13 @@ def _decode_json(
         return converter.convert_batch(pa.record_batch(arrays)[part], sys.maxsize, hashes)
 
     def find_dropping_keys(part: slice) -> set[str]:
-        absences = {key: is_absent[part] for key, is_absent in decoder.get_absences().items()}
-        return converter.find_dropping_names(pa.record_batch(arrays)[part], absences)
+        masks = {key: mask[part] for key, mask in usual_absences.items()}
+        substitutes = {key: ~mask[part] for key, mask in absences.items() if key not in masks}
+        return converter.find_dropping_names(pa.record_batch(arrays)[part], masks, substitutes)
 
-    detector.check_batch(decoder.get_absences(), convert_rows, find_dropping_keys)
+    absences = decoder.get_absences()
+    usual_absences = {key: mask for key, mask in absences.items() if key in schema.usual_keys}
+    detector.check_batch(usual_absences, convert_rows, find_dropping_keys)
     return rows, arrays
 
 

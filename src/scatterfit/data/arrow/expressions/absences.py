@@ -2,8 +2,8 @@
 
 An absent value is unknown, and so is every result that has an unknown operand, with these
 exceptions: a known operand decides `AND` or `OR`, `CASE` reads only the branch that it takes, a
-null test needs no value, and `coalesce` may take the value of another column. So a known result is
-the same for all values of the absent columns, unless the expression itself handles their absence.
+null test needs no value, and `coalesce` or `OR` may read another column instead. So a known result
+is the same for all values of the absent columns, unless the expression handles their absence.
 """
 
 import json
@@ -45,8 +45,15 @@ class BoundStep(NamedTuple):
 class AbsenceTracer:
     """Each trace is a mask of the absent columns on which a result depends, by column and row."""
 
-    def __init__(self, steps: Iterable[BoundStep], absences: Mapping[str, Mask]) -> None:
-        """`absences` has for at least one input column which rows lack it."""
+    def __init__(
+        self,
+        steps: Iterable[BoundStep],
+        absences: Mapping[str, Mask],
+        substitutes: Mapping[str, Mask],
+    ) -> None:
+        """`absences` has for at least one input column which rows lack it, and `substitutes` for
+        the columns that may have replaced it which rows have them."""
+        self._substitutes = substitutes
         self._steps = {bound.step.name: bound for bound in steps}
         self._names = np.array(list(absences))
         self._absences = np.array(list(absences.values()))
@@ -63,7 +70,7 @@ class AbsenceTracer:
     def _trace_node(self, bound: BoundStep, node: Node, usage: _Usage) -> Mask:
         children = list_children(node)
         if node["class"] == "COLUMN_REF":
-            return self._trace_column(bound.step, int(node["column_names"][0][1:]), usage)
+            return self._trace_column(bound.step, _get_column_index(node), usage)
         if node["class"] == "CONJUNCTION":
             return self._trace_conjunction(bound, node, "value" if usage in _NULL_USAGES else usage)
         if node["class"] == "CASE" or get_function_name(node) == "if":
@@ -101,8 +108,20 @@ class AbsenceTracer:
             trace |= child_trace
             is_known = np.logical_not(child_trace.any(axis=0))
             is_decided |= _test_node(bound, child, deciding_test, is_known)
+            if node["type"] == "CONJUNCTION_OR":
+                for name in self._substitutes.keys() & self._find_input_names(bound.step, child):
+                    is_decided |= is_known & self._substitutes[name]
         trace[:, is_decided] = False
         return trace
+
+    def _find_input_names(self, step: Step, node: Node) -> set[str]:
+        names: set[str] = set()
+        for index in map(_get_column_index, _list_columns(node)):
+            if derived_name := step.derived_names[index]:
+                names.update(self._steps[derived_name].step.input_names)
+            else:
+                names.add(step.expression.column_names[index])
+        return names
 
     def _trace_case(self, bound: BoundStep, children: Sequence[Node], usage: _Usage) -> Mask:
         """`children` has each condition and its result, and then the default."""
@@ -133,6 +152,10 @@ class AbsenceTracer:
                 has_source |= _test_node(bound, column, "IS NOT NULL", is_taken)
             is_pending &= ~is_taken
         return np.where(has_source, trace, default_trace)
+
+
+def _get_column_index(node: Node) -> int:
+    return int(node["column_names"][0][1:])
 
 
 def _list_columns(root: Node) -> list[Node]:

@@ -68,11 +68,12 @@ class Evaluator:
         for state, inputs in self._split_rows(arrays, rows):
             yield self._run_steps(state, inputs)
 
-    def find_dropping_names(self, arrays: Arrays, absences: Mapping[str, Mask]) -> set[str]:
+    def find_dropping_names(
+        self, arrays: Arrays, absences: Mapping[str, Mask], substitutes: Mapping[str, Mask]
+    ) -> set[str]:
         """Return the columns for lack of which the filter drops a row.
 
-        `absences` has for at least one column which rows lack it. `evaluate_rows` must have
-        succeeded on all rows.
+        `AbsenceTracer` describes the masks. `evaluate_rows` must have succeeded on all rows.
         """
         names: set[str] = set()
         for state, _ in self._split_rows(arrays, range(len(next(iter(absences.values()))))):
@@ -85,8 +86,10 @@ class Evaluator:
                     break
                 state.derived[step.name] = run_query(sql, arguments, state.row_count)
             is_kept = _evaluate_condition(sql, arguments, state.row_count)
-            masks = {name: mask[state.row_indices[:-1]] for name, mask in absences.items()}
-            trace = AbsenceTracer(bound_steps, masks).trace_step(None, "is_true")
+            rows = state.row_indices[:-1]
+            masks = {name: mask[rows] for name, mask in absences.items()}
+            presences = {name: mask[rows] for name, mask in substitutes.items()}
+            trace = AbsenceTracer(bound_steps, masks, presences).trace_step(None, "is_true")
             dropped_trace = trace[:, ~is_kept.to_numpy(zero_copy_only=False)]
             names.update(compress(masks, map(np.any, dropped_trace)))
         return names
