@@ -6,9 +6,12 @@
 
 **Cause:** The filter has the form of `bid >= '2.5'`, and only one file's value was known.
 
-**Fix:** All values of the key are examined. No writer of numbers gives both `2.9` and `2.10`, so the filter is
-refused, with both remedies, if the two orders select different partitions. `2.9` and `2.11` without a final zero
-stay open: as prices, `>= '2.9'` must keep one of them, and as versions both.
+**Fix:** All values of the key are examined. The filter is refused, with both remedies, if the two orders select
+different partitions, unless a value such as `2.05` is no version. The first fix refused only if a value ended with a
+zero, which missed `2.9` and `2.11`.
 
-**Test:** `test_versions_in_partitions_are_not_ordered_as_numbers` in `tests/data/arrow/test_expression_types.py`,
-and the expected failure after it.
+**Cost:** Prices such as `2.25` or `2.10` under `bid >= '2.5'` are the same input, and are refused too. The number `2.5`
+works, as do `data.column_types` and the declared type of a table.
+
+**Test:** `test_versions_in_partitions_are_not_ordered_as_numbers` and
+`test_partitions_with_two_orders_need_a_declared_type` in `tests/data/arrow/test_expression_types.py`.

@@ -352,7 +352,10 @@ def test_decimal_partition_is_a_number_unless_it_is_used_as_text(condition, expe
         (["1.5", "2.0", "2.5"], "x = '2'", 1),
         (["1.5", "2.0", "2.5"], "x NOT IN ('2', '2.5')", 1),
         (["1.5", "2.5", "10.0"], "x >= '2.5'", 2),
-        (["2.10", "2.50", "2.90"], "x >= '2.5'", 2),
+        (["2.10", "2.50", "2.90"], "x >= '2.50'", 2),
+        (["2.10", "2.50", "2.90"], "x >= 2.5", 2),
+        (["2.05", "2.10", "2.50", "2.90"], "x >= '2.5'", 2),
+        (["2.9", "2.11", "3.1"], "x < '3.0'", 2),
         (["2.8", "2.9", "2.10"], "string_split(x, '.')::INTEGER[] >= [2, 9]", 2),
     ],
 )
@@ -366,9 +369,21 @@ def test_versions_in_partitions_are_not_ordered_as_numbers(condition, tmp_path):
         count_values(write_values(tmp_path, "partition", ["2.8", "2.9", "2.10"]), condition)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prices have the same values")
-def test_versions_without_a_final_zero_are_ordered_as_versions(tmp_path):
-    assert count_values(write_values(tmp_path, "partition", ["2.9", "2.11"]), "x >= '2.9'") == 2
+@pytest.mark.parametrize(
+    ("values", "condition", "numeric_count"),
+    [
+        (["2.9", "2.11"], "x >= '2.9'", 1),
+        (["2.10", "2.11", "2.31"], "x >= '2.2'", 1),
+        (["1.9", "2.8", "2.9"], "x < '2.10'", 1),
+    ],
+)
+def test_partitions_with_two_orders_need_a_declared_type(
+    values, condition, numeric_count, tmp_path
+):
+    path = write_values(tmp_path, "partition", values)
+    with pytest.raises(InvalidInputError, match="another as versions"):
+        count_values(path, condition)
+    assert count_values(path, condition, column_types={"x": "float"}) == numeric_count
 
 
 @pytest.mark.parametrize("kind", ["csv", "partition"])

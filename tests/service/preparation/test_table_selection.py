@@ -2,11 +2,12 @@
 
 import asyncio
 import datetime
+import gzip
 import os
 import random
 import re
 import uuid
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -152,6 +153,40 @@ def test_iceberg_table_is_recognized_by_other_metadata_names(replacement):
             read_row_ids("table/data")
 
 
+@pytest.mark.parametrize("suffix", [".gz.metadata.json", ".metadata.json.gz"])
+def test_newest_iceberg_metadata_may_be_compressed(suffix):
+    table = create_iceberg_table("table", create_row(0).schema)
+    table.append(create_row(0))
+    table.overwrite(create_row(1))
+    path = max(Path("table/metadata").glob("*.json"))
+    path.write_bytes(gzip.compress(path.read_bytes()))
+    path = path.rename(str(path).replace(".metadata.json", suffix))
+    assert read_row_ids("table") == read_row_ids(path) == [1]
+
+
+@pytest.mark.parametrize(
+    "is_directory",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it equals a copy of the data files"
+            ),
+        ),
+    ],
+)
+def test_iceberg_directory_whose_metadata_is_elsewhere_has_no_replaced_rows(is_directory):
+    properties = {"write.metadata.path": Path("other").absolute().as_uri()}
+    table = create_iceberg_table("table", create_row(0).schema, **properties)
+    table.append(create_row(0))
+    table.overwrite(create_row(1))
+    with suppress(InvalidInputError) if is_directory else nullcontext():
+        assert read_row_ids(
+            "table" if is_directory else table.metadata_location.removeprefix("file://")
+        ) == [1]
+
+
 def test_partition_directory_may_be_a_symbolic_link():
     append_delta_row("table", 0, dt="a")
     DeltaTable("table").update({"row_id": "1"})
@@ -267,6 +302,9 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
     "name",
     [
         f"0110/20260301_120000_00001_abcde-{uuid.UUID(int=1)}.parquet",
+        f"0101/0110/1001/10110010/dt=1/00000-7-{uuid.UUID(int=1)}-0-00001.parquet",
+        f"100000-7-{uuid.UUID(int=1)}-0-00001.parquet",
+        "00000-7-any_operation-00001.parquet",
         pytest.param(
             "a.parquet",
             marks=pytest.mark.xfail(

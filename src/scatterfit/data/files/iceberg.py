@@ -22,7 +22,7 @@ from pyiceberg.manifest import (
 )
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import index_by_id
-from pyiceberg.serializers import FromInputFile
+from pyiceberg.serializers import Compressor, FromByteStream
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
@@ -302,7 +302,11 @@ class _FileIO(iceberg_io.FileIO):
         return resolve_location(location, self._root, self._root.startswith("s3://"))
 
     def read_metadata(self, name: str) -> TableMetadata:
-        return FromInputFile.table_metadata(self.new_input(name))
+        # The library lacks the older suffix, which Iceberg's Java library still reads.
+        compressor = Compressor.get_compressor(
+            name.replace(".metadata.json.gz", ".gz.metadata.json")
+        )
+        return FromByteStream.table_metadata(self.new_input(name).open(), compression=compressor)
 
     def new_input(self, location: str) -> iceberg_io.InputFile:
         file = self._file_system.describe_file(self.resolve_name(location))

@@ -33,7 +33,7 @@ class Table(NamedTuple):
     """The metadata file of an Iceberg table, if the input names it."""
 
 
-ICEBERG_METADATA_NAME = r"(?:v\d+|(?:v?\d+-)?[0-9a-f-]{36})(?:\.gz)?\.metadata\.json"
+ICEBERG_METADATA_NAME = r"(?:v\d+|(?:v?\d+-)?[0-9a-f-]{36})(?:\.gz)?\.metadata\.json(?:\.gz)?"
 
 DELTA = TableFormat(
     "Delta Lake", r"_delta_log/.", "_delta_log/", file_pattern=r"(?:[^/]*=[^/]*/)+[^/]*\.parquet"
@@ -43,7 +43,10 @@ ICEBERG = TableFormat(
     f"metadata/{ICEBERG_METADATA_NAME}",
     "metadata/",
     # The names of Iceberg's own writers, and those of Trino and Athena.
-    file_pattern=r"data/(?:.*/)?(?:\d{5}-\d+|\d{8}_\d{6}_\w+)-[0-9a-f-]{36}[^/]*\.parquet",
+    file_pattern=(
+        r"data/(?:.*/)?(?:(?:\d{5}-\d+|\d{8}_\d{6}_\w+)-[0-9a-f-]{36}[^/]*|\d{5,6}-\d+-[^/]+-\d{5})"
+        r"\.parquet"
+    ),
 )
 # Of several formats with the same root, the first one counts: the others are derived from it.
 TABLE_FORMATS = (

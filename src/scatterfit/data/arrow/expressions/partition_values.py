@@ -10,8 +10,7 @@ from scatterfit.data.arrow.expressions.comparisons import list_column_comparison
 from scatterfit.errors import InvalidInputError
 
 _FRACTION = re.compile(r"[0-9]+\.[0-9]+")
-_SHORT_FRACTION = re.compile(r"[0-9]+\.[0-9]")
-_PADDED_FRACTION = re.compile(r"[0-9]+\.[1-9][0-9]*0")
+_PADDED_FRACTION = re.compile(r"[0-9]+\.0[0-9]+")
 
 
 def needs_numeric_equality(expression: Expression, name: str, values: Collection[str]) -> bool:
@@ -28,9 +27,9 @@ def needs_numeric_equality(expression: Expression, name: str, values: Collection
 def check_version_order(expression: Expression, name: str, values: Collection[str]) -> None:
     """Refuse a filter whose result depends on whether `values` are versions, if they may be.
 
-    A writer of numbers gives all of them one width, or omits final zeros.
+    A value such as `2.05` shows that they are numbers.
     """
-    if not all(any(map(kind.fullmatch, values)) for kind in (_SHORT_FRACTION, _PADDED_FRACTION)):
+    if any(map(_PADDED_FRACTION.fullmatch, values)):
         return
     orderings = [other for other in list_column_comparisons(expression, name) if other.is_ordering]
     literals = [(text, other.is_lower_bound) for other in orderings for text in other.strings]
