@@ -194,7 +194,6 @@ def test_gate_does_not_favour_an_incumbent_that_held_out_other_rows(tmp_path):
     assert promotion.is_compared
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model cannot forget rows")
 def test_warm_start_with_a_larger_fraction_has_not_seen_its_holdout(tmp_path):
     write_tables(train=generate_table(20_000, 10**9))
     job = create_job("train")

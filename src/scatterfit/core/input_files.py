@@ -25,6 +25,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """For the copy of a local file, the XXH3-64 of its bytes, which outlasts a change of `etag`."""
     local_status: tuple[int, ...] = ()
     """For a local file, `st_mtime_ns`, `st_ctime_ns` and `st_ino` when it was listed."""
+    max_holdout_fraction: float = 1.0
+    """A warm start's chain has trained on the rows with higher split hashes. None is held out."""
 
     @property
     def path(self) -> str:

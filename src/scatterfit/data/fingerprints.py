@@ -30,7 +30,9 @@ def compute_fingerprints(
     return _hash_rows(hashes, np.array(multipliers, np.uint32))
 
 
-def select_lowest(fingerprints: Fingerprints, fraction: float) -> NDArray[np.bool_]:
+def select_lowest(
+    fingerprints: Fingerprints, fraction: float | NDArray[np.float64]
+) -> NDArray[np.bool_]:
     """Return which `fingerprints` lie in the lowest `fraction` of their range."""
     return fingerprints >> np.uint64(1) < np.uint64(fraction * 2**63)
 

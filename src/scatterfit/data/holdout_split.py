@@ -123,6 +123,15 @@ class SplitHasher:
         return replace(batch, split_hashes=hashes)
 
 
+def limit_held_out(batch: RowBatch, max_fractions: float | NDArray[np.float64]) -> RowBatch:
+    """Give the highest hash to each row that `InputFile.max_holdout_fraction` excludes."""
+    if np.all(max_fractions == 1):
+        return batch
+    hashes = _get_split_hashes(batch)
+    is_unseen = select_lowest(hashes, max_fractions)
+    return replace(batch, split_hashes=np.where(is_unseen, hashes, ~np.uint64(0)))
+
+
 def select_held_out(batch: RowBatch, fraction: float) -> NDArray[np.bool_]:
     """Return which rows a `data.holdout_fraction` of `fraction` holds out."""
     return select_lowest(_get_split_hashes(batch), fraction)

@@ -63,7 +63,7 @@ class RangeReader:
             content = open_content(self._read_cached_head(file))
         else:
             content = open_content(read_head(file, self._source))
-        return open_split_cursor(content, self._request, start, end)
+        return open_split_cursor(file, content, self._request, start, end)
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""
@@ -231,9 +231,9 @@ class RowReader:
                         f"{describe_files(dataset.files)}: the input changed after it was "
                         f"inspected ({dataset.summary.row_count} to {rows.row_count} rows)"
                     )
-                if dataset.is_exact:
-                    rows = hash_as_one_sequence(rows, self._request)
                 row_counts = [sum(batch.row_count for batch in batches) for batches in contents]
+                if dataset.is_exact:
+                    rows = hash_as_one_sequence(rows, self._request, dataset.files, row_counts)
                 self._resident_rows = ResidentRows(rows, row_counts, dataset.order)
             return self._resident_rows
 

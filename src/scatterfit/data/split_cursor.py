@@ -4,8 +4,9 @@ A hash can depend on the preceding rows. That dependence ends at fixed offsets o
 task, epoch or mixed order can move a row to the other side of `data.holdout_fraction`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.files.content import Content
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
@@ -14,28 +15,36 @@ SPLIT_BLOCK_SIZE = 1 << 20
 """The stored bytes that are hashed as one sequence. A range is decoded from its block's start."""
 
 
-def open_split_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
+def open_split_cursor(
+    file: InputFile, content: Content, request: RowRequest, start: int, end: int
+) -> Cursor:
     """Like `open_cursor`. Batches have `split_hashes` if the request holds out rows."""
     if not _is_split(request):
         return open_cursor(content, request, start, end)
-    return _SplitCursor(open_cursor(content, request, _get_block_start(start), end), request)
+    return _SplitCursor(open_cursor(content, request, _get_block_start(start), end), request, file)
 
 
-def hash_as_one_sequence(rows: RowBatch, request: RowRequest) -> RowBatch:
+def hash_as_one_sequence(
+    rows: RowBatch, request: RowRequest, files: Sequence[InputFile], row_counts: Sequence[int]
+) -> RowBatch:
     """Return all `rows` of a small input with hashes that depend on neither format nor files."""
     if not _is_split(request):
         return rows
-    from scatterfit.data.holdout_split import SplitHasher
+    import numpy as np
 
-    return SplitHasher(request.columns.features).add_hashes(rows)
+    from scatterfit.data.holdout_split import SplitHasher, limit_held_out
+
+    max_fractions = np.repeat([file.max_holdout_fraction for file in files], row_counts)
+    return limit_held_out(SplitHasher(request.columns.features).add_hashes(rows), max_fractions)
 
 
 class _SplitCursor:
-    def __init__(self, cursor: Cursor, request: RowRequest) -> None:
+    def __init__(self, cursor: Cursor, request: RowRequest, file: InputFile) -> None:
         from scatterfit.data.holdout_split import SplitHasher
 
         self._cursor = cursor
         self._hasher = SplitHasher(request.columns.features)
+        self._max_fraction = file.max_holdout_fraction
         self._offset = 0
         """The end of the rows that were hashed."""
 
@@ -54,11 +63,14 @@ class _SplitCursor:
         yield from self._read_until(end)
 
     def _read_until(self, end: int) -> Iterator[RowBatch]:
+        from scatterfit.data.holdout_split import limit_held_out
+
         while (start := self._offset) < end:
             if start == _get_block_start(start):
                 self._hasher.reset_state()
             self._offset = min(end, _get_block_start(start) + SPLIT_BLOCK_SIZE)
-            yield from map(self._hasher.add_hashes, self._cursor.read_rows(start, self._offset))
+            for batch in self._cursor.read_rows(start, self._offset):
+                yield limit_held_out(self._hasher.add_hashes(batch), self._max_fraction)
 
 
 def _is_split(request: RowRequest) -> bool:

@@ -1,6 +1,6 @@
 """A bounded sample of a run's holdout, decoded once for each of one or two sets of features."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -13,13 +13,19 @@ from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.features.columns import get_columns
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.holdout_split import SplitHasher, select_always_held_out, select_held_out
+from scatterfit.data.holdout_split import (
+    SplitHasher,
+    limit_held_out,
+    select_always_held_out,
+    select_held_out,
+)
 from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.comparison_ranges import MAX_SKIPPED_SIZE, limit_gaps, sample_ranges
+from scatterfit.nightly.held_out_fractions import list_held_out_fractions
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
@@ -40,30 +46,28 @@ class IncumbentSplit(NamedTuple):
 
     fraction: float = 0.0
     """Its `data.holdout_fraction`, or 0 if its hashes cannot be computed from the files."""
-    file_indices: frozenset[int] = frozenset()
-    """The files that were its training input too."""
+    file_fractions: Mapping[int, float] = {}
+    """By index, the files that were its training input too, and the fraction that it held out."""
     has_same_files: bool = False
 
     def select_held_out(self, batch: RowBatch, file_index: int) -> Mask:
         """`batch` has the `split_hashes` of the incumbent's features."""
-        if not self.fraction:
+        if not (fraction := self.file_fractions.get(file_index, self.fraction)):
             return np.zeros(batch.row_count, np.bool_)
-        if file_index in self.file_indices and not self.has_same_files:
-            return select_always_held_out(batch, self.fraction)
-        return select_held_out(batch, self.fraction)
+        if file_index in self.file_fractions and not self.has_same_files:
+            return select_always_held_out(batch, fraction)
+        return select_held_out(batch, fraction)
 
 
 def describe_incumbent_split(spec: RunSpec, files: Sequence[InputFile]) -> IncumbentSplit:
     """Return how the run of `spec` has used the candidate's training `files`."""
     train = msgspec.json.decode(spec.inputs, type=Inputs).train
-    trained = {(file.name, file.size) for file in train.files}
-    indices = frozenset(i for i, file in enumerate(files) if (file.name, file.size) in trained)
-    key = get_features(train.config).holdout_key
-    fraction = 0.0
-    if key and spec.set_aside:
-        is_mixed = train.order.is_mixed and not spec.set_aside.is_split_in_file_order
-        fraction = 0.0 if is_mixed and key.has_context else train.config.holdout_fraction or 0.0
-    return IncumbentSplit(fraction, indices, len(indices) == len(files) == len(trained))
+    trained = {
+        (file.name, file.size): fraction for file, fraction in list_held_out_fractions(spec, train)
+    }
+    keys = [(file.name, file.size) for file in files]
+    shared = {index: trained[key] for index, key in enumerate(keys) if key in trained}
+    return IncumbentSplit(max(trained.values()), shared, len(shared) == len(files) == len(trained))
 
 
 class _FileSample(NamedTuple):
@@ -150,7 +154,7 @@ class _Sampler:
             batches.append(self._read_same_rows(ranges, np.concatenate(masks), batches[0]))
         split = self._split if self._fraction else IncumbentSplit()
         mask = split.select_held_out(batches[-1], file_index)
-        return _FileSample(batches, mask, file_index in split.file_indices)
+        return _FileSample(batches, mask, file_index in split.file_fractions)
 
     def _read_same_rows(self, ranges: list[FileRange], mask: Mask, rows: RowBatch) -> RowBatch:
         """Return `rows`, which `mask` selects from `ranges`, with the incumbent's features."""
@@ -169,8 +173,11 @@ class _Sampler:
     def _iterate_rows(self, set_index: int, ranges: list[FileRange]) -> Iterator[RowBatch]:
         hasher = self._hashers[set_index]
         for part, batches in self._iterate_ranges(self._requests[set_index], ranges):
-            if self._dataset.is_exact:
-                yield from map(hasher.add_hashes, batches) if hasher else batches
+            if hasher:
+                fraction = self._dataset.files[part.file_index].max_holdout_fraction
+                yield from (limit_held_out(hasher.add_hashes(batch), fraction) for batch in batches)
+            elif self._dataset.is_exact:
+                yield from batches
             else:
                 yield from _limit_rows(batches, 1 + int(self._max_rows_per_byte * part.size))
 

@@ -153,6 +153,15 @@ async def pin_unnamed_base(job: Job, base: Run) -> Job:
     return replace(job, model=replace(job.model, pinned=pinned))
 
 
+def create_warm_start_error(job: Job, base: Run, cause: str) -> InvalidJobError:
+    """`job` has not yet adopted `base`."""
+    remedy = "remove warm_start_run" if job.warm_start_run else "set registry.warm_start = false"
+    return InvalidJobError(
+        f"cannot warm start from run {base.spec.run_id}: {cause}. "
+        f"To train from the beginning, {remedy}"
+    )
+
+
 def _list_feature_conflicts(job: Job, base: Job) -> list[str]:
     """Return why the parameters of `base` cannot serve the fields of `job`."""
     fields = get_features(job.data).fields
@@ -205,7 +214,7 @@ async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | 
 def _adopt_layout(job: Job, base: Run) -> Job:
     base_job = base.spec.job
     model_keys = [key for key in asdict(job.model) if key not in ("import_directory", "pinned")]
-    remedy = "remove warm_start_run" if job.warm_start_run else "set registry.warm_start = false"
+    original_job = job
     model = _fill_open_settings(job.model, base_job.model, model_keys)
     if model.type == base_job.model.type:
         model = load_family(model).inherit_settings(model, base_job.model)
@@ -221,10 +230,7 @@ def _adopt_layout(job: Job, base: Run) -> Job:
     if conflict := describe_layout_conflict(base.spec):
         conflicts.append(conflict)
     if conflicts:
-        raise InvalidJobError(
-            f"cannot warm start from run {base.spec.run_id}: {'; '.join(conflicts)}. "
-            f"To train from the beginning, {remedy}"
-        )
+        raise create_warm_start_error(original_job, base, "; ".join(conflicts))
     return job
 
 

@@ -16,6 +16,7 @@ from scatterfit.nightly.warm_start import (
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
+from scatterfit.service.preparation.chain_holdout import exclude_trained_rows
 from scatterfit.service.preparation.inputs import Selection, inspect_inputs, select_inputs
 from scatterfit.service.preparation.repeated_rows import compute_repeated_share
 
@@ -37,8 +38,9 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     job = replace(job, data=replace(job.data, features=inputs.train.config.features))
     if base is None:
         return job, inputs
-    job, inputs = adopt_base(job, inputs, base)
-    return await pin_unnamed_base(job, base), inputs
+    warm_job, inputs = adopt_base(job, inputs, base)
+    inputs = await exclude_trained_rows(job, inputs, base)
+    return await pin_unnamed_base(warm_job, base), inputs
 
 
 async def _choose_base(job: Job, selection: Selection, connection: Connection) -> Run | None:

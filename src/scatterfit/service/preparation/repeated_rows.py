@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import PurePath
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +25,9 @@ from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.preparation.compilation import wait_for_imports
 from scatterfit.service.preparation.inputs import ClientStorage, Selection
 from scatterfit.storage.client import StoreClient
+
+if TYPE_CHECKING:
+    from scatterfit.data.inspection.sample_scales import RowSample
 
 BASE_PREFIX = "warm_start_base_"
 """Of the derived columns that evaluate the base's filter."""
@@ -101,17 +104,23 @@ async def _measure_share(
     return shared_size / max(1, sum(file.size for file in files))
 
 
-def _sample_share(
-    job: Job, selection: Selection, chain: Sequence[_SharedInput], source: FileSource
-) -> float:
+def sample_marked_rows(
+    job: Job, files: Sequence[InputFile], bases: Sequence[DataConfig], source: FileSource
+) -> "list[RowSample]":
+    """Sample the job's rows of `files`, with the weights of `_mark_base_rows`."""
     wait_for_imports()
     from scatterfit.data.inspection.features import inspect_features
     from scatterfit.data.inspection.sampling import Sampler
 
-    config = replace(job.data, table_schemas=selection.table_schemas)
-    config = _mark_base_rows(config, [run.data for run in chain])
-    sampler = Sampler(selection.train, source)
-    _, samples = inspect_features(sampler, config, get_row_options(job.model), None)
+    config = _mark_base_rows(job.data, bases)
+    return inspect_features(Sampler(files, source), config, get_row_options(job.model), None)[1]
+
+
+def _sample_share(
+    job: Job, selection: Selection, chain: Sequence[_SharedInput], source: FileSource
+) -> float:
+    job = replace(job, data=replace(job.data, table_schemas=selection.table_schemas))
+    samples = sample_marked_rows(job, selection.train, [run.data for run in chain], source)
     repeated_count = 0.0
     for sample in samples:
         if sample.file_index in chain[-1].indices and (weights := sample.rows.weights) is not None:
