@@ -68,7 +68,7 @@ async def exclude_trained_rows(job: Job, inputs: Inputs, base: Run) -> Inputs:
     )
     cause = f"chain has trained on rows that data.holdout_fraction selects from {names}"
     if not any(file.size and file.max_holdout_fraction for file in files):
-        remedy = "add newer files to data.train, or use them as data.holdout"
+        remedy = "add newer files to data.train, or remove data.holdout_fraction"
         raise create_warm_start_error(job, base, f"its {cause}: {remedy}")
     _logger.warning(f"note: the warm-start {cause}, so those are not held out")
     return replace(inputs, train=replace(dataset, files=files))
