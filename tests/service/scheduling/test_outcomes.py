@@ -12,7 +12,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 import scatterfit
-from scatterfit.errors import StoreError
+from scatterfit.errors import InvalidInputError, StoreError
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.schedules import Submission, SubmissionKeys, get_schedule_location
 from scatterfit.protocol.records import encode_record
@@ -20,6 +20,7 @@ from scatterfit.protocol.run import open_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.scheduling import operations
 from scatterfit.service.scheduling.outcome_log import log_outcomes
+from scatterfit.service.scheduling.submission import submit_scheduled_job
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import compare_stored_metrics, create_finished_run, roll_back
@@ -54,6 +55,9 @@ class Nights:
         run = asyncio.run(create_finished_run(self.store, run_id, day, log_loss, **registry))
         asyncio.run(promote_run(run, compare_stored_metrics, 0.0))
         return run
+
+    def submit_date(self):
+        return asyncio.run(submit_scheduled_job(self.connection, "job", DATE))
 
     def list_outcomes(self):
         return [day.outcome for day in scatterfit.list_schedules()[0].dates]
@@ -173,3 +177,30 @@ def test_reader_of_the_registry_needs_no_access_to_its_markers(nights, monkeypat
     with pytest.raises(StoreError, match="AccessDenied"):
         asyncio.run(roll_back(run))
     assert [entry.number for entry in scatterfit.list_models("job")] == [1, 2]
+
+
+@pytest.mark.parametrize("outcome", ["promoted", "rolled_back", "awaiting_approval"])
+def test_late_submission_keeps_the_operators_model(nights, outcome):
+    run = nights.train_day(2, require_approval=outcome == "awaiting_approval")
+    if outcome == "rolled_back":
+        asyncio.run(roll_back(run))
+    assert nights.submit_date() == run.spec.run_id
+    assert asyncio.run(nights.connection.client.head(KEYS.started_marker))
+    assert nights.list_outcomes() == [outcome]
+
+
+def test_late_submission_waits_for_the_operators_run_and_replaces_a_bad_one(nights):
+    nights.train_day(2, 0.5)
+    run = nights.start_run(registry={})
+    assert nights.submit_date() == run.spec.run_id
+    assert not asyncio.run(nights.connection.client.head(KEYS.started_marker))
+    asyncio.run(cancel_run(RecordingLauncher(), run))
+    with pytest.raises(InvalidInputError, match="no input file"):
+        nights.submit_date()
+
+
+def test_run_before_the_schedules_time_does_not_replace_the_submission(nights):
+    nights.train_day(2)
+    scatterfit.schedule(JOB | {"schedule": {"time": "13:00"}})
+    with pytest.raises(InvalidInputError, match="no input file"):
+        nights.submit_date()

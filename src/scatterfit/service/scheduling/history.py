@@ -139,6 +139,25 @@ async def describe_dates(
     return await map_concurrently(describe_date, dates)
 
 
+async def find_superseding_run(
+    connection: Connection, job: Job, date: datetime.date
+) -> DateStatus | None:
+    """Return a run of `date` that has passed the gate, or else one that has yet to reach it.
+
+    A run from before `schedule.time` does not count, because its logs may have been incomplete.
+    """
+    assert job.schedule is not None
+    if job.registry is None:
+        return None
+    due_time = datetime.datetime.fromisoformat(f"{date}T{job.schedule.time}Z").timestamp()
+    runs = await _read_job_runs(connection, job, due_time)
+    lineage = await _read_lineage(connection, job, math.inf) if runs else {}
+    statuses = [_describe_run(run, lineage) for run in runs if run.date == date]
+    passed = [s for s in statuses if s.outcome in (*get_args(GoodOutcome), "rolled_back")]
+    unfinished = [s for s in statuses if s.outcome is None and s.promotion is None]
+    return next(reversed(passed or unfinished), None)
+
+
 async def _describe_submission(
     connection: Connection, job: Job, date: datetime.date, now: float
 ) -> DateStatus:

@@ -23,16 +23,27 @@ from scatterfit.protocol.records import (
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.submission import activate_run, store_run
+from scatterfit.service.scheduling.history import find_superseding_run
 from scatterfit.service.training import prepare_spec
 
 
 async def submit_scheduled_job(connection: Connection, name: str, date: datetime.date) -> str:
-    """Return the id of the date's run, which has started. An error is also left in the store."""
+    """Return the id of the date's run, which has started. An error is also left in the store.
+
+    A run of `train --date` postpones the submission, and replaces it once it passes the gate.
+    """
     client = connection.client
     keys = SubmissionKeys(connection.buckets[0], name, date)
     try:
         submission = await read_record(client, keys.submission, Submission)
-        run_id = (submission or await _store_submission(connection, keys, name, date)).run_id
+        if submission is None:
+            job = await _read_scheduled_job(connection, name)
+            if (other := await find_superseding_run(connection, job, date)) and other.run_id:
+                if other.outcome:
+                    await client.create(keys.started_marker, b"")
+                return other.run_id
+            submission = await _store_submission(connection, keys, load_job(job, date))
+        run_id = submission.run_id
         billed_client = connection.create_billed_client(run_id)
         run = await wait_until_visible(
             client, lambda: read_run(billed_client, connection.buckets, run_id), run_id
@@ -45,6 +56,13 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
     return run_id
 
 
+async def _read_scheduled_job(connection: Connection, name: str) -> Job:
+    schedule = await read_schedule(connection.client, connection.buckets[0], name)
+    if schedule is None:
+        raise InvalidJobError(f"job {name} has no schedule")
+    return _remove_ignored_keys(schedule.job)
+
+
 def _remove_ignored_keys(job: Job) -> Job:
     """Release 0.1.0 accepted the learning rates and batch size of other model types."""
     unused_keys = list_unused_keys(job.training, job.model.type)
@@ -52,15 +70,10 @@ def _remove_ignored_keys(job: Job) -> Job:
     return replace(job, training=replace(job.training, **dict.fromkeys(keys)))
 
 
-async def _store_submission(
-    connection: Connection, keys: SubmissionKeys, name: str, date: datetime.date
-) -> Submission:
+async def _store_submission(connection: Connection, keys: SubmissionKeys, job: Job) -> Submission:
     """Store a spec and propose it. A spec that loses has no workers and is deleted."""
     client = connection.client
-    schedule = await read_schedule(client, connection.buckets[0], name)
-    if schedule is None:
-        raise InvalidJobError(f"job {name} has no schedule")
-    spec = await prepare_spec(connection, load_job(_remove_ignored_keys(schedule.job), date))
+    spec = await prepare_spec(connection, job)
     run = await store_run(connection.create_billed_client(spec.run_id), spec)
     submission = await create_record(client, keys.submission, Submission(spec.run_id))
     if submission.run_id != spec.run_id:

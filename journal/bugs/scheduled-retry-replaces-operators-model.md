@@ -1,0 +1,15 @@
+# The retry of a submission replaced the operator's model
+
+**Found by:** a model that tested the operator's tools independently.
+
+**Symptom:** The logs were late, and the operator ran `train --date` before the next retry. The retry then trained the
+date again, which undid a rollback or dropped a missed day that the operator had added.
+
+**Cause:** A submission knew only of scheduled runs.
+
+**Fix:** With a registry, it first reads the date's runs that started after `schedule.time`. It waits for one that has
+no verdict yet, and ends if one has passed the gate. Earlier runs do not count, since their logs may be incomplete. A
+client that is still inspecting or uploading its input has no run yet, so a retry in those seconds races with it like
+any second run. The cost is one listing of the run index for each attempt.
+
+**Test:** `tests/service/scheduling/test_outcomes.py::test_late_submission_keeps_the_operators_model`.
