@@ -26,4 +26,20 @@ Two chains of 12 nights with 3,000 rows each and the next day as the holdout, wi
 **Test:** `test_counter_gets_further_bins_only_once_its_range_recurs` and
 `test_moved_field_is_a_clock_only_if_its_holdout_moves_on` in `tests/data/features/test_bin_choice.py`.
 
-For the open case, `test_chain_adds_bins_for_new_ranges_in_consecutive_nights` is expected to fail.
+**Status:** open for a price that moves in consecutive nights. Its rows can equal those of a counter in shuffled logs
+whose click rate follows the time of day. The price needs bins if tomorrow's values stay in the range, and the counter
+needs none, because they leave it. Three further rules were undone (measured on such chains with `holdout_fraction`,
+with the calibration on independent rows):
+
+| Rule for a further move | Moving price | Counter |
+| --- | --- | --- |
+| **Wait until the range recurs** | 1.154 times the best loss, 0 of 8 refused | Calibration 0.98 to 1.03. With 3,000 rows, 1 of 16 refused |
+| Divide, and give later values an untrained bin | Not run | With 3,000 rows, 8 of 16 refused |
+| The same, if the bins predict the labels and do not follow the rows' order | 1.009, but 7 of 8 refused, since the untrained bin has a calibration of 3.3 | 0.76 to 1.01 |
+| That test without the untrained bin | 1.011, but 4 of 8 refused | 0.76 to 1.28 |
+
+A range between two earlier ones is a constant too. Dividing an inner bin would change the hashes of the bins above it,
+and no fix was tried.
+
+`test_chain_adds_bins_for_new_ranges_in_consecutive_nights` and
+`test_chain_adds_bins_for_a_range_between_two_earlier_ones` are expected to fail.

@@ -180,6 +180,23 @@ def test_gate_does_not_score_the_incumbent_on_its_rows_of_shared_days(tmp_path, 
     assert float(auc) == pytest.approx(0.5, abs=0.04)
 
 
+def test_gate_does_not_score_the_incumbent_on_its_rows_of_reordered_days(tmp_path):
+    """The labels are noise, so only memorized rows give an AUC above 0.5."""
+    registry = {"warm_start": False, "max_normalized_entropy": 2.0, "min_incumbent_auc": 0.99}
+    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        for night in (1, 2):
+            tables = {}
+            for day in range(night, night + 3):
+                table = generate_table(24_000, 24_000, day)
+                table = table.set_column(0, "label", shuffle_rows(table)["label"])
+                tables[f"2026-03-0{day}"] = table if night == 1 else shuffle_rows(table)
+            write_tables(**tables)
+            job = create_job(list(tables)) | {"registry": registry}
+            failures = scatterfit.train(job, platform=platform).promotion.failures
+    auc = re.search(r"incumbent's AUC on this holdout is ([.\d]+)", " ".join(failures))[1]
+    assert float(auc) == pytest.approx(0.5, abs=0.04)
+
+
 def test_gate_does_not_favour_an_incumbent_that_held_out_other_rows(tmp_path):
     """The incumbent memorizes its unique users. Only the candidate has a useful feature."""
     table = generate_table(30_000, 10**9)

@@ -13,7 +13,7 @@ from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.holdout_split import (
@@ -25,7 +25,8 @@ from scatterfit.data.holdout_split import (
 from scatterfit.data.reader import RangeReader
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.comparison_ranges import MAX_SKIPPED_SIZE, limit_gaps, sample_ranges
-from scatterfit.nightly.held_out_fractions import list_held_out_fractions
+from scatterfit.nightly.held_out_fractions import get_held_out_fraction
+from scatterfit.nightly.trained_files import FileMatcher
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
@@ -49,6 +50,8 @@ class IncumbentSplit(NamedTuple):
     file_fractions: Mapping[int, float] = {}
     """By index, the files that were its training input too, and the fraction that it held out."""
     has_same_files: bool = False
+    reordered_indices: frozenset[int] = frozenset()
+    """Its files that were rewritten since, if its hashes depend on the order of the rows."""
 
     def select_held_out(self, batch: RowBatch, file_index: int) -> Mask:
         """`batch` has the `split_hashes` of the incumbent's features."""
@@ -59,15 +62,24 @@ class IncumbentSplit(NamedTuple):
         return select_held_out(batch, fraction)
 
 
-def describe_incumbent_split(spec: RunSpec, files: Sequence[InputFile]) -> IncumbentSplit:
-    """Return how the run of `spec` has used the candidate's training `files`."""
+def describe_incumbent_split(
+    spec: RunSpec, config: DataConfig, files: Sequence[InputFile]
+) -> IncumbentSplit:
+    """Return how the run of `spec` has used `files`, which the candidate's `config` splits."""
+    if not config.holdout_fraction:
+        return IncumbentSplit()
     train = msgspec.json.decode(spec.inputs, type=Inputs).train
-    trained = {
-        (file.name, file.size): fraction for file, fraction in list_held_out_fractions(spec, train)
-    }
-    keys = [(file.name, file.size) for file in files]
-    shared = {index: trained[key] for index, key in enumerate(keys) if key in trained}
-    return IncumbentSplit(max(trained.values()), shared, len(shared) == len(files) == len(trained))
+    fraction = get_held_out_fraction(spec, train)
+    matches = FileMatcher(config, config.train, files).match_files(spec.job.data, train.files)
+    key = get_features(train.config).holdout_key
+    rewritten = frozenset(index for index, match in matches.items() if match.is_rewritten)
+    sizes, trained_sizes = ([f.size for f in group if f.size] for group in (files, train.files))
+    return IncumbentSplit(
+        min(fraction, max(file.max_holdout_fraction for file in train.files)),
+        {index: min(fraction, match.max_holdout_fraction) for index, match in matches.items()},
+        len(matches) - len(rewritten) == len(sizes) and sizes == trained_sizes,
+        rewritten if key and key.has_context else frozenset(),
+    )
 
 
 class _FileSample(NamedTuple):
@@ -76,6 +88,7 @@ class _FileSample(NamedTuple):
     is_held_out: Mask
     """Which of them the incumbent holds out too."""
     is_trained_file: bool
+    is_reordered_file: bool
 
 
 def sample_same_rows(
@@ -92,6 +105,7 @@ def sample_same_rows(
     samples = sampler.read_files()
     # Another file may be a compacted copy of a trained one, so the hashes are the better evidence.
     choices = (
+        [sample.is_held_out & (not sample.is_reordered_file) for sample in samples],
         [sample.is_held_out for sample in samples],
         [sample.is_held_out | (not sample.is_trained_file) for sample in samples],
     )
@@ -152,9 +166,11 @@ class _Sampler:
         batches = [collect_batches(selected, candidate.columns)]
         if others:
             batches.append(self._read_same_rows(ranges, np.concatenate(masks), batches[0]))
-        split = self._split if self._fraction else IncumbentSplit()
+        split = self._split
         mask = split.select_held_out(batches[-1], file_index)
-        return _FileSample(batches, mask, file_index in split.file_fractions)
+        return _FileSample(
+            batches, mask, file_index in split.file_fractions, file_index in split.reordered_indices
+        )
 
     def _read_same_rows(self, ranges: list[FileRange], mask: Mask, rows: RowBatch) -> RowBatch:
         """Return `rows`, which `mask` selects from `ranges`, with the incumbent's features."""

@@ -4,7 +4,6 @@ import datetime
 import logging
 from collections.abc import Sequence
 from itertools import zip_longest
-from os.path import normpath
 from typing import TypeVar
 
 import msgspec
@@ -12,7 +11,6 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.features import Field
 from scatterfit.config.job import Job, apply_tuned_settings
-from scatterfit.core.input_files import InputFile
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
@@ -72,23 +70,6 @@ async def _check_unfinished_base(job: Job, base: Run) -> None:
         raise InvalidJobError(
             f"{prefix}: warm_start_version = {job.warm_start_version}, and its last is {version}"
         )
-
-
-def find_shared_files(files: Sequence[InputFile], base: Run) -> set[int]:
-    """Return the indices of the `files` that are also training input of `base`."""
-    base_inputs = msgspec.json.decode(base.spec.inputs, type=Inputs)
-    base_files = {normpath(file.name): file for file in base_inputs.train.files}
-    names = [normpath(file.name) for file in files]
-    # A job that names the same files again has rewritten them, unless their ETags are equal.
-    # Otherwise another ETag is no evidence, because a restore changes it too.
-    has_same_names = set(names) == set(base_files)
-    return {
-        index
-        for index, (name, file) in enumerate(zip(names, files, strict=True))
-        if (other := base_files.get(name))
-        and file.size == other.size
-        and (not has_same_names or (file.etag and file.etag == other.etag))
-    }
 
 
 def order_fields_like_base(job: Job, base: Job) -> Job:

@@ -115,6 +115,14 @@ def test_chain_adds_bins_for_new_ranges_in_consecutive_nights():
         assert len(set(hash_values(features, values))) >= 32
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only outermost bins are divided")
+def test_chain_adds_bins_for_a_range_between_two_earlier_ones():
+    features = None
+    for start in (100, 140, 140, 120, 120):
+        features = choose_features(start + 10 * FRACTIONS, features)
+    assert len(set(hash_values(features, 120 + 10 * FRACTIONS))) >= 32
+
+
 @pytest.mark.parametrize("last_start", [120, 130, 140])
 def test_counter_gets_further_bins_only_once_its_range_recurs(last_start):
     features = None

@@ -1,5 +1,9 @@
 """A night starts from scratch only if its chain has trained on the rows that it selects."""
 
+from pathlib import Path
+
+import deltalake
+import pandas as pd
 import pytest
 
 import scatterfit
@@ -67,3 +71,61 @@ def test_files_in_a_moved_directory_are_known_by_their_bytes(tmp_path, train_nig
         (tmp_path / f"moved/2026-01-0{day}.csv").write_text(text)
     result = train_night(5, train="moved/{date-2..date}.csv")
     assert result.warm_start_run == (base.run_id if has_other_rows else None)
+
+
+def generate_day(day):
+    rows = [(f"2026-01-0{day}", row % 2, row % 10, f"{day}-{row}") for row in range(1000)]
+    return pd.DataFrame(rows, columns=["day", "label", "ad", "user"])
+
+
+def test_range_of_rewritten_days_starts_from_scratch(train_night):
+    for night in (4, 5):
+        for day in range(night - 2, night + 1):
+            generate_day(day)[night:].to_parquet(f"2026-01-0{day}.parquet")
+        result = train_night(night, train=Path("{date-2..date}.parquet").absolute())
+        assert result.promotion.is_promoted and result.warm_start_run is None
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+@pytest.mark.parametrize("first_day", ["{date}", "{date-2}"])
+def test_filter_on_a_compacted_table_or_an_appended_log(train_night, is_table, first_day):
+    path = Path("logs").absolute()
+    for day in range(1, 6):
+        if is_table:
+            deltalake.write_deltalake(path, generate_day(day), mode="append")
+            deltalake.DeltaTable(path).optimize.compact()
+        else:
+            generate_day(day).to_csv(path, mode="a", header=day == 1, index=False)
+        if day >= 4:
+            result = train_night(day, train=path, filter=f"day >= '{first_day}'")
+    assert bool(result.warm_start_run) == (first_day == "{date}")
+
+
+def test_window_on_unchanged_local_files_starts_from_scratch(train_night):
+    path = Path("logs.parquet").absolute()
+    pd.concat(map(generate_day, range(1, 6))).to_parquet(path)
+    for day in (4, 5):
+        result = train_night(day, train=path, filter="day BETWEEN '{date-2}' AND '{date}'")
+        assert result.promotion.is_promoted and result.warm_start_run is None
+
+
+def test_new_files_may_lack_a_column_of_the_earlier_filter(train_night):
+    pattern = Path("*.parquet").absolute()
+    generate_day(4).assign(is_bot=False).to_parquet("4.parquet")
+    base = train_night(4, train=pattern, filter="day = '{date}' AND NOT is_bot")
+    generate_day(5).to_parquet("5.parquet")
+    assert train_night(5, train=pattern, filter="day = '{date}'").warm_start_run == base.run_id
+
+
+def test_weight_that_selects_a_new_day_continues_the_chain(train_night):
+    data = {"weight": "is new", "derived": {"is new": "CASE WHEN day = '{date}' THEN 1 ELSE 0 END"}}
+    base = train_night(2, **data)
+    assert train_night(3, **data).warm_start_run == base.run_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run records files, and not rows")
+def test_window_in_one_overwritten_file_starts_from_scratch(train_night):
+    for day in (4, 5):
+        pd.concat(map(generate_day, (day - 1, day))).to_parquet("latest")
+        result = train_night(day, train=Path("latest").absolute())
+    assert result.warm_start_run is None

@@ -1,7 +1,7 @@
 """What the paths of input files say about their order: dates, and partitions that are no time."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import groupby, pairwise, product, takewhile
 
 from scatterfit.data.schema import parse_partitions
@@ -59,6 +59,17 @@ def parse_path_dates(paths: Sequence[str]) -> list[Date] | None:
         if dates := _match_dates(pattern, paths, has_file_name=True):
             return _apply_stated_order(dates, paths) if pattern in _DAY_PATTERNS else dates
     return None
+
+
+def index_path_days(paths: Iterable[str]) -> dict[str, Date]:
+    """Return the year, month and day of the `paths` that state them, unless all have one day."""
+
+    def has_full_date(path: str) -> bool:
+        return any(p.search(path) for p in _FULL_DATE_PATTERNS) or bool(_parse_partition_date(path))
+
+    dated_paths = [path for path in dict.fromkeys(paths) if has_full_date(path.lower())]
+    days = [date[:3] for date in parse_path_dates(dated_paths) or () if len(date) == 4]
+    return dict(zip(dated_paths, days, strict=True)) if len(set(days)) > 1 else {}
 
 
 def _parse_partition_date(path: str) -> Date:

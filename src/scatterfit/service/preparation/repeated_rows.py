@@ -1,10 +1,9 @@
 """Measures how much of a job's training input a warm-start chain has already trained on."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-from pathlib import PurePath
+from functools import cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
@@ -15,32 +14,34 @@ from scatterfit.config.job import Job
 from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.files.local import LocalStorage
+from scatterfit.data.dataset import Dataset
 from scatterfit.errors import CorruptObjectError, InvalidInputError, InvalidJobError
 from scatterfit.models.family import get_row_options
-from scatterfit.nightly.warm_start import MAX_REPEATED_SHARE, find_shared_files
-from scatterfit.protocol.inputs import Inputs, compute_file_digest
+from scatterfit.nightly.trained_files import FileMatch, FileMatcher
+from scatterfit.nightly.warm_start import MAX_REPEATED_SHARE
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import MODEL_ROOT
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.service.preparation.compilation import wait_for_imports
 from scatterfit.service.preparation.inputs import ClientStorage, Selection
-from scatterfit.storage.client import StoreClient
 
 if TYPE_CHECKING:
     from scatterfit.data.inspection.sample_scales import RowSample
 
 BASE_PREFIX = "warm_start_base_"
 """Of the derived columns that evaluate the base's filter."""
+ESTIMATE_MARGIN = 1.5
+"""The factor by which two samples of a large input may differ in the rows of one day."""
 
 
 class _SharedInput(NamedTuple):
     """The input of one run of a chain."""
 
     data: DataConfig
-    indices: set[int]
-    """Those of the job's files that the run has too."""
+    train: Dataset
+    matches: dict[int, FileMatch]
     added_indices: set[int]
-    """The `indices` that no later run of the chain has."""
+    """The `matches` that no later run of the chain has."""
 
 
 async def compute_repeated_share(job: Job, selection: Selection, base: Run) -> float:
@@ -51,36 +52,32 @@ async def compute_repeated_share(job: Job, selection: Selection, base: Run) -> f
     share = 0.0
     chain: list[_SharedInput] = []
     counted_indices: set[int] = set()
+    matcher = FileMatcher(job.data, job.data.train, selection.train)
     run: Run | None = base
-    while run and share <= MAX_REPEATED_SHARE:
-        files = await asyncio.to_thread(_restore_moved_names, selection.train, run)
-        indices = find_shared_files(files, run)
-        chain.append(_SharedInput(run.spec.job.data, indices, indices - counted_indices))
-        added_share = await _measure_share(job, selection, chain, run.client) if indices else 0
-        if not added_share and indices <= counted_indices:
-            break
-        share += added_share
-        counted_indices |= indices
-        run = await _read_promoted_base(run)
+    with ThreadBridge() as bridge:
+        meter = _ShareMeter(job, selection, ClientStorage(base.client, bridge))
+        while run and share <= MAX_REPEATED_SHARE:
+            data = run.spec.job.data
+            train = msgspec.json.decode(run.spec.inputs, type=Inputs).train
+            matches = await asyncio.to_thread(matcher.match_files, data, train.files)
+            added_indices = matches.keys() - counted_indices
+            chain.append(_SharedInput(_exclude_zero_weights(data), train, matches, added_indices))
+            added_share = await asyncio.to_thread(meter.measure_share, chain) if matches else 0
+            if not (added_share or added_indices):
+                break
+            share += added_share
+            counted_indices |= added_indices
+            run = await _read_promoted_base(run)
     return share
 
 
-def _restore_moved_names(files: Sequence[InputFile], base: Run) -> list[InputFile]:
-    """Give a local file its name in `base`, if that had the same bytes in another directory."""
-    base_files = msgspec.json.decode(base.spec.inputs, type=Inputs).train.files
-    names_by_digest: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
-    for file in filter(lambda file: file.digest, base_files):
-        names_by_digest[PurePath(file.name).name, file.size][file.digest] = file.name
-    base_names = {file.name for file in base_files}
-
-    def restore_name(file: InputFile) -> InputFile:
-        if file.bucket or file.name in base_names:
-            return file
-        if not (names := names_by_digest.get((PurePath(file.name).name, file.size))):
-            return file
-        return replace(file, name=names.get(compute_file_digest(LocalStorage(), file), file.name))
-
-    return list(map(restore_name, files))
+def _exclude_zero_weights(config: DataConfig) -> DataConfig:
+    """A derived weight can select a day like a filter."""
+    if config.weight is None or config.weight not in config.derived:
+        return config
+    name = config.weight.replace('"', '""')
+    condition = f'coalesce(TRY_CAST("{name}" AS DOUBLE), 1) > 0'
+    return replace(config, filter=f"({config.filter or 'true'}\n) AND {condition}")
 
 
 async def _read_promoted_base(run: Run) -> Run | None:
@@ -90,18 +87,65 @@ async def _read_promoted_base(run: Run) -> Run | None:
     return None
 
 
-async def _measure_share(
-    job: Job, selection: Selection, chain: Sequence[_SharedInput], client: StoreClient
-) -> float:
-    """Return what the last run of `chain` adds: a share of rows, or without filters of bytes."""
-    if job.data.filter is not None or any(run.data.filter is not None for run in chain):
-        # If today's files lack a column of a filter, the further files count whole.
-        with suppress(InvalidInputError, InvalidJobError), ThreadBridge() as bridge:
-            source = ClientStorage(client, bridge)
-            return await asyncio.to_thread(_sample_share, job, selection, chain, source)
-    files = selection.train
-    shared_size = sum(files[index].size for index in chain[-1].added_indices)
-    return shared_size / max(1, sum(file.size for file in files))
+class _ShareMeter:
+    def __init__(self, job: Job, selection: Selection, source: FileSource) -> None:
+        data = replace(_exclude_zero_weights(job.data), table_schemas=selection.table_schemas)
+        self._job = replace(job, data=data)
+        self._files = selection.train
+        self._source = source
+
+    def measure_share(self, chain: Sequence[_SharedInput]) -> float:
+        """Return the share of rows, or without filters of bytes, that the last run adds."""
+        amounts: Sequence[float] = [file.size for file in self._files]
+        if self._job.data.filter is not None or any(run.data.filter is not None for run in chain):
+            # If the shared files lack a column of a filter, all their rows count.
+            with suppress(InvalidInputError, InvalidJobError):
+                amounts = self._row_counts
+                return self._count_repeated_rows(chain) / max(1, sum(amounts))
+        run = chain[-1]
+        amount = sum(amounts[index] * run.matches[index].share for index in run.added_indices)
+        return amount / max(1, sum(amounts))
+
+    @cached_property
+    def _row_counts(self) -> list[float]:
+        """The job's rows that the samples of each file stand for."""
+        counts = [0.0] * len(self._files)
+        for sample in sample_marked_rows(self._job, self._files, [], self._source):
+            counts[sample.file_index] += sample.scale * sample.rows.row_count
+        return counts
+
+    def _count_repeated_rows(self, chain: Sequence[_SharedInput]) -> float:
+        run = chain[-1]
+        indices = [index for index in sorted(run.matches) if self._row_counts[index]]
+        if not indices:
+            return 0
+        files = [self._files[index] for index in indices]
+        samples = sample_marked_rows(self._job, files, [run.data for run in chain], self._source)
+        count = 0.0
+        for sample in samples:
+            if (weights := sample.rows.weights) is not None:
+                index = indices[sample.file_index]
+                is_added = weights > 1 if index in run.added_indices else weights > 2
+                count += sample.scale * int(is_added.sum()) * run.matches[index].share
+        count *= sum(self._row_counts[index] for index in indices)
+        count /= max(1, sum(sample.scale * sample.rows.row_count for sample in samples))
+        if not count or all(run.matches[index].is_identical for index in indices):
+            return count
+        # A filter without an upper bound also keeps the rows that have arrived since its run.
+        return min(count, self._count_retained_rows(run))
+
+    def _count_retained_rows(self, run: _SharedInput) -> float:
+        """Return the rows of `run`, without those that the job's filter drops."""
+        data = replace(run.data, features=None, table_schemas=self._job.data.table_schemas)
+        files = [self._files[index] for index in sorted(run.matches)]
+        job = replace(self._job, data=data)
+        dropped_count = sum(
+            sample.scale * int((sample.rows.weights == 1).sum())
+            for sample in sample_marked_rows(job, files, [self._job.data], self._source)
+            if sample.rows.weights is not None
+        )
+        margin = 1 if run.train.is_exact else ESTIMATE_MARGIN
+        return max(0, run.train.summary.row_count - margin * dropped_count)
 
 
 def sample_marked_rows(
@@ -112,21 +156,8 @@ def sample_marked_rows(
     from scatterfit.data.inspection.features import inspect_features
     from scatterfit.data.inspection.sampling import Sampler
 
-    config = _mark_base_rows(job.data, bases)
+    config = _mark_base_rows(job.data, bases) if bases else job.data
     return inspect_features(Sampler(files, source), config, get_row_options(job.model), None)[1]
-
-
-def _sample_share(
-    job: Job, selection: Selection, chain: Sequence[_SharedInput], source: FileSource
-) -> float:
-    job = replace(job, data=replace(job.data, table_schemas=selection.table_schemas))
-    samples = sample_marked_rows(job, selection.train, [run.data for run in chain], source)
-    repeated_count = 0.0
-    for sample in samples:
-        if sample.file_index in chain[-1].indices and (weights := sample.rows.weights) is not None:
-            is_added = weights > 1 if sample.file_index in chain[-1].added_indices else weights > 2
-            repeated_count += sample.scale * int(is_added.sum())
-    return repeated_count / max(1, sum(sample.scale * sample.rows.row_count for sample in samples))
 
 
 def _mark_base_rows(config: DataConfig, bases: Sequence[DataConfig]) -> DataConfig:

@@ -51,7 +51,7 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     if not _has_same_features(job, other_job):
         config = combine_configs(holdout.config, other_job.data)
         feature_sets.append((config, get_row_options(other_job.model)))
-    split = describe_incumbent_split(incumbent.spec, holdout.files)
+    split = describe_incumbent_split(incumbent.spec, job.data, holdout.files)
     with ThreadBridge() as bridge:
         source = StoreFileSource(candidate.client, bridge, candidate.keys)
         samples = await asyncio.to_thread(sample_same_rows, holdout, feature_sets, source, split)

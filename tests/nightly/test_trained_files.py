@@ -1,0 +1,78 @@
+"""Which files of a night have rows that an earlier run has read."""
+
+from random import Random
+
+import pytest
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import InputFile
+from scatterfit.nightly.trained_files import FileMatcher
+
+
+def match_shares(old_files, files, old_patterns=("s3://logs",), patterns=None):
+    config = DataConfig(train=tuple(patterns or old_patterns))
+    matcher = FileMatcher(config, config.train, files)
+    matches = matcher.match_files(DataConfig(train=tuple(old_patterns)), old_files)
+    return {index: match.share for index, match in matches.items()}
+
+
+def create_objects(keys, size):
+    return [InputFile(f"s3://logs/{key}", size, "logs", etag=f"{key}{size}") for key in keys]
+
+
+@pytest.mark.parametrize(
+    ("base_directory", "directory", "etag"),
+    [("/logs", "/jobs/../logs", ""), ("s3://logs", "s3://logs", "restored")],
+)
+def test_range_shares_a_file_under_another_spelling_or_etag(base_directory, directory, etag):
+    base_files = [InputFile(f"{base_directory}/{day}", 9, etag="original") for day in (1, 2)]
+    files = [InputFile(f"{directory}/{day}", 9, etag=etag) for day in (2, 3)]
+    assert match_shares(base_files, files) == {0: 1}
+
+
+def test_object_in_another_bucket_is_known_by_its_etag():
+    files = [InputFile(f"s3://restored/{key}", 9, "restored", etag=f"{key}9") for key in "bc"]
+    assert match_shares(create_objects("ab", 9), files, patterns=["s3://restored"]) == {0: 1}
+
+
+@pytest.mark.parametrize("layout", ["dt=2026-03-{:02}/", "2026/03/{:02}", "y=2026/m=3/d={}/*"])
+def test_rewritten_days_of_any_two_ranges_match(layout):
+    def describe_range(days, size):
+        directories = [layout.format(day).rstrip("/*") for day in days]
+        files = create_objects([f"{name}/part-{size}" for name in directories] + ["fixed"], size)
+        return files, [f"s3://logs/{layout.format(day)}" for day in days] + ["s3://logs/fixed"]
+
+    random = Random(0)
+    for _ in range(100):
+        old_days, days = (range(end - random.randrange(8), end + 1) for end in (10, 12))
+        old_files, old_patterns = describe_range(old_days, 9)
+        files, patterns = describe_range(days, 8)
+        expected = {index: 1 for index, day in enumerate(days) if day in old_days}
+        assert match_shares(old_files, files, old_patterns, patterns) == expected
+
+
+@pytest.mark.parametrize(
+    ("old_keys", "keys"),
+    [
+        (["latest"], ["latest"]),
+        (["2026-01-01/latest"], ["2026-01-01/latest"]),
+        (["2026-03-01/pm", "2026-03-02/am"], ["2026-03-02/pm", "2026-03-03/am"]),
+    ],
+)
+def test_reused_path_has_new_rows(old_keys, keys):
+    assert match_shares(create_objects(old_keys, 9), create_objects(keys, 8)) == {}
+
+
+def test_other_selection_from_the_same_days_is_no_rewrite():
+    files = [create_objects([f"2026-03-0{day}/{name}" for day in (1, 2)], 9) for name in "ab"]
+    assert match_shares(*files, ["s3://logs/*/a"], ["s3://logs/*/b"]) == {}
+
+
+@pytest.mark.parametrize(
+    ("commit_range", "expected"), [((1, 4), {0: 0.75}), ((3, 4), {}), ((4,), {}), ((1,), {})]
+)
+@pytest.mark.parametrize("pattern", ["/t", "/t/metadata/4.metadata.json", "iceberg://catalog/t"])
+def test_file_of_a_table_matches_only_as_a_copy_of_old_rows(pattern, commit_range, expected):
+    old_file = InputFile("/t/data/old", 9, table_key="t", commit_range=(2,))
+    file = InputFile("/t/data/new", 12, table_key="t", commit_range=commit_range)
+    assert match_shares([old_file], [file], [pattern]) == expected
