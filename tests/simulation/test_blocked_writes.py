@@ -94,6 +94,41 @@ def test_a_takeover_from_a_holder_whose_claim_was_deleted_is_a_retry():
     simulate_stall(*faults, workload=Workload(train_seconds=3))
 
 
+def test_a_successor_whose_predecessor_left_no_claim_and_no_heartbeat_is_a_retry():
+    faults = (
+        block_writes("0001/0/contribution-0000"),
+        block_writes("heartbeat.json", active_seconds=(0, 40)),
+        Fault("deleted_object", "claim-0.json", at_seconds=5),
+    )
+    simulate_stall(*faults, shard_count=1, lifetime_seconds=40, concurrency_quota=1)
+
+
+def test_a_second_takeover_of_a_task_does_not_postpone_the_stall():
+    faults = (
+        block_writes("0001/0/contribution-0001", "kill"),
+        Fault("drop", "1", ("invoke",), skip_count=1, max_count=math.inf),
+    )
+    workload = Workload(input_bytes=100 * 128, train_seconds=80)
+    limits = LimitsConfig(stall_timeout_seconds=30)
+    simulate_stall(*faults, shard_count=3, workload=workload, limits=limits)
+
+
+def test_a_restart_does_not_reset_the_attempts_of_a_task():
+    workload = Workload(input_bytes=100 * 128, train_seconds=60)
+    fault = block_writes("0001/0/contribution-0001", "kill")
+    for seed in range(3):
+        simulate_stall(fault, seed=seed, workload=workload)
+
+
+def test_a_client_that_attaches_late_reads_the_clock_again_after_a_failure():
+    faults = (
+        block_writes("active/*", active_seconds=(0, 25)),
+        block_writes("clock", active_seconds=(0, 40)),
+        Fault("drop", methods=("invoke",), max_count=math.inf),
+    )
+    simulate_stall(*faults, is_client_attached=True, limits=LimitsConfig(stall_timeout_seconds=25))
+
+
 def test_only_the_first_retry_of_a_task_that_outlasts_the_lifetime_postpones_the_stall():
     workload = Workload(input_bytes=100 * 128, train_seconds=150)
     world = simulate_stall(shard_count=1, workload=workload, lifetime_seconds=140)

@@ -119,7 +119,6 @@ def test_the_checker_imports_nothing_from_the_product():
     assert not [name for name in modules if name.startswith("scatterfit")]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/late-stalls-in-two-histories.md")
 @pytest.mark.parametrize("seed", [9031059, 9031807])
-def test_history_with_a_late_stall(seed):
+def test_history_that_once_had_a_late_stall(seed):
     check_seed(seed)

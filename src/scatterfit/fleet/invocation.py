@@ -26,7 +26,7 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     elapsed_seconds: float = 0.0
     """The time since the launch, measured on monotonic clocks."""
     predecessor_id: str | None = None
-    """The invocation that hands over to this one."""
+    """The invocation that holds the index, and hands over to this one or is replaced by it."""
     has_predecessor_progressed: bool = False
     is_predecessor_starved: bool = False
     """Such a successor continues however little CPU time it gets, since a third would too."""

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 
-from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import StoreError
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.progress import read_round_start_time, read_stall_time, read_store_time
@@ -14,7 +14,11 @@ from scatterfit.protocol.run import Run
 OBSERVER_MARGIN_SECONDS = 15.0
 """What clients and the watchdog add to the stall timeout, so that a worker records it first."""
 CHECK_TIMEOUT_SECONDS = 8.0
+CLOCK_RETRY_SECONDS = 4.0
 TICK_SECONDS = 0.5
+
+_OpenRound = tuple[int, int]
+"""The index of the round, and `Control.start_epoch`."""
 
 
 async def wait_for_stall(
@@ -22,31 +26,66 @@ async def wait_for_stall(
     get_control: Callable[[], Control],
     margin_seconds: float,
     refresh_seconds: float = math.inf,
-    round_age_seconds: float = 0.0,
+    max_round_age_seconds: float = 0.0,
 ) -> Control:
     """Return the control record under which `run` has stalled. The caller keeps `run` current.
 
     The store's time is the round's start plus the time for which this call has seen the round
-    open, so no wall clock is trusted. A caller that joins late detects a stall late, unless it
-    passes the result of `read_round_age`.
+    open, so no wall clock is trusted. A caller that may have joined late passes
+    `max_round_age_seconds`, and the store's clock then gives the age of the round.
 
-    A round that is shorter than the stall timeout and `refresh_seconds` causes no request. A caller
-    that sets `refresh_seconds` gets `TimeoutError` if the store is unavailable when a stall is due.
-    For that caller, a result that no control record accepts in time is a stall too.
+    Otherwise, a round that is shorter than the stall timeout and `refresh_seconds` causes no
+    request. A caller that sets `refresh_seconds` gets `TimeoutError` if the store is unavailable
+    when a stall is due. For that caller, a result that no control record accepts in time is a
+    stall too.
     """
+    start_times: dict[_OpenRound, float] = {}
+    min_start_time = get_monotonic_time() - max_round_age_seconds
+
+    async def date_first_round() -> None:
+        await run.find_latest_commit()
+        control = get_control()
+        open_round = _get_open_round(run, control)
+        first_seen_time = start_times.setdefault(open_round, get_monotonic_time())
+        while _get_open_round(run, get_control()) == open_round:
+            with suppress(TimeoutError, StoreError):
+                age_seconds = await _read_stored_round_age(run, control)
+                start_time = max(min_start_time, get_monotonic_time() - age_seconds)
+                start_times[open_round] = min(first_seen_time, start_time)
+                return
+            await asyncio.sleep(CLOCK_RETRY_SECONDS)
+
+    async with TaskScope() as scope:
+        if max_round_age_seconds:
+            scope.start(date_first_round())
+        polling = _poll_for_stall(run, get_control, margin_seconds, refresh_seconds, start_times)
+        return await scope.wait_for(scope.start(polling))
+
+
+def _get_open_round(run: Run, control: Control) -> _OpenRound:
+    return run.get_unconfirmed_round_index(), control.start_epoch
+
+
+async def _poll_for_stall(
+    run: Run,
+    get_control: Callable[[], Control],
+    margin_seconds: float,
+    refresh_seconds: float,
+    start_times: dict[_OpenRound, float],
+) -> Control:
+    """`start_times` has the monotonic time by which each round had begun."""
     is_observer = refresh_seconds < math.inf
     open_round = None
     while True:
         control = get_control()
         timeout_seconds = control.limits.stall_timeout_seconds + margin_seconds
-        if open_round != (current := (run.get_unconfirmed_round_index(), control.start_epoch)):
+        if open_round != (current := _get_open_round(run, control)):
             open_round = current
-            first_seen_time = get_monotonic_time() - round_age_seconds
-            round_age_seconds = 0.0
-            # Both count from `first_seen_time`.
+            start_times.setdefault(current, get_monotonic_time())
+            # Both count from the start of the round.
             due_seconds = timeout_seconds
             check_seconds = min(due_seconds, refresh_seconds)
-        if (open_seconds := get_monotonic_time() - first_seen_time) >= check_seconds:
+        if (open_seconds := get_monotonic_time() - start_times[current]) >= check_seconds:
             is_due = open_seconds >= due_seconds
             # A refresh looks ahead, so that the search goes on until it finds recent progress.
             target_seconds = open_seconds + (0 if is_due else timeout_seconds - refresh_seconds)
@@ -65,18 +104,24 @@ async def wait_for_stall(
         await asyncio.sleep(TICK_SECONDS)
 
 
+async def _read_stored_round_age(run: Run, control: Control) -> float:
+    async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
+        now = await read_store_time(run)
+        clock_read_time = get_monotonic_time()
+        await run.find_latest_commit()
+        round_index = run.get_unconfirmed_round_index()
+        start_time = await read_round_start_time(run, control)
+    if run.get_unconfirmed_round_index() != round_index:
+        return 0.0
+    return max(0.0, now + get_monotonic_time() - clock_read_time - start_time)
+
+
 async def read_round_age(run: Run, control: Control) -> float:
     """Return a lower bound on the seconds since the open round began. This costs a write."""
     first_index = run.get_unconfirmed_round_index()
     first_time = get_monotonic_time()
     with suppress(TimeoutError, StoreError):
-        async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
-            now = await read_store_time(run)
-            await run.find_latest_commit()
-            round_index = run.get_unconfirmed_round_index()
-            start_time = await read_round_start_time(run, control)
-            if run.get_unconfirmed_round_index() == round_index:
-                return max(0.0, now - start_time)
+        return await _read_stored_round_age(run, control)
     return (
         get_monotonic_time() - first_time
         if run.get_unconfirmed_round_index() == first_index

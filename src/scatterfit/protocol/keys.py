@@ -118,6 +118,12 @@ class KeyLayout:
     def get_heartbeat(self, launch_epoch: int, worker_index: int) -> Location:
         return self._get_record(f"liveness/{launch_epoch}/{worker_index}/heartbeat.json")
 
+    def get_task_attempt(
+        self, start_epoch: int, generation: int, task: Task, attempt_index: int
+    ) -> Location:
+        name = f"{task.round_index:04}-{task.shard_index:04}-{attempt_index}.json"
+        return self._get_record(f"attempts/{start_epoch}/{generation}/{name}")
+
     def get_verdict(self, index: int) -> Location:
         return self._get_record(f"promotion/verdict-{index:04}.json")
 

@@ -156,6 +156,7 @@ class Startup:
         heartbeats = HeartbeatWriter(
             runtime, run, supervisor, claim_manager, self.progress, self._utilization
         )
+        self.scope.start(heartbeats.record_row_attempts())
         self.scope.start(heartbeats.write_task_heartbeats())
         self.scope.start(heartbeats.write_round_heartbeats())
         self.scope.start(heartbeats.write_slowdown_heartbeats())

@@ -5,10 +5,12 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import cache
+from typing import NamedTuple
 
 from scatterfit.core.billing import Usage
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.protocol.reports import Span
+from scatterfit.protocol.topology import Task
 from scatterfit.storage.hedging import observe_slow_transfers
 
 SAMPLE_COUNT = 8
@@ -70,6 +72,12 @@ class Timeline:
         return usage.requests.get, usage.requests.put, usage.downloaded_bytes, usage.stored_bytes
 
 
+class RowAttempt(NamedTuple):
+    task: Task
+    start_time: float
+    """The monotonic time at which it received its first rows."""
+
+
 class Progress:
     """Whether the worker is working or waiting, and for how long nothing has advanced."""
 
@@ -83,6 +91,8 @@ class Progress:
         self.busy_start_time = 0.0
         self.finished_task_count = 0
         self.has_started_task = False
+        self.row_attempt: RowAttempt | None = None
+        """The attempt that last began to consume rows, until its task ends."""
         self.has_waited_for_others = False
         self.was_last_output_first = False
         """Whether the last output that this worker wrote preceded that of any other attempt."""
@@ -111,6 +121,23 @@ class Progress:
         if self.has_started_task:
             self._advance_time = self._loop.time()  # Tasks call this from threads without a loop.
         self.reset_idle_time()
+
+    def record_rows(self, task: Task) -> None:
+        """Note that `task` has received a batch of rows."""
+        if self.row_attempt is None or self.row_attempt.task != task:
+            self.row_attempt = RowAttempt(task, get_monotonic_time())
+        self.record_advance()
+
+    @contextmanager
+    def mark_task(self, task: Task) -> Iterator[None]:
+        """Mark a whole attempt of `task`, including its waits and its upload."""
+        self.has_started_task = True
+        try:
+            yield
+            self.finished_task_count += 1
+        finally:
+            if self.row_attempt is not None and self.row_attempt.task == task:
+                self.row_attempt = None
 
     @contextmanager
     def mark_busy(self) -> Iterator[None]:

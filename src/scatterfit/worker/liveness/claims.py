@@ -75,10 +75,10 @@ class ClaimManager:
             kind: ClaimKind
             if previous is None:
                 kind = "launch"
-            elif previous.invocation_id == self._invocation.predecessor_id:
-                kind = "handover"
             elif previous.kind == "takeover":
                 kind = "replacement"
+            elif previous.invocation_id == self._invocation.predecessor_id:
+                kind = "handover"
             else:
                 raise WorkerExit(f"invocation {previous.invocation_id} has this worker index")
             if previous is not None and not is_ready:
@@ -108,9 +108,7 @@ class ClaimManager:
         self._is_handing_over = True
         if self.own_index in self.held:
             invocation = replace(
-                self._create_invocation(),
-                predecessor_id=self._runtime.launcher_id,
-                has_predecessor_progressed=has_progressed,
+                self._create_invocation(), has_predecessor_progressed=has_progressed
             )
             claim = self.held[self.own_index]
             await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
@@ -118,11 +116,7 @@ class ClaimManager:
     async def replace_starved_invocation(self) -> None:
         """Start the successor of this invocation, which is about to exit."""
         if self.own_index in self.list_current_indices():
-            invocation = replace(
-                self._create_invocation(),
-                predecessor_id=self._runtime.launcher_id,
-                is_predecessor_starved=True,
-            )
+            invocation = replace(self._create_invocation(), is_predecessor_starved=True)
             self._is_handing_over = True
             with suppress(FunctionError):  # A takeover or a restart follows, as after a death.
                 await self._runtime.invoke(invocation)
@@ -157,6 +151,8 @@ class ClaimManager:
     async def write_heartbeats(self, heartbeat: Heartbeat) -> None:
         """Write `heartbeat` for each held index, dated by the claim of that index."""
         now = get_monotonic_time()
+        # Such a heartbeat would replace that of a newer holder, whose retry may be advancing.
+        is_idle_retry = heartbeat.is_retry and heartbeat.idle_seconds is None
         heartbeats = {
             index: replace(
                 heartbeat,
@@ -164,6 +160,7 @@ class ClaimManager:
                 claim_age_seconds=now - self._claim_times[index],
             )
             for index, claim in self.held.items()
+            if not (is_idle_retry and index in self._superseded_indices)
         }
         await gather(self.claims.write_heartbeat(*item) for item in heartbeats.items())
 
@@ -239,10 +236,13 @@ class ClaimManager:
             remaining_seconds=self._runtime.get_remaining_seconds(),
             follows_failed_retry=kind == "handover" and self._has_failed_as_retry(previous),
         )
-        # A heartbeat shows an earlier holder whose claim was deleted.
+        # The invocation or a heartbeat shows an earlier holder whose claim was deleted.
+        is_successor = kind == "launch" and self._invocation.predecessor_id is not None
         is_late = kind == "takeover" or self._invocation.elapsed_seconds > 0
-        has_predecessor = previous is not None or (
-            is_late and await self.claims.read_heartbeat(worker_index) is not None
+        has_predecessor = (
+            previous is not None
+            or is_successor
+            or (is_late and await self.claims.read_heartbeat(worker_index) is not None)
         )
         start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)
@@ -269,6 +269,7 @@ class ClaimManager:
             replay=self._invocation.replay,
             worker_index=self.own_index,
             budget_usd=self._invocation.budget_usd,
+            predecessor_id=self._runtime.launcher_id,
             durations=self._durations.summarize(),
             elapsed_seconds=self._invocation.elapsed_seconds + self._timeline.get_elapsed_seconds(),
         )

@@ -1,8 +1,11 @@
 """Signs of life between commits. Rounds of a few seconds write none."""
 
 import asyncio
+from contextlib import suppress
 
 from scatterfit.core.concurrency import gather, get_monotonic_time
+from scatterfit.errors import StoreError
+from scatterfit.protocol.attempts import RECORDED_ATTEMPT_COUNT, TaskAttempt, record_attempt
 from scatterfit.protocol.claims import Heartbeat, Utilization
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.claims import ClaimManager
@@ -10,10 +13,12 @@ from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.liveness.utilization import WINDOW_SECONDS, UtilizationMeter, is_slow
 from scatterfit.worker.runtime import Runtime
-from scatterfit.worker.timing import Progress
+from scatterfit.worker.timing import Progress, RowAttempt
 
 MAX_ADVANCING_ATTEMPT_COUNT = 3
 """The first attempt, a takeover and its replacement. Later attempts postpone no stall."""
+MIN_RECORDED_ATTEMPT_SECONDS = 5.0
+"""A shorter first attempt is not worth a write: its retries delay a stall by little."""
 PEAK_DECAY_FACTOR = 0.8
 """A slowdown that leads to no eviction, as of the whole fleet, costs only a few heartbeats."""
 
@@ -35,7 +40,25 @@ class HeartbeatWriter:
         self._progress = progress
         self._utilization = utilization
         self._due_time = 0.0
+        self._attempt_indices: dict[RowAttempt | None, int] = {}
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
+
+    async def record_row_attempts(self) -> None:
+        """Learn how many attempts preceded each long one, which the claims of one launch omit."""
+        while True:
+            await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
+            attempt = self._progress.row_attempt
+            if attempt is None or attempt in self._attempt_indices:
+                continue
+            age_seconds = get_monotonic_time() - attempt.start_time
+            is_retry, _ = self._classify_attempt()
+            if is_retry or age_seconds >= MIN_RECORDED_ATTEMPT_SECONDS:
+                now = self._runtime.get_wall_time()
+                record = TaskAttempt(now - age_seconds, now + self._runtime.get_remaining_seconds())
+                with suppress(StoreError):
+                    self._attempt_indices[attempt] = await record_attempt(
+                        self._run, self._supervisor.control, attempt.task, record
+                    )
 
     async def write_task_heartbeats(self) -> None:
         """Show that a long task is alive, at intervals that double."""
@@ -120,6 +143,10 @@ class HeartbeatWriter:
         is_retry = restart_count > 0 or claim_manager.is_retry(
             round_index, progress.busy_start_time
         )
+        attempt_index = self._attempt_indices.get(progress.row_attempt, 0)
+        is_retry |= attempt_index > 0
+        if not any(claim.kind == "handover" for claim in claims):  # That overlaps a live retry.
+            is_failing |= attempt_index >= RECORDED_ATTEMPT_COUNT
         # Training ahead of a commit is of no use for as long as that manifest cannot be written.
         is_ahead = self._run.get_open_round_index() > round_index
         is_advancing = not (is_failing or is_ahead) and (progress.has_started_task or not is_retry)

@@ -90,18 +90,18 @@ class Supervisor:
         """End the run as stalled once the store shows no progress for the stall timeout."""
         # The store's times are rounded down to seconds.
         margin_seconds = self.control.get_heartbeat_interval() + 1
-        age_seconds = await self._read_inherited_round_age()
+        age_seconds = await self._wait_for_inherited_round()
         while True:
             await wait_for_stall(
-                self._run, lambda: self.control, margin_seconds, round_age_seconds=age_seconds
+                self._run, lambda: self.control, margin_seconds, max_round_age_seconds=age_seconds
             )
             await self.stall_run(describe_timeout(self.control))
             age_seconds = 0.0
 
-    async def _read_inherited_round_age(self) -> float:
-        """Return for how long this launch has served the open round, which may exceed a lifetime.
+    async def _wait_for_inherited_round(self) -> float:
+        """Return for how long earlier invocations of this launch may have served the open round.
 
-        A round that ends soon after this invocation has joined causes no request.
+        The result is 0 for a round that ends soon after this invocation has joined.
         """
         if not self._invocation.elapsed_seconds:
             return 0.0
@@ -109,8 +109,7 @@ class Supervisor:
         await asyncio.sleep(ROUND_AGE_DELAY_SECONDS)
         if self._run.get_unconfirmed_round_index() != round_index:
             return 0.0
-        age_seconds = await read_round_age(self._run, self.control)
-        return min(age_seconds, get_monotonic_time() - self.launch_time)
+        return get_monotonic_time() - self.launch_time
 
     def is_partitioned(self, delay_seconds: float = 0.0) -> bool:
         """Return whether a request has blocked a task for so long that another host should try."""

@@ -105,12 +105,10 @@ class ShardScheduler:
         task = Task(self._round_index, step, shard_index)
         if task not in self._topology.list_tasks(self._round_index, shard_index):
             return
-        progress = self._worker.progress
         async with self._semaphores[step]:
             if not (is_repeat and await self._outputs.has_output(task)):
-                progress.has_started_task = True
-                await function(task)
-                progress.finished_task_count += 1
+                with self._worker.progress.mark_task(task):
+                    await function(task)
         if step is self._topology.get_first_step(self._round_index):
             self._remove_unread_shards([shard_index])
         if step is Step.CONTRIBUTION and not is_repeat:

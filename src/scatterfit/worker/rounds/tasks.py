@@ -71,10 +71,10 @@ class TaskOperations:
         async def iterate_items() -> AsyncIterator[RowBatch | Item]:
             if first_items is not None:
                 async for item in first_items:
-                    worker.progress.record_advance()
+                    worker.progress.record_rows(task)
                     yield item
             async for batch in worker.prefetcher.iterate_batches(key):
-                worker.progress.record_advance()
+                worker.progress.record_rows(task)
                 yield batch
 
         def compute_result(items: Iterable[RowBatch | Item]) -> Result:
