@@ -97,23 +97,30 @@ def test_a_partitioned_worker_makes_room_for_the_peers_that_are_queued_behind_it
     assert world.functions.started[0].end_time < SCENARIO.limits.stall_timeout_seconds / 2
 
 
-@pytest.mark.parametrize(
-    "quota",
-    [
-        2,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it looks like an outage"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("quota", [1, 2])
 def test_a_run_outlasts_a_worker_that_cannot_reach_the_records(quota):
     fault = Fault("partition", bucket="bucket-0", at_seconds=6, seconds=120)
     world = simulate_and_check(SCENARIO, fault, shard_count=2, concurrency_quota=quota)
     (worker,) = (runtime for runtime in world.functions.started if runtime.unreachable_bucket)
     assert worker.end_time < 6 + SCENARIO.limits.stall_timeout_seconds + 15
+
+
+@pytest.mark.parametrize("bucket", ["bucket-0", "bucket-1"])
+@pytest.mark.parametrize("shard_count", [1, 3])
+def test_a_partitioned_worker_frees_the_only_slot_of_the_quota(bucket, shard_count):
+    for seed in range(5):
+        fault = Fault("partition", bucket=bucket, at_seconds=2 + 1.5 * seed)
+        changes = {"shard_count": shard_count, "round_count": 3, "concurrency_quota": 1}
+        simulate_and_check(SCENARIO, fault, seed=seed, **changes)
+
+
+@pytest.mark.parametrize(("quota", "expected_count"), [(1, 2), (1000, 1)])
+def test_a_long_outage_replaces_a_worker_only_at_the_quota(quota, expected_count):
+    fault = Fault("outage", at_seconds=6, seconds=110)
+    changes = {"shard_count": 1, "concurrency_quota": quota, "is_client_attached": False}
+    world = simulate_and_check(SCENARIO, fault, **changes)
+    assert len({write.agent for write in list_writes(world, "claim-")}) == expected_count
+    assert not list_writes(world, "liveness/1/")
 
 
 def test_logs_that_are_held_after_some_workers_have_read_them_evict_nobody():

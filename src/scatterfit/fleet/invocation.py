@@ -30,6 +30,10 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     has_predecessor_progressed: bool = False
     is_predecessor_starved: bool = False
     """Such a successor continues however little CPU time it gets, since a third would too."""
+    store_timeout_seconds: float | None = None
+    """For how long a successor that starts during an outage retries its first requests."""
+    is_quota_probe: bool = False
+    """Such an invocation exits at once. Its caller learns whether the quota had room for it."""
     durations: dict[str, float] = msgspec.field(default_factory=dict)
     """The invoker's typical durations, from which this invocation derives its first deadlines."""
 

@@ -19,10 +19,14 @@ from scatterfit.protocol.run import Run, commit_initial_version, read_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.exceptions import RunComplete
+from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
-from scatterfit.worker.liveness.starvation import hand_over_when_partitioned, hand_over_when_starved
+from scatterfit.worker.liveness.starvation import (
+    free_quota_when_blocked,
+    hand_over_when_partitioned,
+    hand_over_when_starved,
+)
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import MeteredRowSource, UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher, RowKey
@@ -54,6 +58,10 @@ class Startup:
 
     async def create_context(self) -> WorkerContext:
         """Return when the model is loaded, or raise `WorkerExit` if the worker is not needed."""
+        if self.invocation.is_quota_probe:
+            raise WorkerExit("probed the concurrency quota")
+        if self.invocation.store_timeout_seconds is not None:
+            self.client.retry_timeout_seconds = self.invocation.store_timeout_seconds
         fleet = self.invocation.fleet
         self.scope.start(self._invoke_descendants())
         run = await self._read_run()
@@ -139,6 +147,10 @@ class Startup:
         claim_manager = ClaimManager(
             runtime, run, invocation, self.scope, self.timeline, durations, self.children
         )
+        if supervisor.is_core_worker and invocation.store_timeout_seconds is None:
+            self.scope.start(
+                free_quota_when_blocked(self.client, self.progress, supervisor, claim_manager)
+            )
         # A starved predecessor has exited, and only a holder can show a sign of life.
         await claim_manager.join(is_ready=invocation.is_predecessor_starved)
         self.scope.start(supervisor.enforce_idle_timeouts())

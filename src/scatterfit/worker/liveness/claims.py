@@ -12,6 +12,7 @@ from scatterfit.errors import FunctionError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
+from scatterfit.protocol.failures import QUOTA_FAILURE
 from scatterfit.protocol.progress import has_output_since
 from scatterfit.protocol.run import Run
 from scatterfit.worker.exceptions import WorkerExit
@@ -113,13 +114,20 @@ class ClaimManager:
             claim = self.held[self.own_index]
             await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
 
-    async def replace_starved_invocation(self) -> None:
-        """Start the successor of this invocation, which is about to exit."""
+    async def start_successor(self, **changes: object) -> None:
+        """Replace this invocation, which is about to exit, by one with these `changes`."""
         if self.own_index in self.list_current_indices():
-            invocation = replace(self._create_invocation(), is_predecessor_starved=True)
+            invocation = replace(self._create_invocation(), **changes)
             self._is_handing_over = True
             with suppress(FunctionError):  # A takeover or a restart follows, as after a death.
                 await self._runtime.invoke(invocation)
+
+    async def probe_quota(self) -> bool:
+        """Return whether the platform has to queue a further invocation."""
+        invocation = replace(self._create_invocation(), is_quota_probe=True)
+        with suppress(FunctionError):
+            return await self._runtime.invoke_and_watch(invocation) == QUOTA_FAILURE
+        return False
 
     def reject_eviction(self, round_index: int) -> None:
         """Keep the own index, whose rows no other attempt has trained sooner in this round.

@@ -6,6 +6,7 @@ from typing import NoReturn
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.storage.client import MAX_BACKOFF_SECONDS, StoreClient
+from scatterfit.storage.hedging import ATTEMPT_TIMEOUT_SECONDS
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
@@ -52,7 +53,7 @@ async def hand_over_when_starved(
             starved_seconds += seconds
     async with TaskScope() as scope:
         scope.start(row_lock.acquire())  # Invoking needs CPU time, so no further task starts.
-        await claim_manager.replace_starved_invocation()
+        await claim_manager.start_successor(is_predecessor_starved=True)
     raise WorkerExit("starved of CPU time")
 
 
@@ -71,5 +72,35 @@ async def hand_over_when_partitioned(
             await supervisor.refresh()  # This lasts as long as an outage of the whole store.
             await asyncio.sleep(2 * MAX_BACKOFF_SECONDS)
             if supervisor.is_partitioned():
-                await claim_manager.replace_starved_invocation()
+                await claim_manager.start_successor(is_predecessor_starved=True)
                 raise WorkerExit("cannot reach a part of the store")
+
+
+async def free_quota_when_blocked(
+    client: StoreClient, progress: Progress, supervisor: Supervisor, claim_manager: ClaimManager
+) -> NoReturn:
+    """Start a successor and exit if the store blocks this worker and the quota is used up.
+
+    Only another host can tell a partition from an outage, and not even the watchdog could start.
+    If it is an outage, the successor waits for the rest of the stall timeout.
+    """
+    control = supervisor.control
+    # An eviction and `hand_over_when_partitioned` come first, since they keep the worker's usage.
+    timeout_seconds = supervisor.get_partition_timeout() + 3 * control.get_heartbeat_interval()
+    blocked_seconds = 0.0
+    while True:
+        await asyncio.sleep(TICK_SECONDS)
+        blocked_seconds += TICK_SECONDS
+        idle_seconds = progress.get_seconds_since_advance()
+        if idle_seconds is not None:
+            blocked_seconds = min(blocked_seconds, idle_seconds)
+        if client.get_retried_error() is None:  # A request that hangs has none until its timeout.
+            blocked_seconds = min(blocked_seconds, ATTEMPT_TIMEOUT_SECONDS)
+        elif blocked_seconds > timeout_seconds:
+            if await claim_manager.probe_quota():
+                await claim_manager.start_successor(
+                    store_timeout_seconds=control.limits.stall_timeout_seconds
+                    - supervisor.get_partition_timeout()
+                )
+                raise WorkerExit("cannot reach the store, and the concurrency quota is used up")
+            blocked_seconds = 0.0

@@ -8,7 +8,7 @@ from scatterfit.errors import DamagedVersionError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
-from scatterfit.fleet.stalls import describe_timeout, read_round_age, wait_for_stall
+from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
@@ -111,9 +111,12 @@ class Supervisor:
             return 0.0
         return get_monotonic_time() - self.launch_time
 
+    def get_partition_timeout(self) -> float:
+        return min(self.control.limits.stall_timeout_seconds / 3, MAX_PARTITION_SECONDS)
+
     def is_partitioned(self, delay_seconds: float = 0.0) -> bool:
         """Return whether a request has blocked a task for so long that another host should try."""
-        timeout_seconds = min(self.control.limits.stall_timeout_seconds / 3, MAX_PARTITION_SECONDS)
+        timeout_seconds = self.get_partition_timeout()
         progress = self._progress
         is_idle = (
             progress.busy_count > 0 and progress.idle_seconds > timeout_seconds + delay_seconds
