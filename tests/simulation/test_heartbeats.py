@@ -34,10 +34,21 @@ def test_a_worker_whose_clock_is_ahead_takes_over_no_healthy_worker(skew_seconds
     assert not list_writes(simulate_and_check(scenario, skew), "claim-1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe that times out gives 0")
 def test_a_fast_clock_with_a_slow_clock_probe_takes_over_no_healthy_worker():
     scenario = Scenario(shard_count=3, worker_count=2, workload=Workload(train_seconds=20))
     skew = Fault("clock_skew", "1", ("start",), 76)
     drop = Fault("drop", "clock", WRITES, max_count=math.inf)
     world = simulate(replace(scenario, faults=(skew, drop), fault_end_seconds=math.inf))
     assert not list_writes(world, "claim-1")
+
+
+@pytest.mark.parametrize("skew_seconds", [0, 76])
+def test_a_dead_worker_is_taken_over_without_a_clock_probe(skew_seconds):
+    scenario = Scenario(shard_count=2, workload=Workload(train_seconds=20), round_count=1)
+    faults = (
+        Fault("clock_skew", "1", ("start",), skew_seconds),
+        Fault("drop", "clock", WRITES, max_count=math.inf),
+        Fault("kill", "contribution-0000"),
+    )
+    world = simulate(replace(scenario, faults=faults, is_client_attached=False))
+    assert list_writes(world, "0/0/claim-1")[0].time < 45

@@ -130,11 +130,6 @@ def test_logs_that_are_held_after_some_workers_have_read_them_evict_nobody():
         assert count_evictions(world) == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a worker whose read of an input hangs writes no heartbeat",
-)
 def test_a_held_bucket_of_outputs_causes_no_takeover():
     changes = {"shard_count": 12, "bucket_count": 8, "max_one_level_shard_count": 1}
     scenario = replace(SCENARIO, round_count=5, workload=Workload(train_seconds=1), **changes)
@@ -142,3 +137,14 @@ def test_a_held_bucket_of_outputs_causes_no_takeover():
         held_bucket = HeldBucket("bucket-5", 3 + seed / 4, 33 + seed / 4)
         world = simulate(replace(scenario, seed=seed, held_bucket=held_bucket))
         assert not list_writes(world, "claim-1")
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 1.5, 3])
+def test_a_store_that_is_always_slow_prevents_no_takeover(delay_seconds):
+    faults = (
+        Fault("kill", "0002/0/slice-0001"),
+        Fault("late_write", methods=("head",), seconds=delay_seconds, max_count=math.inf),
+    )
+    world = simulate_and_check(SCENARIO, *faults, round_count=2, is_client_attached=False)
+    (killed,) = (w for w in world.functions.started if w.invocation and w.report is None)
+    assert list_writes(world, "0/1/claim-1")[0].time < killed.end_time + 8 + 6 * delay_seconds

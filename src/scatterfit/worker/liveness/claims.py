@@ -13,8 +13,9 @@ from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
 from scatterfit.protocol.failures import QUOTA_FAILURE
-from scatterfit.protocol.progress import has_output_since
+from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS, has_output_since
 from scatterfit.protocol.run import Run
+from scatterfit.storage.interface import Location
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Timeline
@@ -54,6 +55,8 @@ class ClaimManager:
         """Set while a round is serving the indices in `held`."""
         self._children = children
         self._claim_times: dict[int, float] = {}
+        self._last_write: tuple[Location, float] | None = None
+        """The last claim that this invocation has stored, and the wall time of the response."""
         self._confirmation_times: dict[int, float] = {}
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
@@ -180,8 +183,20 @@ class ClaimManager:
 
     async def has_advanced_since(self, worker_index: int, attempt: int) -> bool:
         """Behind a quota, short lifetimes use up the attempts of a round that keeps advancing."""
-        location = self._run.keys.get_claim(self._invocation.launch_epoch, worker_index, attempt)
-        return await has_output_since(self._run, location)
+        return await has_output_since(self._run, self._get_claim_location(worker_index, attempt))
+
+    async def read_clock_offset(self) -> float | None:
+        """Return a lower bound on the seconds by which the store's clock is ahead of this worker's.
+
+        The result is 0 if the clocks agree, and None if the store shows no claim of this worker.
+        """
+        if self._last_write is None:
+            return None
+        location, response_time = self._last_write
+        if (info := await self._run.client.head(location)) is None:
+            return None
+        offset = info.modified_time - response_time
+        return offset if abs(offset) > MAX_CLOCK_ERROR_SECONDS else 0.0
 
     def is_retry(self, round_index: int, work_start_time: float) -> bool:
         """Return whether an earlier holder of an index may have begun the same work."""
@@ -256,11 +271,16 @@ class ClaimManager:
         has_won = await self.claims.create(claim)
         if has_won:
             self._claim_times[worker_index] = start_time
+            location = self._get_claim_location(worker_index, claim.attempt)
+            self._last_write = location, self._runtime.get_wall_time()
             if has_predecessor and kind != "reclaim":
                 self._retry_start_times[claim.round_index] = -math.inf
             self.held[worker_index] = claim
             self._superseded_indices.discard(worker_index)
         return has_won
+
+    def _get_claim_location(self, worker_index: int, attempt: int) -> Location:
+        return self._run.keys.get_claim(self._invocation.launch_epoch, worker_index, attempt)
 
     def _has_failed_as_retry(self, predecessor: Claim | None) -> bool:
         invocation = self._invocation

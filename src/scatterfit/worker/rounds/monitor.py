@@ -14,6 +14,7 @@ from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS, read_clock_off
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.liveness.hangs import HangDetector
 from scatterfit.worker.liveness.takeover import (
     Holder,
     MissingTask,
@@ -53,6 +54,7 @@ class TakeoverMonitor:
         self._blocked_indices: set[int] = set()
         self._clock_offset: float | None = None
         self._end_times: dict[int, float] = {}
+        self._hangs = HangDetector(worker.run, worker.supervisor.get_partition_timeout())
 
     async def watch_waits(self) -> None:
         """Look for the cause of each overdue wait, until the round ends."""
@@ -100,7 +102,9 @@ class TakeoverMonitor:
         return None
 
     async def _probe_output(self, task: Task) -> bool:
-        if exists := await self._outputs.has_output(task):
+        with self._hangs.observe_requests():
+            exists = await self._outputs.has_output(task)
+        if exists:
             self._waiter.record_input(task)
         return exists
 
@@ -124,10 +128,17 @@ class TakeoverMonitor:
             await asyncio.sleep(remaining_seconds)
             if task in self._waiter.present:
                 return False
-            claim, holder = await self._read_holder(index)
-        # A collected output is missing too, so the round must still be open.
-        await gather([self._probe_output(task), self._check_for_changes()])
+            with self._hangs.observe_requests():
+                claim, holder = await self._read_holder(index)
+        hang_end_time = self._hangs.end_time
+        with self._hangs.observe_requests():
+            # A collected output is missing too, so the round must still be open.
+            checks = [self._probe_output(task), self._check_for_changes()]
+            may_be_blocked = claim is not None and not (holder.has_ended or holder.is_partitioned)
+            await gather([*checks, self._hangs.probe_buckets()] if may_be_blocked else checks)
         if task in self._waiter.present or worker.run.get_open_round_index() > task.round_index:
+            return False
+        if may_be_blocked and self._hangs.end_time > hang_end_time:
             return False
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         is_slow = is_holder_slow(missing_task, self._describe_observer(), holder)
@@ -188,7 +199,7 @@ class TakeoverMonitor:
         return Observer(
             launch_time=worker.supervisor.launch_time,
             round_start_time=self._start_time,
-            last_outage_time=worker.run.client.last_outage_time,
+            last_outage_time=max(worker.run.client.last_outage_time, self._hangs.end_time),
             startup_seconds=worker.durations.get_latest(STARTUP, default=0.0),
             row_phase_seconds=worker.durations.get_latest(ROW_PHASE, default=math.inf),
             merge_phase_seconds=worker.durations.get_typical(MERGE_PHASE, default=4.0),
@@ -252,6 +263,8 @@ class TakeoverMonitor:
         elif age_seconds > MAX_CLOCK_ERROR_SECONDS:  # This worker's clock may be ahead.
             get_wall_time = self._worker.runtime.get_wall_time
             if self._clock_offset is None:
-                self._clock_offset = await read_clock_offset(run, get_wall_time())
-            age_seconds = max(0.0, get_wall_time() + self._clock_offset - stated_time)
+                self._clock_offset = await self._worker.claim_manager.read_clock_offset()
+            if (offset := self._clock_offset) is None:
+                offset = await read_clock_offset(run, get_wall_time())
+            age_seconds = max(0.0, get_wall_time() + offset - stated_time)
         return get_monotonic_time() - age_seconds
