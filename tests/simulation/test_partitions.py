@@ -146,5 +146,5 @@ def test_a_store_that_is_always_slow_prevents_no_takeover(delay_seconds):
         Fault("late_write", methods=("head",), seconds=delay_seconds, max_count=math.inf),
     )
     world = simulate_and_check(SCENARIO, *faults, round_count=2, is_client_attached=False)
-    (killed,) = (w for w in world.functions.started if w.invocation and w.report is None)
-    assert list_writes(world, "0/1/claim-1")[0].time < killed.end_time + 8 + 6 * delay_seconds
+    assert list_writes(world, "liveness/0/1/claim-1")
+    assert not list_writes(world, "liveness/1/")

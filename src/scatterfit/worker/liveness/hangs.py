@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 
 MIN_HANG_SECONDS = 1.0
@@ -22,6 +23,7 @@ class HangDetector:
         self._run = run
         self._remaining_seconds = timeout_seconds
         self._min_hang_seconds = MIN_HANG_SECONDS
+        self._probe_times: dict[Task, float] = {}
 
     @contextmanager
     def observe_requests(self) -> Iterator[None]:
@@ -32,6 +34,14 @@ class HangDetector:
             self._min_hang_seconds = 2 * seconds
             self._remaining_seconds -= seconds
             self.end_time = get_monotonic_time()
+
+    async def probe_once(self, task: Task) -> float:
+        """Return the time at which the buckets were first probed because `task` was missing."""
+        if task not in self._probe_times:
+            self._probe_times[task] = get_monotonic_time()
+            with self.observe_requests():
+                await self.probe_buckets()
+        return self._probe_times[task]
 
     async def probe_buckets(self) -> None:
         """Return once every bucket has answered, or the round's hangs add up to the timeout."""

@@ -63,6 +63,8 @@ class Holder(NamedTuple):
     is_partitioned: bool = False
     has_ended: bool = False
     """Whether its lifetime is over. Without a claim, that counts from the launch."""
+    probe_time: float = -math.inf
+    """Before this time, a hanging bucket may have blocked it without the observer's knowledge."""
 
 
 def get_heartbeat_timeout(interval_seconds: float) -> float:
@@ -118,4 +120,5 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         timeouts.append((holder.heartbeat_time, heartbeat_timeout))
     # Direct consumers with no extra work go first, so that few workers race for the claim.
     stagger_seconds = 0.3 * task.depth + 0.5 * observer.takeover_count
-    return max(time + seconds for time, seconds in timeouts) + stagger_seconds + grace_seconds
+    due_time = max(time + seconds for time, seconds in timeouts) + stagger_seconds
+    return max(due_time, holder.probe_time if holder else due_time) + grace_seconds

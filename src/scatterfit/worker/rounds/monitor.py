@@ -28,6 +28,8 @@ from scatterfit.worker.timing import MERGE_PHASE, ROW_PHASE, STARTUP
 
 LATE_SEARCH_SECONDS = 5.0
 PROBE_TIMEOUT_SECONDS = 1.0
+EARLY_PROBE_SECONDS = 3.0
+"""The probe at a takeover would miss a hang that has just ended, so another one precedes it."""
 TICK_SECONDS = 0.1
 MAX_JITTER_SECONDS = 0.05
 MAX_SLEEP_SECONDS = 1.5
@@ -130,6 +132,8 @@ class TakeoverMonitor:
                 return False
             with self._hangs.observe_requests():
                 claim, holder = await self._read_holder(index)
+            if claim is not None and get_remaining_seconds(holder) < EARLY_PROBE_SECONDS:
+                holder = holder._replace(probe_time=await self._hangs.probe_once(task))
         hang_end_time = self._hangs.end_time
         with self._hangs.observe_requests():
             # A collected output is missing too, so the round must still be open.
