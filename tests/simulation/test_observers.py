@@ -79,11 +79,6 @@ def test_a_worker_that_keeps_waking_up_late_replaces_itself(pause_count, expecte
     assert list_exit_reasons(world).count("starved of CPU time") == expected_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="`status` does not record a stall, so the watchdog restarts",
-)
 def test_a_run_that_status_reported_as_stalled_stays_stalled():
     limits = LimitsConfig(stall_timeout_seconds=10)
     faults = (Fault("kill_all", at_seconds=2), Fault("outage", seconds=60, at_seconds=2))
@@ -92,7 +87,8 @@ def test_a_run_that_status_reported_as_stalled_stays_stalled():
     loop.run_until(lambda: False, 63)
     first_state = run.get_status().state
     loop.run_until(lambda: False, 300)
-    assert (first_state, run.get_status().state) != ("stalled", "succeeded")
+    assert (first_state, run.get_status().state) == ("stalled", "stalled")
+    assert run.resume().state == "succeeded"
 
 
 @pytest.mark.xfail(
