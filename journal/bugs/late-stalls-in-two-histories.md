@@ -6,9 +6,11 @@
 runs succeed when they are resumed.
 
 **Cause:** In the first, a worker's only claim is deleted before it has written a heartbeat, so its successor counts as
-a first attempt. In the second, the client attaches after an outage and restarts a fleet that never starts. Why it then
-waits 18 s was not traced.
+a first attempt. In the second, a client attaches 9 s after the submission. Its only attempt to read the age of
+the round fails in an outage, so all its deadlines are 9 s late.
 
-**Status:** open, and no fix was tried. For the first, `Invocation.predecessor_id` could mark the retry.
+**Fix:** An invocation with a `predecessor_id` is a retry, and a replacement now has one too. A client or worker that
+joins late repeats the read of the round's age in the background until it succeeds.
 
-**Test:** `test_history_with_a_late_stall`, an expected failure
+**Test:** `test_a_successor_whose_predecessor_left_no_claim_and_no_heartbeat_is_a_retry` and
+`test_a_client_that_attaches_late_reads_the_clock_again_after_a_failure` in `tests/simulation/test_blocked_writes.py`

@@ -8,9 +8,13 @@
 **Cause:** The worker sees the same whether the bucket is down for everybody or only unreachable from its host,
 and no other invocation can start, not even the watchdog.
 
-**Status:** open. If the bucket is down for 100 s, the worker must wait, and the run then continues. If only its
-host is cut off, it must leave early. Leaving early in both cases was rejected on paper: a successor that cannot read
-the spec exits after 30 s, so the outage would be followed by up to 90 s until the watchdog's restart. `resume`
-continues the stalled run.
+**Fix:** After 58 s with default limits, the blocked worker sends an invocation that exits at once. If the platform
+queues it, the worker invokes a successor and exits. That successor retries its first requests for the rest of the stall
+timeout, so it outlasts an outage as its predecessor would have. Of 78 simulated partitions at a full quota, 16 stalled
+before and none after. Of 94 outages and hangs, the same one stalled in both.
 
-**Test:** `test_a_run_outlasts_a_worker_that_cannot_reach_the_records`, an expected failure at a quota of 1
+A long outage now costs up to eight short invocations per minute. At a full quota it replaces those workers, whose usage
+since their last entry is not recorded.
+
+**Test:** `test_a_run_outlasts_a_worker_that_cannot_reach_the_records` and the two tests after it in
+`tests/simulation/test_partitions.py`

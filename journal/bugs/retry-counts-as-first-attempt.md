@@ -20,8 +20,6 @@ successor that finished no task does not count, and neither do downloads while a
 A retry's heartbeat has the key of the first attempt's, and so erased that progress. With the stricter rules, a
 stall would have come early. It therefore carries a copy, at the cost of one GET.
 
-**Status:** open for a second takeover after a kill, which still counts while it advances, and has no test.
-Ruling it out would stall a long task that is
-about to recover.
+[Another fix](restart-resets-attempt-count.md) covers a second takeover and a restart.
 
 **Test:** `tests/simulation/test_blocked_writes.py`

@@ -115,12 +115,7 @@ def test_the_cost_limit_holds_in_outages_of_a_store_over_plain_http(monkeypatch,
     assert all(0.8 <= ratio <= 1.2 for ratio in map(compute_cost_ratio, scenarios))
 
 
-REFRESHES_ARE_BILLED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the client still lists the round's progress"
-)
-
-
-@pytest.mark.parametrize("seconds", [80, pytest.param(125, marks=REFRESHES_ARE_BILLED)])
+@pytest.mark.parametrize("seconds", [80, 125])
 def test_an_attached_client_saves_requests_while_it_cannot_record_them(seconds):
     faults = (Fault("full_disk", seconds=seconds, at_seconds=22),)
     limits = LimitsConfig(max_cost_usd=0.001)

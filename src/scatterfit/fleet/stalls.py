@@ -27,6 +27,7 @@ async def wait_for_stall(
     margin_seconds: float,
     refresh_seconds: float = math.inf,
     max_round_age_seconds: float = 0.0,
+    is_refresh_suspended: Callable[[], bool] = lambda: False,
 ) -> Control:
     """Return the control record under which `run` has stalled. The caller keeps `run` current.
 
@@ -58,7 +59,9 @@ async def wait_for_stall(
     async with TaskScope() as scope:
         if max_round_age_seconds:
             scope.start(date_first_round())
-        polling = _poll_for_stall(run, get_control, margin_seconds, refresh_seconds, start_times)
+        polling = _poll_for_stall(
+            run, get_control, margin_seconds, refresh_seconds, is_refresh_suspended, start_times
+        )
         return await scope.wait_for(scope.start(polling))
 
 
@@ -71,6 +74,7 @@ async def _poll_for_stall(
     get_control: Callable[[], Control],
     margin_seconds: float,
     refresh_seconds: float,
+    is_refresh_suspended: Callable[[], bool],
     start_times: dict[_OpenRound, float],
 ) -> Control:
     """`start_times` has the monotonic time by which each round had begun."""
@@ -85,8 +89,9 @@ async def _poll_for_stall(
             # Both count from the start of the round.
             due_seconds = timeout_seconds
             check_seconds = min(due_seconds, refresh_seconds)
-        if (open_seconds := get_monotonic_time() - start_times[current]) >= check_seconds:
-            is_due = open_seconds >= due_seconds
+        open_seconds = get_monotonic_time() - start_times[current]
+        is_due = open_seconds >= due_seconds
+        if is_due or (open_seconds >= check_seconds and not is_refresh_suspended()):
             # A refresh looks ahead, so that the search goes on until it finds recent progress.
             target_seconds = open_seconds + (0 if is_due else timeout_seconds - refresh_seconds)
             limit_seconds = max(0.0, due_seconds - open_seconds) + CHECK_TIMEOUT_SECONDS

@@ -1,6 +1,7 @@
 """Follows a run until it ends. The run does not depend on its follower."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Protocol
@@ -17,7 +18,6 @@ from scatterfit.fleet.meter import UsageMeter, describe_cost_limit
 from scatterfit.fleet.stalls import (
     OBSERVER_MARGIN_SECONDS,
     describe_timeout,
-    read_round_age,
     wait_for_stall,
 )
 from scatterfit.fleet.watchdog import check_run
@@ -111,7 +111,7 @@ async def follow_run(
             scope.start(_act_as_watchdog(launcher, run, meter))
             if watcher is not None:
                 scope.start(watcher.replace_dead_workers(run, merge_control))
-            scope.start(_record_stalls(launcher, run, merge_control))
+            scope.start(_record_stalls(launcher, run, meter, merge_control))
             scope.start(_record_cost_limit(launcher, run, meter, merge_control))
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
@@ -197,7 +197,9 @@ async def _append_stall(
     )
 
 
-async def _record_stalls(launcher: WorkerLauncher, run: Run, merge_control: _MergeControl) -> None:
+async def _record_stalls(
+    launcher: WorkerLauncher, run: Run, meter: UsageMeter, merge_control: _MergeControl
+) -> None:
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
     refresh_seconds = max(MIN_REFRESH_SECONDS, merge_control().limits.stall_timeout_seconds / 4)
     try:
@@ -207,9 +209,14 @@ async def _record_stalls(launcher: WorkerLauncher, run: Run, merge_control: _Mer
             # also have taken the epoch of the previous iteration's record.
             is_restarted = control.epoch > control.start_epoch
             is_late = launcher.get_wall_time() > control.time + MAX_ATTACH_DELAY_SECONDS
-            age_seconds = await read_round_age(run, control) if is_restarted or is_late else 0.0
+            max_age_seconds = math.inf if is_restarted or is_late else 0.0
             control = await wait_for_stall(
-                run, merge_control, OBSERVER_MARGIN_SECONDS, refresh_seconds, age_seconds
+                run,
+                merge_control,
+                OBSERVER_MARGIN_SECONDS,
+                refresh_seconds,
+                max_age_seconds,
+                meter.is_client_blocked,
             )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
                 now = launcher.get_wall_time()
