@@ -23,7 +23,12 @@ from scatterfit.fleet.watchdog import Activity, read_activity, read_write_time
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.outcome import has_succeeded, record_success
-from scatterfit.protocol.progress import read_clock_offset, read_stall_time, read_store_time
+from scatterfit.protocol.progress import (
+    MAX_CLOCK_ERROR_SECONDS,
+    read_clock_offset,
+    read_stall_time,
+    read_store_time,
+)
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
 
@@ -219,7 +224,9 @@ async def read_status(
             control = derive_stall(control, activity.last_time - offset, reason)
             if run.spec.kernel_version == KERNEL_VERSION:  # This release cannot resume other runs.
                 with suppress(StoreError, TimeoutError):
-                    control = await _record_stall(run, is_fleet_dead)
+                    control = await _record_stall(
+                        run, activity, now + offset, is_fleet_dead, reason
+                    )
     result = await correct_wall_seconds(run, describe_run(run, control, now))
     return msgspec.structs.replace(result, promotion=await read_latest_verdict(run))
 
@@ -238,20 +245,22 @@ async def _find_stall_reason(
     return await describe_stall(run, control, cause)
 
 
-async def _record_stall(run: Run, is_fleet_dead: bool) -> Control:
-    """Record a stall that the store's clock confirms, so that nothing restarts the run.
+async def _record_stall(
+    run: Run, activity: Activity, assumed_time: float, is_fleet_dead: bool, reason: str
+) -> Control:
+    """Record the stall that was found at `assumed_time`, so that nothing restarts the run.
 
-    Returns the last record, which may be that of a rival.
+    Returns the last record, which may be that of a rival, or unchanged if the store's clock
+    refutes the stall.
     """
+    store_time = await asyncio.wait_for(read_store_time(run), RECORD_TIMEOUT_SECONDS)
+    is_clock_ahead = assumed_time > store_time + MAX_CLOCK_ERROR_SECONDS
+    if is_clock_ahead and not await _find_stall_reason(run, activity, store_time, is_fleet_dead):
+        return activity.control
+    author = f"status-{run.client.random.getrandbits(64):016x}"
     async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
-        store_time = await read_store_time(run)
-        activity = await read_activity(run)
-        author = f"status-{run.client.random.getrandbits(64):016x}"
         control = await record_success(run, activity.control, author, store_time)
-        is_running = control == activity.control and control.state == "running"
-        if is_running and (
-            reason := await _find_stall_reason(run, activity, store_time, is_fleet_dead)
-        ):
+        if control == activity.control:
             control = await append_control(
                 run, control, author, store_time, state="stalled", reason=reason
             )
