@@ -13,6 +13,9 @@ queues it, the worker invokes a successor and exits. That successor retries its 
 timeout, so it outlasts an outage as its predecessor would have. Of 78 simulated partitions at a full quota, 16 stalled
 before and none after. Of 94 outages and hangs, the same one stalled in both.
 
+The exit is an error, which discards the execution environment. With a normal exit, the emulator gave the next event the
+same unreachable environment.
+
 A long outage now costs up to eight short invocations per minute. At a full quota it replaces those workers, whose usage
 since their last entry is not recorded.
 

@@ -5,6 +5,7 @@ from typing import NoReturn
 
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.errors import StoreUnavailableError
 from scatterfit.storage.client import MAX_BACKOFF_SECONDS, StoreClient
 from scatterfit.storage.hedging import ATTEMPT_TIMEOUT_SECONDS
 from scatterfit.worker.exceptions import WorkerExit
@@ -94,7 +95,7 @@ async def free_quota_when_blocked(
         idle_seconds = progress.get_seconds_since_advance()
         if idle_seconds is not None:
             blocked_seconds = min(blocked_seconds, idle_seconds)
-        if client.get_retried_error() is None:  # A request that hangs has none until its timeout.
+        if (error := client.get_retried_error()) is None:  # A hang has none until its timeout.
             blocked_seconds = min(blocked_seconds, ATTEMPT_TIMEOUT_SECONDS)
         elif blocked_seconds > timeout_seconds:
             if await claim_manager.probe_quota():
@@ -102,5 +103,6 @@ async def free_quota_when_blocked(
                     store_timeout_seconds=control.limits.stall_timeout_seconds
                     - supervisor.get_partition_timeout()
                 )
-                raise WorkerExit("cannot reach the store, and the concurrency quota is used up")
+                # After an error, the successor does not get this execution environment.
+                raise StoreUnavailableError(f"a blocked worker freed the quota: {error}")
             blocked_seconds = 0.0
