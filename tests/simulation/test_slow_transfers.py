@@ -11,6 +11,7 @@ from simulation.scenario import Scenario
 from simulation.store import StoreConnection
 from simulation.world import simulate
 from tests.simulation.test_liveness import list_workers
+from tests.simulation.test_set_aside import SCENARIO as SET_ASIDE_SCENARIO
 
 SCENARIO = Scenario(limits=LimitsConfig(stall_timeout_seconds=20), max_resume_count=0)
 
@@ -31,4 +32,20 @@ def test_a_download_that_outlasts_the_stall_timeout_replaces_no_worker(
 
     monkeypatch.setattr(StoreConnection, "get", get_slowly)
     world = simulate(replace(SCENARIO, worker_count=worker_count))
+    assert (world.history.final_state, len(list_workers(world))) == ("succeeded", worker_count)
+
+
+@pytest.mark.parametrize(("method", "worker_count"), [("create", 1), ("create", 2), ("get", 1)])
+def test_a_slow_transfer_of_set_aside_rows_replaces_no_worker(monkeypatch, method, worker_count):
+    send_request = getattr(StoreConnection, method)
+
+    async def send_slowly(self, location, *arguments):
+        for _ in range(120 if "set-aside/0001-0000" in location.key else 0):
+            await asyncio.sleep(0.5)
+            ON_TRANSFER_PROGRESS.get()()
+        return await send_request(self, location, *arguments)
+
+    monkeypatch.setattr(StoreConnection, method, send_slowly)
+    changes = {"limits": SCENARIO.limits, "max_resume_count": 0, "worker_count": worker_count}
+    world = simulate(replace(SET_ASIDE_SCENARIO, **changes))
     assert (world.history.final_state, len(list_workers(world))) == ("succeeded", worker_count)

@@ -36,6 +36,11 @@ async def save_set_aside(worker: WorkerContext, key: RowKey, payload: bytes) -> 
     if key.round_index == worker.run.spec.round_count and list(own_shards) == [key.shard_index]:
         worker.last_set_aside[key] = payload
     elif key.round_index in _list_round_indices(worker.run.spec, key.shard_index):
+        await _upload_payload(worker, key, payload)
+
+
+async def _upload_payload(worker: WorkerContext, key: RowKey, payload: Buffer) -> None:
+    with worker.progress.mark_busy(), worker.progress.mark_uploading():
         await write_set_aside(worker.run, *key, payload)
 
 
@@ -82,5 +87,5 @@ async def _recompute_rows(
     finally:
         worker.prefetcher.release(key)
     payload = await worker.runtime.run_blocking(splitter.encode_rows)
-    await write_set_aside(worker.run, *key, payload)
+    await _upload_payload(worker, key, payload)
     return payload
