@@ -14,5 +14,7 @@ On loaded cores the first run still stalled at 0.40 and 0.64 times the limit. A 
 by the time since its claim, which leaves out a slow start. With the recorded function time as the divisor, two such runs
 ended at 1.03 and 1.06.
 
+[Snapshots](lowered-cost-limit-omits-requests.md) have since replaced the extrapolation.
+
 **Test:** `tests/service/runs/test_usage_margins.py`, and
 `test_a_lowered_cost_limit_holds` in `tests/simulation/test_metering.py`.

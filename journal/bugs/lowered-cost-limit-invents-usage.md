@@ -8,7 +8,6 @@ the store had been restored.
 **Cause:** The [estimate for a worker without an entry](lowered-cost-limit-after-kill.md) began at its claim's stated
 time, and ended at a modification time of the store.
 
-**Fix:** Both ends are modification times, and the interval is at most the lifetime. A restore replaces those times, so
-what a killed worker had not recorded before the backup can be underestimated.
+**Fix:** The estimate uses [snapshots](lowered-cost-limit-omits-requests.md) and no clock.
 
 **Test:** `tests/service/runs/test_usage_margins.py`

@@ -6,9 +6,8 @@
 
 **Cause:** The open usage entries add 6% of the limit under which they were written.
 
-**Fix:** A `resume` that lowers the limit first reduces each open entry to its recorded usage, extrapolated at its
-writer's mean rate until that writer was replaced or its launch last showed a sign of life. A worker that was killed
-before its first entry gets one for its function time, but its requests stay unknown.
+**Fix:** A `resume` that lowers the limit first reduces each open entry to its recorded usage
+plus half the step between two [snapshots](lowered-cost-limit-omits-requests.md).
 A first version extrapolated up to the last control record, and
 stopped a run that was cancelled 100 s after a kill at 0.4 times the limit. Dropping the whole margin
 would lose up to 12% of the old limit for killed workers.

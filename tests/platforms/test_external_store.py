@@ -111,6 +111,15 @@ def test_bill_in_another_directory_has_the_reported_function_time(tmp_path, plat
     assert 0 < status.cost_usd.functions <= result.cost_usd.functions
 
 
+def test_bill_in_another_directory_has_the_function_time_of_a_live_worker(tmp_path, platform):
+    with enter_directory("project"):
+        run_id = submit_long_run(tmp_path, platform)
+        with enter_directory("other"):
+            wait_until(lambda: scatterfit.get_status(run_id, platform=platform).cost_usd.functions)
+            status = scatterfit.get_status(run_id, platform=platform)
+            assert (status.state, status.invocation_count) == ("running", 1)
+
+
 def test_other_credentials_cancel_a_live_run(tmp_path, platform):
     credentials = issue_worker_credentials(platform.credentials, WorkerIdentity(1, "127.0.0.1", 0))
     other_platform = replace(platform, credentials=credentials)

@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.core.billing import USD_PER_PUT
 from scatterfit.protocol.progress import MAX_COMPUTATION_GRACE_SECONDS
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
@@ -76,10 +77,13 @@ def test_a_fleet_that_its_cost_limit_reduces_computes_the_same_model():
     assert check_history(world.history) == []
 
 
-def test_a_run_far_below_its_cost_limit_sends_no_request_for_metering():
-    world = simulate(Scenario())
+@pytest.mark.parametrize("round_count", [3, 60])
+def test_a_run_far_below_its_cost_limit_sends_only_snapshots_for_metering(round_count):
+    world = simulate(Scenario(round_count=round_count))
     assert world.history.final_state == "succeeded"
-    assert not [request for request in world.history.requests if "/usage/" in request.key]
+    methods = [request.method for request in world.history.requests if "/usage/" in request.key]
+    assert set(methods) == {"put"}
+    assert len(methods) * USD_PER_PUT <= world.limits.compute_bill() / 16
 
 
 @pytest.mark.parametrize("start_seconds", [1, 5])

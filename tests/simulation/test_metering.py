@@ -16,6 +16,7 @@ from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
 from simulation.runtime import SimulatedRuntime
+from simulation.scenario import Workload
 from simulation.store import StoreConnection
 from simulation.world import RUN_ID, simulate
 from tests.simulation.test_limits import LONG_RUN
@@ -57,6 +58,29 @@ def test_a_lowered_cost_limit_holds(seconds, is_killed):
     run.wait_until(lambda: run.world.loop.now > seconds + 5 and run.world.functions.is_idle())
     assert "max_cost_usd = 0.05" in run.get_status().reason
     assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
+
+
+@pytest.mark.parametrize("version", [10, 25, 60])
+def test_a_lowered_cost_limit_counts_the_requests_of_killed_workers(version):
+    """Requests are most of the bill of such short rounds."""
+    run = SimulatedRun(replace(LONG_RUN, shard_count=2, workload=Workload(train_seconds=0.01)))
+    run.wait_for_key(f"backups/commit-{version:04}")
+    run.kill_workers()
+    changes = RunChanges(max_cost_usd=max(0.0015, 1.2 * run.world.limits.compute_bill()))
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_for(lambda _: asyncio.sleep(60))
+    assert "max_cost_usd" in run.get_status().reason
+    assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fleet takes seconds to stop")
+def test_a_cost_limit_that_is_lowered_to_a_few_seconds_of_the_fleet_holds():
+    run = SimulatedRun(replace(LONG_RUN, shard_count=12))
+    run.wait_for(lambda _: asyncio.sleep(3))
+    changes = RunChanges(max_cost_usd=1.1 * run.world.limits.compute_bill())
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_until(run.world.functions.is_idle)
+    assert run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
 
 
 @pytest.mark.parametrize(("old_limit_usd", "factor"), [(1.0, 2.5), (10.0, 1.5)])
@@ -147,12 +171,18 @@ def test_a_small_cost_limit_holds_through_six_outages():
     assert max(map(compute_cost_ratio, scenarios)) <= 1.2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a killed worker cannot record its last seconds"
-)
-def test_the_reported_bill_has_the_last_seconds_of_killed_workers():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have stored no snapshot yet")
+def test_the_reported_bill_has_workers_that_are_killed_at_once():
+    run = SimulatedRun(LONG_RUN)
+    run.wait_for_key("claim-0")
+    run.kill_workers()
+    assert run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run)).gb_seconds
+
+
+@pytest.mark.parametrize("version", [2, 10, 40])
+def test_the_reported_bill_has_the_last_seconds_of_killed_workers(version):
     run = SimulatedRun(replace(LONG_RUN, is_client_attached=False))
-    run.cancel_at_version(2)
+    run.cancel_at_version(version)
     usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
     expected = compute_cost(run.world.take_snapshot().usage).functions
     assert compute_cost(usage).functions == pytest.approx(expected, rel=0.2)

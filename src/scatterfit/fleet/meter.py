@@ -2,26 +2,34 @@
 
 Each launcher prices its own function time, requests and stored bytes. It writes a usage entry
 whenever it has spent an allowance, and lists all entries before the fleet can have spent the rest
-of the budget. No decision depends on a wall clock.
+of the budget. Between entries, it stores snapshots, which bound what a kill loses under any limit.
+No decision depends on a wall clock.
 """
 
 import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from random import Random
 from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, Usage
-from scatterfit.core.concurrency import map_concurrently
-from scatterfit.errors import StoreUnavailableError
+from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, compute_cost
+from scatterfit.core.concurrency import TaskScope, map_concurrently
+from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.claims import ClaimLog
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.usage import UsageEntry, list_usage_entries
+from scatterfit.protocol.usage import (
+    UsageEntry,
+    UsageSnapshot,
+    compute_snapshot_step,
+    estimate_final_cost,
+    list_usage_entries,
+)
 from scatterfit.storage.client import StoreClient
 
 STOP_FRACTION = 0.96
@@ -31,7 +39,7 @@ STOP_REQUEST_USD = 8 * USD_PER_PUT
 ALLOWANCE_FRACTION = 0.12
 """The sum of a fleet's allowances, as a fraction of the budget."""
 FIRST_ENTRY_FRACTION = 0.002
-"""A fleet that has spent less than this fraction of the budget sends no request for metering."""
+"""A fleet that has spent less than this fraction of the budget stores only snapshots."""
 UNREAD_FRACTION = 0.6
 """The fraction of the remaining budget that a fleet may spend between two listings."""
 MIN_ALLOWANCE_USD = 4 * USD_PER_PUT
@@ -69,9 +77,10 @@ class UsageMeter:
         share_count: int,
         memory_mb: int = 0,
         lifetime_seconds: int = 0,
-        get_usage: Callable[[], Usage] | None = None,
+        get_snapshot: Callable[[], UsageSnapshot] | None = None,
     ) -> None:
-        self._get_usage = get_usage or (lambda: client.usage)
+        self._get_snapshot = get_snapshot or (lambda: UsageSnapshot(client.usage))
+        self._snapshot_due_usd = compute_snapshot_step(0.0)
         self._usd_per_second = memory_mb / 1024 * USD_PER_GB_SECOND
         # What a worker has not recorded by the end of its lifetime is never counted.
         self._max_grace_usd = lifetime_seconds / 4 * self._usd_per_second
@@ -114,6 +123,11 @@ class UsageMeter:
         if must_read_first:
             self._read_due_usd = 0.0
         await asyncio.sleep(START_DELAY_SECONDS)
+        async with TaskScope() as scope:
+            scope.start(self._store_snapshots())
+            await scope.wait_for(scope.start(self._store_entries_until_limit()))
+
+    async def _store_entries_until_limit(self) -> None:
         while True:
             with suppress(StoreUnavailableError):  # `raise_on_unrecorded_usage` bounds an outage.
                 if self._get_cost_usd() >= self._read_due_usd and await self._check_limit():
@@ -122,6 +136,27 @@ class UsageMeter:
                 self._update_seconds = 0.0
             slack_usd = self._get_due_usd() - self._get_cost_usd()
             await asyncio.sleep(min(max(slack_usd / MAX_USD_PER_SECOND, MIN_TICK_SECONDS), 1.0))
+
+    async def _store_snapshots(self) -> NoReturn:
+        """Keep the body of this process's entry within `compute_snapshot_step` of its usage.
+
+        The limit does not depend on these writes. They have a client of their own, so that their
+        failure does not make the process count as blocked.
+        """
+        client = StoreClient(self._client.store, Random(self._agent_id), retry_timeout_seconds=0)
+        client.usage = self._client.usage
+        while True:
+            await asyncio.sleep(OUTAGE_TICK_SECONDS)
+            cost_usd = compute_cost(self._get_snapshot().usage).total
+            if cost_usd < self._snapshot_due_usd:
+                continue
+            if self._entry_count == 0:
+                self._stored_entry = self._create_entry(
+                    estimate_final_cost(cost_usd), is_final=False
+                )
+            if (entry := self._stored_entry) is not None:
+                with suppress(StoreError):
+                    await client.put(entry.get_location(self._keys), self._take_snapshot())
 
     async def raise_on_unrecorded_usage(self) -> NoReturn:
         """Raise `StoreUnavailableError` once an overdue entry or listing endangers the limit.
@@ -148,6 +183,13 @@ class UsageMeter:
 
     async def write_final_entry(self, cost_usd: float) -> None:
         await self._write_entry(cost_usd + USD_PER_PUT, is_final=True)
+
+    def _take_snapshot(self) -> bytes:
+        """Return the body of an entry, and schedule the next snapshot."""
+        snapshot = self._get_snapshot()
+        cost_usd = compute_cost(snapshot.usage).total
+        self._snapshot_due_usd = cost_usd + compute_snapshot_step(cost_usd)
+        return encode_record(snapshot)
 
     def _get_due_usd(self) -> float:
         return min(self._write_due_usd, self._read_due_usd)
@@ -197,10 +239,13 @@ class UsageMeter:
         self._read_due_usd = cost_usd + unread_usd
         return remaining_usd <= 0
 
-    async def _write_entry(self, cost_usd: float, is_final: bool) -> None:
-        entry = UsageEntry(self._agent_id, self._entry_count, cost_usd, is_final)
+    def _create_entry(self, cost_usd: float, is_final: bool) -> UsageEntry:
         self._entry_count += 1
-        await self._client.put(entry.get_location(self._keys), encode_record(self._get_usage()))
+        return UsageEntry(self._agent_id, self._entry_count - 1, cost_usd, is_final)
+
+    async def _write_entry(self, cost_usd: float, is_final: bool) -> None:
+        entry = self._create_entry(cost_usd, is_final)
+        await self._client.put(entry.get_location(self._keys), self._take_snapshot())
         previous = self._stored_entry
         self._stored_entry = entry
         if previous is not None and not is_final:  # Deleting is free, and listing is not.

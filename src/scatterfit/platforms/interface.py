@@ -11,9 +11,8 @@ from scatterfit.core.billing import AWS_PRICES, Prices, Usage, sum_usage
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.planner.environment import Environment
 from scatterfit.protocol.failures import TimedFailure
-from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.usage import read_unreported_usage
+from scatterfit.protocol.usage import read_usage_records
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, Store
 from scatterfit.storage.multipart import IncompleteUpload, RangeReader
@@ -109,9 +108,7 @@ class Platform(ABC):
 
         The default sums the workers' reports, and the usage entries of processes without one.
         """
-        reports = await read_reports(run)
-        unreported = await read_unreported_usage(run, reports)
-        return sum_usage([unreported, *(report.usage for report in reports)])
+        return sum_usage([record.usage for record in await read_usage_records(run)])
 
     async def list_all_buckets(self, client: StoreClient) -> tuple[str, ...]:
         """Return `buckets`, followed by those of this store that only earlier jobs have used."""

@@ -1,28 +1,39 @@
 """Usage entries: what each invocation and each attached client has spent on a run.
 
-An entry has the amount in its key, so one listing gives the run's bill. Its body is the `Usage`.
+An entry has the amount in its key, so one listing gives the run's bill. Its body is a
+`UsageSnapshot`, which its writer replaces more often than the key.
 """
 
 import re
-from collections.abc import Iterable
 from typing import NamedTuple
 
-from scatterfit.core.billing import Usage, sum_usage
+import msgspec
+
+from scatterfit.core.billing import USD_PER_PUT, Usage
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import read_record
-from scatterfit.protocol.reports import InvocationReport
+from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 NANODOLLARS_PER_USD = 10**9
+SNAPSHOT_GROWTH_FRACTION = 0.2
+MIN_SNAPSHOT_STEP_USD = 16 * USD_PER_PUT
+"""Each snapshot is a write, so this bounds their share of the bill."""
 _ENTRY_NAME = re.compile(r"([^/]+)/(\d+)-(\d+)-(open|final)")
 
 
+class UsageSnapshot(msgspec.Struct, frozen=True):
+    usage: Usage
+    launch_epoch: int | None = None
+    """None for a client."""
+
+
 class UsageEntry(NamedTuple):
-    """The cumulative cost of one process. Its entry with the highest `sequence_number` counts."""
+    """The cumulative cost of one process. A final entry counts, or else the last in sequence."""
 
     launcher_id: str
     sequence_number: int
@@ -39,6 +50,16 @@ class UsageEntry(NamedTuple):
         return Location(keys.usage_prefix.bucket, keys.usage_prefix.key + name)
 
 
+def compute_snapshot_step(recorded_usd: float) -> float:
+    """Return the USD that a process spends between a snapshot of `recorded_usd` and the next."""
+    return max(SNAPSHOT_GROWTH_FRACTION * recorded_usd, MIN_SNAPSHOT_STEP_USD)
+
+
+def estimate_final_cost(recorded_usd: float) -> float:
+    """Return the mean cost of a killed process whose last snapshot has `recorded_usd`."""
+    return recorded_usd + compute_snapshot_step(recorded_usd) / 2
+
+
 async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[UsageEntry]:
     """Return the latest entry of each process."""
     entries = []
@@ -48,21 +69,23 @@ async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[Usage
             cost_usd = int(match[3]) / NANODOLLARS_PER_USD
             is_final = match[4] == "final"
             entries.append(UsageEntry(match[1], int(match[2]), cost_usd, is_final, info.size > 0))
-    return list({entry.launcher_id: entry for entry in sorted(entries)}.values())
+    entries.sort(key=lambda entry: (entry.is_final, entry))
+    return list({entry.launcher_id: entry for entry in entries}.values())
 
 
-async def read_entry_usage(run: Run, entry: UsageEntry) -> Usage | None:
+async def read_snapshot(run: Run, entry: UsageEntry) -> UsageSnapshot | None:
     """Return the body of `entry`, if it is readable."""
     try:
-        return await read_record(run.client, entry.get_location(run.keys), Usage)
+        return await read_record(run.client, entry.get_location(run.keys), UsageSnapshot)
     except CorruptObjectError:
         return None
 
 
-async def read_unreported_usage(run: Run, reports: Iterable[InvocationReport]) -> Usage:
-    """Return what clients, and running or killed workers, had used at their latest entries."""
+async def read_usage_records(run: Run) -> list[InvocationReport | UsageSnapshot]:
+    """Return the report of each process, or its last snapshot if it has stored no report."""
+    reports = await read_reports(run)
     reported_ids = {report.invocation_id for report in reports}
     entries = await list_usage_entries(run.client, run.keys)
     unreported = (e for e in entries if e.has_body and e.launcher_id not in reported_ids)
-    usages = await map_concurrently(lambda entry: read_entry_usage(run, entry), unreported)
-    return sum_usage(list(filter(None, usages)))
+    snapshots = await map_concurrently(lambda entry: read_snapshot(run, entry), unreported)
+    return [*reports, *filter(None, snapshots)]

@@ -108,7 +108,7 @@ def cancel(run_id: str, *, platform: PlatformSource = None) -> RunResult:
 
     async def cancel_and_describe(connection: Connection, run: Run) -> RunResult:
         await cancel_run(connection.platform.create_launcher(), run)
-        await wait_for_workers(connection.platform, run_id)
+        await wait_for_workers(connection.platform, run)
         return await read_billed_status(connection, run)
 
     return operate_on_run(run_id, platform, cancel_and_describe)

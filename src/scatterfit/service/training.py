@@ -252,13 +252,13 @@ async def finish_run(
                 fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
                 result = await add_platform_failures(run, result, fleet)
         on_progress(result)
-        exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id, deadline))
+        exits = scope.start(wait_for_workers(connection.platform, run, deadline))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
             with _add_run_note(run, "its gate"):
                 result = replace(result, promotion=await repair_and_promote(launcher, run))
             # The gate may have started a replay, whose invocations belong to the bill.
-            exits = scope.start(wait_for_workers(connection.platform, run.spec.run_id))
+            exits = scope.start(wait_for_workers(connection.platform, run))
         if result.state == "succeeded" and output_directory is not None:
             with _add_run_note(run, "its export"):
                 await export_run(run, Path(output_directory), await preload)

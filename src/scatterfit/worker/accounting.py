@@ -16,6 +16,7 @@ from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.reports import InvocationReport
+from scatterfit.protocol.usage import UsageSnapshot
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.exceptions import BudgetSpent, RunComplete
 from scatterfit.worker.runtime import Runtime
@@ -52,7 +53,7 @@ class InvocationAccount:
             invocation.fleet.worker_count,
             invocation.fleet.memory_mb,
             invocation.fleet.lifetime_seconds,
-            self.get_usage,
+            lambda: UsageSnapshot(self.get_usage(), invocation.launch_epoch),
         )
 
     def get_usage(self) -> Usage:

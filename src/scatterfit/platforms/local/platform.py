@@ -26,9 +26,8 @@ from scatterfit.protocol.failures import (
     create_invocation_failure,
 )
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX
-from scatterfit.protocol.reports import read_reports
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.usage import read_unreported_usage
+from scatterfit.protocol.usage import read_usage_records
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -102,20 +101,16 @@ class EmulatedPlatform(AwsPlatform):
 async def add_reported_usage(run: Run, records: list[InvocationRecord]) -> Usage:
     """Return the usage of a run on an external store, given the `records` of one emulator.
 
-    The workers' reports supply the requests, and the function time of other emulators' launches.
-    The usage entries supply the requests of the processes that have no report.
+    The reports and snapshots supply the requests, and the function time of other emulators.
     """
-    reports = await read_reports(run)
-    unreported = await read_unreported_usage(run, reports)
     launch_epochs = {record.launch_epoch for record in records}
     reported = [
-        replace(report.usage, gb_seconds=0.0, invocation_count=0)
-        if report.launch_epoch in launch_epochs
-        else report.usage
-        for report in reports
+        replace(stored.usage, gb_seconds=0.0, invocation_count=0)
+        if stored.launch_epoch in launch_epochs
+        else stored.usage
+        for stored in await read_usage_records(run)
     ]
-    unreported = replace(unreported, gb_seconds=0.0, invocation_count=0)
-    return sum_usage([compute_usage(records), unreported, *reported])
+    return sum_usage([compute_usage(records), *reported])
 
 
 def describe_local_environment(config: EmulatorConfig) -> Environment:

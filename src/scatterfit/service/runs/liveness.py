@@ -3,10 +3,12 @@
 import asyncio
 import math
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.errors import StoreError
 from scatterfit.platforms.interface import FleetReport, Platform
 from scatterfit.protocol.control import Control, find_last_control_record, find_latest_control
 from scatterfit.protocol.failures import list_latest_messages
@@ -18,16 +20,25 @@ EXIT_TIMEOUT_SECONDS = 30.0
 UNMETERED_EXIT_SECONDS = 2.0
 
 
-async def wait_for_workers(platform: Platform, run_id: str, deadline: float = math.inf) -> None:
+async def wait_for_workers(platform: Platform, run: Run, deadline: float = math.inf) -> None:
     """Wait for the invocations of a run that has ended, so that its bill is complete."""
     deadline = min(deadline, get_monotonic_time() + EXIT_TIMEOUT_SECONDS)
     while get_monotonic_time() < deadline:
-        fleet = await platform.fetch_fleet_report(run_id)
-        if fleet is None:
-            await asyncio.sleep(UNMETERED_EXIT_SECONDS)
+        fleet = await platform.fetch_fleet_report(run.spec.run_id)
         if fleet is None or not fleet.invocation_count:
+            await _wait_for_unknown_workers(run, fleet)
             return
         await asyncio.sleep(0.1)
+
+
+async def _wait_for_unknown_workers(run: Run, fleet: FleetReport | None) -> None:
+    """Wait `UNMETERED_EXIT_SECONDS`, unless `fleet` covers the run's current launch."""
+    if fleet is not None and fleet.launch_epochs is None:
+        return
+    with suppress(TimeoutError, StoreError):
+        async with asyncio.timeout(UNMETERED_EXIT_SECONDS):
+            if not await is_known_dead(run, fleet):
+                await asyncio.sleep(UNMETERED_EXIT_SECONDS)
 
 
 async def is_known_dead(run: Run, fleet: FleetReport | None) -> bool:
