@@ -15,4 +15,8 @@ content, and [misread training files](predict-overrides-declared-quoting.md).
 With `quoting = "backslash"`, doubled quotes are read correctly, and only a quoted value with a backslash differs:
 `"a\\b,c"` has one backslash if Spark wrote it, and two if pandas did.
 
+No reader can give both answers. With one export, the file `query`, `"24"" monitor"` is what the training writer gives for
+the value `"24"" monitor"`, and what pandas gives for `24" monitor`. Refusing it would refuse the training file itself, so
+the declared quoting applies.
+
 **Test:** `tests/data/text/test_serving_quoting.py`, with an expected failure for the open case.

@@ -8,11 +8,13 @@
 
 **Fix:** A parse with more malformed rows than `data.max_skipped_row_count` is dropped, which is exact for
 every job that succeeds. Choosing the parse with the fewest errors was rejected, because the rows would depend
-on where a worker enters the file. So such a file can still be refused if millions of rows may be skipped, or
-if both parses have the right number of columns.
+on where a worker enters the file. If millions of rows may be skipped, or both parses have the right number of columns,
+the search goes back until one parse remains, at most to the header. It streams the text, and the ranges of one reader
+share the row starts that it finds.
+
+**Cost:** Each worker may read such a file from its start, as it would a compressed one. On 166 MiB, `reference` scanned
+it three times, and took 125 s of CPU time instead of the 53 s without skipping.
 
 **Test:** `test_values_with_line_breaks_at_both_ends_need_no_long_lookbehind` in
-`tests/data/text/test_damaged_text.py`.
-
-For the open case, `test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit` in
-`tests/data/text/test_ambiguous_quotes.py` is expected to fail.
+`tests/data/text/test_damaged_text.py`, and `test_shuffled_ranges_with_two_parses_have_each_row_once` in
+`tests/data/text/test_ambiguous_quotes.py`.

@@ -1,4 +1,4 @@
-# A zstd file with a window above 128 MiB is refused
+# A zstd file with a window above 128 MiB was refused
 
 **Found by:** a model that tested input formats independently.
 
@@ -6,10 +6,10 @@
 
 **Cause:** The library limits the window, as the `zstd` command does by default.
 
-**Status:** open. The error names the limit and the remedy. Raising it would add up to 2 GiB for each open
-file to a worker's memory, which the planner cannot know for the files that it does not sample. DuckDB, pandas
-and Arrow refuse the same file.
+**Fix:** The limit is the library's maximum of 2 GiB. A window takes memory only as far as the content fills it, and
+[the plan counts it](zstd-windows-are-not-planned.md).
 
-**Test:** `test_zstd_window_above_the_limit_is_named` in `tests/data/text/test_damaged_text.py`.
+**Cost:** If only unsampled files have a large window, workers can run out of memory. The run then stalls until it is
+resumed with more.
 
-`test_zstd_window_of_2_gib_is_read` is expected to fail.
+**Test:** `test_zstd_window_of_2_gib_is_read` in `tests/data/text/test_damaged_text.py`.

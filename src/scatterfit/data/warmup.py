@@ -3,7 +3,7 @@
 from scatterfit.core.rows import Columns
 from scatterfit.data.features.presence import PresenceCounter
 from scatterfit.data.schema import create_criteo_schema
-from scatterfit.data.text.parser import TERMINATOR, TextParser, view_bytes
+from scatterfit.data.text.parser import TextParser
 
 _COLUMNS = Columns(field_count=2, numeric_count=1)
 
@@ -28,12 +28,12 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features import column_kernels, lists
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.holdout_split import SplitHasher
-    from scatterfit.data.text.boundaries import find_row_start
+    from scatterfit.data.text.boundaries import RowSearch
     from scatterfit.data.text.json_lines import JsonDecoder
     from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
-    find_row_start(view_bytes(TERMINATOR), 0, True, parser.dialect, parser.workspace)
+    RowSearch(create_criteo_schema(2), 0, True, 0).advance_to(0, b"")
     rows, _ = parser.parse_text(b"\n", 1, is_final=True)
     for key in (HoldoutKey((), False), HoldoutKey((), False, copy_count=2)):
         SplitHasher(replace(_COLUMNS.features, holdout_key=key)).add_hashes(rows)

@@ -50,3 +50,12 @@ def test_planned_window_covers_a_file_whose_head_compresses_less():
     text = encode_csv(pa.concat_tables([generate_table(1_500_000)] * 3))
     layout = inspect_contents({"a": stream.compress(text) + stream.flush()}).dataset.layout
     assert layout.window_size >= len(text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is not sampled")
+def test_large_window_of_one_among_many_files_is_planned():
+    text = encode_csv(generate_table(5000))
+    typical = zstandard.ZstdCompressor(write_content_size=False).compress(text)
+    unusual = typical[:5] + bytes([(31 - 10) << 3]) + typical[6:]  # The window descriptor.
+    contents = {f"part-{index}": unusual if index == 201 else typical for index in range(4001)}
+    assert inspect_contents(contents).dataset.layout.window_size >= len(text)

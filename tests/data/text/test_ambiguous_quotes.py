@@ -3,7 +3,9 @@
 import csv
 import io
 import random
+from itertools import pairwise
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +13,6 @@ from scatterfit.core.input_files import FileRange
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.reader import RangeReader
-from scatterfit.data.text import boundaries
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 from tests.data.inspection.test_sample_coverage import inspect_contents
@@ -45,11 +46,7 @@ def test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted():
     assert len(rows) + skipped_count == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="the wrong parse stays within the skip limit"
-)
-def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit(monkeypatch):
-    monkeypatch.setattr(boundaries, "MAX_LOOKBEHIND_SIZE", boundaries.LOOKBEHIND_SIZE)
+def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit():
     row = b'1,2,"\n  shoes\n "\n'
     text = b"label,a,b\n" + row * 20_000
     config = replace(CONFIG, max_skipped_row_count=10**7)
@@ -115,3 +112,24 @@ def test_free_text_of_a_quoting_writer_is_read(seed):
     for _ in range(2000):
         writer.writerow({"b": "".join(generator.choices(["word", "12", ", ", "\n"], k=8))})
     assert count_scored_rows(stream.getvalue().encode()) == 2000
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("template", "limit"),
+    [(b'1,%d,"\n shoes\n "\n', 10**7), (b'1,%d,"\n shoes\n "\n', 30_000), (b'1,%d,"\n1,2,"\n', 0)],
+)
+def test_shuffled_ranges_with_two_parses_have_each_row_once(monkeypatch, seed, template, limit):
+    monkeypatch.setattr("scatterfit.data.text.boundaries._SCAN_READ_SIZE", 300_000)
+    text = b"label,a,b\n" + b"".join(template % index for index in range(150_000))
+    config = replace(CONFIG, max_skipped_row_count=limit)
+    storage = MemoryStorage(text)
+    reader = RangeReader(storage.files, RowRequest(config, get_columns(config)), storage)
+    generator = random.Random(seed)
+    bounds = [0, *sorted(generator.sample(range(len(text)), 30)), len(text)]
+    ranges = [FileRange(0, *pair) for pair in pairwise(bounds)]
+    batches = {part: reader.read_range(part) for part in generator.sample(ranges, len(ranges))}
+    hashes = np.concatenate([batch.hashes for part in ranges for batch in batches[part]])
+    expected = [batch.hashes for batch in reader.read_range(FileRange(0, 0, len(text)))]
+    assert len(hashes) == 150_000
+    assert np.array_equal(hashes, np.concatenate(expected))

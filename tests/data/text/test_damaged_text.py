@@ -52,7 +52,7 @@ def test_quoted_value_of_tsv_may_have_tabs_and_line_feeds():
 
 @pytest.mark.parametrize("config", [CONFIG, SKIPPING_CONFIG])
 def test_values_with_line_breaks_at_both_ends_need_no_long_lookbehind(config, monkeypatch):
-    monkeypatch.setattr(boundaries, "MAX_LOOKBEHIND_SIZE", boundaries.LOOKBEHIND_SIZE)
+    monkeypatch.delattr(boundaries, "_scan_preceding_text")
     row = b'1,2,"\n  shoes\n "\n'
     text = b"label,a,b\n" + row * 20_000
     for size in range(len(row), 3 * len(row)):
@@ -103,24 +103,21 @@ def test_gzip_header_may_cross_a_chunk():
             list(compression.decompress_blocks([padded + member[:size]], ""))
 
 
-def compress_with_long_window():
+def compress_with_long_window(window_log):
     frame = bytearray(
         zstandard.ZstdCompressor(write_content_size=False).compress(b"label,a,b\n1,2,3")
     )
-    frame[5] = (31 - 10) << 3  # The window descriptor.
+    frame[5] = (window_log - 10) << 3  # The window descriptor.
     return bytes(frame)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="the planner reserves no memory for such a window"
-)
 def test_zstd_window_of_2_gib_is_read():
-    assert read_text(compress_with_long_window()) == read_text(b"label,a,b\n1,2,3")
+    assert read_text(compress_with_long_window(31)) == read_text(b"label,a,b\n1,2,3")
 
 
 def test_zstd_window_above_the_limit_is_named():
-    with pytest.raises(InvalidInputError, match="window exceeds the limit of 128 MiB"):
-        read_text(compress_with_long_window())
+    with pytest.raises(InvalidInputError, match="window exceeds the limit of 2 GiB"):
+        read_text(compress_with_long_window(32))
 
 
 def test_element_of_a_truncated_line_is_no_record():

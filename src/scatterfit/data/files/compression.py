@@ -134,7 +134,7 @@ def _may_end_in_header(data: bytes) -> bool:
 
 def _describe_error(error: Exception, compression: str) -> str:
     if "requires too much memory" in str(error):
-        return "the zstd window exceeds the limit of 128 MiB; compress with at most --long=27"
+        return "the zstd window exceeds the limit of 2 GiB; compress with at most --long=31"
     return f"corrupt {compression} data: {error}"
 
 
@@ -146,4 +146,5 @@ def _load_codec(compression: str) -> tuple[Callable[[], Any], Any]:
         return lambda: isal_zlib.decompressobj(16 + isal_zlib.MAX_WBITS), isal_zlib.error
     import zstandard
 
-    return zstandard.ZstdDecompressor().decompressobj, zstandard.ZstdError
+    decompressor = zstandard.ZstdDecompressor(max_window_size=1 << zstandard.WINDOWLOG_MAX)
+    return decompressor.decompressobj, zstandard.ZstdError
