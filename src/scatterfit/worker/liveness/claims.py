@@ -12,8 +12,10 @@ from scatterfit.errors import FunctionError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
-from scatterfit.protocol.progress import has_output_since
+from scatterfit.protocol.failures import QUOTA_FAILURE
+from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS, has_output_since
 from scatterfit.protocol.run import Run
+from scatterfit.storage.interface import Location
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Timeline
@@ -53,6 +55,8 @@ class ClaimManager:
         """Set while a round is serving the indices in `held`."""
         self._children = children
         self._claim_times: dict[int, float] = {}
+        self._last_write: tuple[Location, float] | None = None
+        """The last claim that this invocation has stored, and the wall time of the response."""
         self._confirmation_times: dict[int, float] = {}
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
@@ -75,10 +79,10 @@ class ClaimManager:
             kind: ClaimKind
             if previous is None:
                 kind = "launch"
-            elif previous.invocation_id == self._invocation.predecessor_id:
-                kind = "handover"
             elif previous.kind == "takeover":
                 kind = "replacement"
+            elif previous.invocation_id == self._invocation.predecessor_id:
+                kind = "handover"
             else:
                 raise WorkerExit(f"invocation {previous.invocation_id} has this worker index")
             if previous is not None and not is_ready:
@@ -108,24 +112,25 @@ class ClaimManager:
         self._is_handing_over = True
         if self.own_index in self.held:
             invocation = replace(
-                self._create_invocation(),
-                predecessor_id=self._runtime.launcher_id,
-                has_predecessor_progressed=has_progressed,
+                self._create_invocation(), has_predecessor_progressed=has_progressed
             )
             claim = self.held[self.own_index]
             await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
 
-    async def replace_starved_invocation(self) -> None:
-        """Start the successor of this invocation, which is about to exit."""
+    async def start_successor(self, **changes: object) -> None:
+        """Replace this invocation, which is about to exit, by one with these `changes`."""
         if self.own_index in self.list_current_indices():
-            invocation = replace(
-                self._create_invocation(),
-                predecessor_id=self._runtime.launcher_id,
-                is_predecessor_starved=True,
-            )
+            invocation = replace(self._create_invocation(), **changes)
             self._is_handing_over = True
             with suppress(FunctionError):  # A takeover or a restart follows, as after a death.
                 await self._runtime.invoke(invocation)
+
+    async def probe_quota(self) -> bool:
+        """Return whether the platform has to queue a further invocation."""
+        invocation = replace(self._create_invocation(), is_quota_probe=True)
+        with suppress(FunctionError):
+            return await self._runtime.invoke_and_watch(invocation) == QUOTA_FAILURE
+        return False
 
     def reject_eviction(self, round_index: int) -> None:
         """Keep the own index, whose rows no other attempt has trained sooner in this round.
@@ -157,6 +162,8 @@ class ClaimManager:
     async def write_heartbeats(self, heartbeat: Heartbeat) -> None:
         """Write `heartbeat` for each held index, dated by the claim of that index."""
         now = get_monotonic_time()
+        # Such a heartbeat would replace that of a newer holder, whose retry may be advancing.
+        is_idle_retry = heartbeat.is_retry and heartbeat.idle_seconds is None
         heartbeats = {
             index: replace(
                 heartbeat,
@@ -164,6 +171,7 @@ class ClaimManager:
                 claim_age_seconds=now - self._claim_times[index],
             )
             for index, claim in self.held.items()
+            if not (is_idle_retry and index in self._superseded_indices)
         }
         await gather(self.claims.write_heartbeat(*item) for item in heartbeats.items())
 
@@ -175,8 +183,20 @@ class ClaimManager:
 
     async def has_advanced_since(self, worker_index: int, attempt: int) -> bool:
         """Behind a quota, short lifetimes use up the attempts of a round that keeps advancing."""
-        location = self._run.keys.get_claim(self._invocation.launch_epoch, worker_index, attempt)
-        return await has_output_since(self._run, location)
+        return await has_output_since(self._run, self._get_claim_location(worker_index, attempt))
+
+    async def read_clock_offset(self) -> float | None:
+        """Return a lower bound on the seconds by which the store's clock is ahead of this worker's.
+
+        The result is 0 if the clocks agree, and None if the store shows no claim of this worker.
+        """
+        if self._last_write is None:
+            return None
+        location, response_time = self._last_write
+        if (info := await self._run.client.head(location)) is None:
+            return None
+        offset = info.modified_time - response_time
+        return offset if abs(offset) > MAX_CLOCK_ERROR_SECONDS else 0.0
 
     def is_retry(self, round_index: int, work_start_time: float) -> bool:
         """Return whether an earlier holder of an index may have begun the same work."""
@@ -239,20 +259,28 @@ class ClaimManager:
             remaining_seconds=self._runtime.get_remaining_seconds(),
             follows_failed_retry=kind == "handover" and self._has_failed_as_retry(previous),
         )
-        # A heartbeat shows an earlier holder whose claim was deleted.
+        # The invocation or a heartbeat shows an earlier holder whose claim was deleted.
+        is_successor = kind == "launch" and self._invocation.predecessor_id is not None
         is_late = kind == "takeover" or self._invocation.elapsed_seconds > 0
-        has_predecessor = previous is not None or (
-            is_late and await self.claims.read_heartbeat(worker_index) is not None
+        has_predecessor = (
+            previous is not None
+            or is_successor
+            or (is_late and await self.claims.read_heartbeat(worker_index) is not None)
         )
         start_time = get_monotonic_time()
         has_won = await self.claims.create(claim)
         if has_won:
             self._claim_times[worker_index] = start_time
+            location = self._get_claim_location(worker_index, claim.attempt)
+            self._last_write = location, self._runtime.get_wall_time()
             if has_predecessor and kind != "reclaim":
                 self._retry_start_times[claim.round_index] = -math.inf
             self.held[worker_index] = claim
             self._superseded_indices.discard(worker_index)
         return has_won
+
+    def _get_claim_location(self, worker_index: int, attempt: int) -> Location:
+        return self._run.keys.get_claim(self._invocation.launch_epoch, worker_index, attempt)
 
     def _has_failed_as_retry(self, predecessor: Claim | None) -> bool:
         invocation = self._invocation
@@ -269,6 +297,7 @@ class ClaimManager:
             replay=self._invocation.replay,
             worker_index=self.own_index,
             budget_usd=self._invocation.budget_usd,
+            predecessor_id=self._runtime.launcher_id,
             durations=self._durations.summarize(),
             elapsed_seconds=self._invocation.elapsed_seconds + self._timeline.get_elapsed_seconds(),
         )

@@ -8,7 +8,7 @@ from scatterfit.errors import DamagedVersionError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
-from scatterfit.fleet.stalls import describe_timeout, read_round_age, wait_for_stall
+from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.replay import plan_next_replay, read_replay_view
@@ -90,18 +90,18 @@ class Supervisor:
         """End the run as stalled once the store shows no progress for the stall timeout."""
         # The store's times are rounded down to seconds.
         margin_seconds = self.control.get_heartbeat_interval() + 1
-        age_seconds = await self._read_inherited_round_age()
+        age_seconds = await self._wait_for_inherited_round()
         while True:
             await wait_for_stall(
-                self._run, lambda: self.control, margin_seconds, round_age_seconds=age_seconds
+                self._run, lambda: self.control, margin_seconds, max_round_age_seconds=age_seconds
             )
             await self.stall_run(describe_timeout(self.control))
             age_seconds = 0.0
 
-    async def _read_inherited_round_age(self) -> float:
-        """Return for how long this launch has served the open round, which may exceed a lifetime.
+    async def _wait_for_inherited_round(self) -> float:
+        """Return for how long earlier invocations of this launch may have served the open round.
 
-        A round that ends soon after this invocation has joined causes no request.
+        The result is 0 for a round that ends soon after this invocation has joined.
         """
         if not self._invocation.elapsed_seconds:
             return 0.0
@@ -109,12 +109,14 @@ class Supervisor:
         await asyncio.sleep(ROUND_AGE_DELAY_SECONDS)
         if self._run.get_unconfirmed_round_index() != round_index:
             return 0.0
-        age_seconds = await read_round_age(self._run, self.control)
-        return min(age_seconds, get_monotonic_time() - self.launch_time)
+        return get_monotonic_time() - self.launch_time
+
+    def get_partition_timeout(self) -> float:
+        return min(self.control.limits.stall_timeout_seconds / 3, MAX_PARTITION_SECONDS)
 
     def is_partitioned(self, delay_seconds: float = 0.0) -> bool:
         """Return whether a request has blocked a task for so long that another host should try."""
-        timeout_seconds = min(self.control.limits.stall_timeout_seconds / 3, MAX_PARTITION_SECONDS)
+        timeout_seconds = self.get_partition_timeout()
         progress = self._progress
         is_idle = (
             progress.busy_count > 0 and progress.idle_seconds > timeout_seconds + delay_seconds
