@@ -35,6 +35,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the lines of delimited text end with CR alone."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
+    is_quoting_certain: bool = False
+    """Whether the start of the file is valid only if quotes enclose values."""
     header_size: int = 0
     column_count: int = 0
     label: Source | None = None
@@ -49,6 +51,8 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     start of these JSON lines has."""
     usual_keys: tuple[str, ...] = ()
     """The required keys of the weight and the filter that most of the first JSON records have."""
+    rare_keys: tuple[str, ...] = ()
+    """The keys of the weight and the filter that at most half of those records have."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:
