@@ -12,7 +12,7 @@ refused, with the advice to split them.
 
 **Test:** `tests/planner/test_limits.py::test_partitions_whose_files_no_lifetime_can_decode_together_are_refused`.
 
-The input that first showed this had 16 copies of one file. Without the stall, its run fails with "training diverged",
+The input that first showed this had 16 copies of one file. Without the stall, its run failed with "training diverged",
 as `reference` did before, because every window has each row 16 times. With distinct rows, the run succeeds.
 The pilot round memorizes the copies, with a progressive loss of 0.03, and the next merges oscillate up to 8.2. With
 `training.pilot_fraction = 0`, the run succeeds with a normalized entropy of 0.967 (measured).
@@ -40,5 +40,9 @@ Three attempts failed on the copies:
 - Without the guard, the loss falls from 8.2 to 0.15, and the model reaches 0.984. But the loss so far is
   already 5.7 times a constant's after round 4, so the limit of 3 would have to rise several times for all jobs.
 
-That stays open, and `tests/models/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` is
-expected to fail.
+So `fm` has no pilot round by default if the first 4,096 rows of up to 16 partitions have three copies on average,
+which may differ in one field. The cost is that read for each large partitioned input, and the last column of the table.
+`tests/data/inspection/test_partition_copies.py` and
+`tests/models/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` show it.
+
+**Status:** open for copies that differ in several fields, as the expected failure in the first of those files shows.

@@ -31,7 +31,6 @@ def test_large_guard_sample_accepts_late_labels():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="the pilot round memorizes the copies")
 def test_partitions_with_the_same_rows_do_not_diverge(tmp_path):
     path = tmp_path / "part.tsv"
     path.write_bytes(generate_text(Workload(), 0, 1_000_000, 1_000_000))

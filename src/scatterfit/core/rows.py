@@ -42,6 +42,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     """The weighted variance of the sampled labels, or 0 for task `binary`."""
     is_warm_start: bool = False
     """Whether the model has trained on the rows of an earlier run before these."""
+    has_partition_copies: bool = False
+    """Whether interleaved partitions have the same rows, which a pilot round would memorize."""
 
     @property
     def total_field_count(self) -> int:

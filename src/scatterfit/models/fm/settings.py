@@ -68,7 +68,7 @@ def resolve_hashed_defaults(
     count = max(count, value_count // FEATURES_PER_LARGE_HASH_BUCKET)
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
-    pilot_fraction = _choose_pilot_fraction(training, summary.row_count, shard_count)
+    pilot_fraction = _choose_pilot_fraction(training, summary, shard_count)
     if (training.pilot_fraction or 1) * summary.row_count < 1:  # The pilot round would be empty.
         training = replace(training, pilot_fraction=0.0)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
@@ -90,14 +90,16 @@ def resolve_hashed_defaults(
     )
 
 
-def _choose_pilot_fraction(training: TrainingConfig, row_count: int, shard_count: int) -> float:
+def _choose_pilot_fraction(
+    training: TrainingConfig, summary: InputSummary, shard_count: int
+) -> float:
     if shard_count == 1 or (training.epoch_count or 1) > 1:
         return 0.0
     if training.pilot_fraction is not None:
         return training.pilot_fraction
-    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
+    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT or summary.has_partition_copies:
         return 0.0
-    return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(row_count, 1))
+    return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
 
 
 def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:

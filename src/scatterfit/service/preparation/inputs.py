@@ -95,6 +95,7 @@ def _inspect_selection(
     wait_for_imports()
     from scatterfit.data.holdout_split import choose_holdout_key
     from scatterfit.data.inspection.files import inspect_files, inspect_samples
+    from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
     from scatterfit.data.inspection.sampling import Sampler
     from scatterfit.service.preparation.tuning import tune_inputs
@@ -107,6 +108,8 @@ def _inspect_selection(
     if train.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
+    if job.model.type == "fm" and not base and has_partition_copies(train, sampler.source):
+        train = replace(train, summary=replace(train.summary, has_partition_copies=True))
     if job.data.holdout_fraction:
         features = get_features(train.config)
         base_features = base.features if base else None
