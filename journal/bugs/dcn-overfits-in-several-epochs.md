@@ -32,9 +32,21 @@ Setting all embeddings to 0 lost the whole gain of 8 epochs on Frappe with 8 sha
 Here `d` is the number of trained hash buckets per input row. A model that tested the rule without it found that 200
 users and 100 items with a real interaction lost the whole gain of 10 epochs (0.96 for 0.81). They have 0.82 with it.
 
-**Status:** open for a warm start and a user's module, where shrinking would erase what earlier training has learned.
-Many epochs on a weak signal can still end above a constant, as the table shows.
+In a warm start, shrinking erases the base: with known rare users, 3 epochs gave 0.992 where one gives 0.831. So all
+epochs but the last multiply each round's update by that share instead, with four times the constant. The ratios 1, 4
+and 16 were compared on other seeds. With 3 / 8 epochs on one shard (measured once each; damped, 4 shards are within 0.05):
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`.
+| The warm start's rows | One epoch | Before | Damped |
+| --- | --- | --- | --- |
+| 5,000 generated rows | 0.989 | 1.459 / 2.834 | 0.995 / 1.045 |
+| One row for each known user | 0.826 | 0.919 / 1.673 | 0.827 / 0.829 |
+| Three rows for each new user | 0.901 | 0.963 / 1.763 | 0.936 / 1.042 |
+| An interaction of new, frequent values | 0.895 | 0.885 / 0.883 | 0.885 / 0.880 |
+| Aggregated rows | 0.862 | 0.853 / 0.850 | 0.854 / 0.852 |
 
-For a warm start, `tests/models/pytorch/test_several_epochs.py` has an expected failure: 1.78 after 4 epochs.
+**Status:** open for a user's module. On the same rows of rare users, damping 8 epochs improved a module with a hidden
+layer from 1.500 to 0.947. But a linear module lost the whole gain of its epochs (0.985 for 0.961), so it was not
+adopted. Many epochs of `dcn` on a weak signal can still end above a constant, as the tables show.
+
+**Test:** `tests/models/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
+`tests/models/pytorch/test_several_epochs.py`, whose last test is expected to fail.

@@ -1,5 +1,7 @@
 """Several epochs on rare values do not make a network much worse than a constant."""
 
+import numpy as np
+import pandas as pd
 import pytest
 
 import scatterfit
@@ -10,23 +12,62 @@ from scatterfit.synthetic.workload import Workload
 from tests.jobs import INSTANT_EMULATOR
 
 pytest.importorskip("torch")
-NO_SHRINKAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a warm start's embeddings are not shrunk"
-)
+MODULE_SOURCE = """
+from torch import nn
+
+class Model(nn.Sequential):
+    def forward(self, numeric, hashes):
+        return super().forward(hashes % 100_000)
+
+def build_model(summary):
+    table = nn.Embedding(100_000, 8)
+    nn.init.normal_(table.weight, std=0.01)
+    layers = nn.Flatten(), nn.Linear(8 * summary.field_count, 32), nn.ReLU(), nn.Linear(32, 1)
+    return Model(table, *layers), nn.BCEWithLogitsLoss()
+"""
 
 
-@pytest.mark.parametrize("epoch_count", [1, pytest.param(4, marks=NO_SHRINKAGE)])
-def test_warm_start_of_dcn_is_not_worse_than_a_constant(tmp_path, epoch_count):
-    paths = [tmp_path / f"{day_index}.tsv" for day_index in range(3)]
+def write_days(directory):
+    paths = [directory / f"{day_index}.tsv" for day_index in range(3)]
     for day_index, path in enumerate(paths):
         path.write_bytes(generate_text(Workload(click_rate=0.2), 5000 * day_index, 5000, 15_000))
+    return paths
+
+
+def measure_warm_start(directory, days, epoch_count, **data):
     job = {
-        "data": {"train": paths[0], "holdout": paths[2]},
+        "data": {"train": days[0], "holdout": days[2], **data},
         "model": {"type": "dcn", "parameter_count": 400_000},
         "training": {"shard_count": 1},
     }
-    with open_local_emulator(tmp_path / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+    with open_local_emulator(directory / "store", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
         job["warm_start_run"] = scatterfit.train(job, platform=platform).run_id
-        job["data"]["train"] = paths[1]
+        job["data"]["train"] = days[1]
         job["training"]["epoch_count"] = epoch_count
-        assert scatterfit.train_reference(job, platform=platform).metrics.normalized_entropy < 1.05
+        return scatterfit.train(job, platform=platform).metrics.normalized_entropy
+
+
+@pytest.mark.parametrize("epoch_count", [1, 4])
+def test_warm_start_of_dcn_is_not_worse_than_a_constant(tmp_path, epoch_count):
+    assert measure_warm_start(tmp_path, write_days(tmp_path), epoch_count) < 1.05
+
+
+def test_warm_start_of_dcn_keeps_what_its_base_has_learned_about_rare_users(tmp_path):
+    random = np.random.default_rng(0)
+    rows = pd.DataFrame(random.integers(0, [5000, 100], (65_000, 2)), columns=["user", "item"])
+    rows["label"] = random.logistic(1, size=len(rows)) < random.normal(0, 1.5, 5000)[rows.user]
+    days = rows[:50_000], rows[50_000:55_000], rows[55_000:]
+    assert measure_warm_start(tmp_path, days, 6, categorical=["user", "item"]) < 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a linear module needs its epochs")
+def test_module_with_hidden_layers_is_not_worse_than_a_constant(tmp_path, monkeypatch):
+    (tmp_path / "hidden_layers.py").write_text(MODULE_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    _, train, holdout = write_days(tmp_path)
+    job = {
+        "data": {"train": train, "holdout": holdout},
+        "model": {"type": "torch", "builder": "hidden_layers:build_model"},
+        "training": {"shard_count": 1, "epoch_count": 8, "round_count": 8},
+    }
+    assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05

@@ -15,6 +15,9 @@ from scatterfit.kernels.arithmetic import compute_exp
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 
+WARM_START_PRIOR_RATIO = 4
+"""The damped updates of all epochs add up, whereas shrinking also reduces the earlier ones."""
+
 
 class EmbeddingSettings(NamedTuple):
     convergence_rate: float
@@ -26,6 +29,8 @@ class EmbeddingSettings(NamedTuple):
     """By round, the growth of the accumulator at which a row keeps half of its weights."""
     hash_buckets_per_row: float = 0.0
     """The table's size over the input's. With fewer values than rows, the priors are lower."""
+    is_warm_start: bool = False
+    """If so, the priors damp the updates of their epochs, since shrinking would erase the base."""
 
 
 class EmbeddingRule:
@@ -49,14 +54,36 @@ class EmbeddingRule:
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
     ) -> None:
-        _merge_rows(values, state, totals, self._settings.momentum, self._settings.max_scale)
-        if prior := self._settings.shrinkage_priors.get(len(history)):
-            growth = np.maximum(values[:, -1:] - np.float32(self._settings.initial_accumulator), 0)
-            values_per_row = self._settings.hash_buckets_per_row * float(np.mean(growth > 0))
-            prior *= min(values_per_row * values_per_row, 1.0)
-            shares = growth / (growth + np.float32(prior or 1))
+        settings = self._settings
+        if settings.is_warm_start:
+            totals = self._damp_updates(values, totals, len(history))
+        _merge_rows(values, state, totals, settings.momentum, settings.max_scale)
+        if not settings.is_warm_start and (prior := settings.shrinkage_priors.get(len(history))):
+            shares = self._compute_shares(values[:, -1:], prior)
             values[:, :-1] *= shares
             state *= shares
+
+    def _damp_updates(self, values: Floats, totals: Floats, round_index: int) -> Floats:
+        priors = self._settings.shrinkage_priors
+        if not (epoch_ends := [end for end in priors if end >= round_index]):
+            return totals
+        changes, growth, others = np.hsplit(totals, [values.shape[1] - 1, values.shape[1]])
+        accumulators = values[:, -1:] + np.float32(self._settings.max_scale) * growth
+        # The base may have trained many more hash buckets than the rounds of one epoch update.
+        max_trained_share = min(priors) * float(np.mean(growth > 0))
+        prior = WARM_START_PRIOR_RATIO * priors[min(epoch_ends)]
+        shares = self._compute_shares(accumulators, prior, max_trained_share)
+        return np.hstack((changes * shares, growth, others))
+
+    def _compute_shares(
+        self, accumulators: Floats, prior: float, max_trained_share: float = 1.0
+    ) -> Floats:
+        growth = np.maximum(accumulators - np.float32(self._settings.initial_accumulator), 0)
+        trained_share = min(float(np.mean(growth > 0)), max_trained_share)
+        values_per_row = self._settings.hash_buckets_per_row * trained_share
+        prior *= min(values_per_row * values_per_row, 1.0)
+        shares: Floats = growth / (growth + np.float32(prior or 1))
+        return shares
 
 
 @kernel

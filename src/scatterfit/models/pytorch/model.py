@@ -83,10 +83,11 @@ def _create_composite_model(
         ]
     encoding = EncodingSettings(training.is_quantized)
     settings = derive_embedding_settings(training)
-    if not (source.is_user_code or summary.is_warm_start):  # Their tables may be pretrained.
+    if not source.is_user_code:  # A linear module needs its epochs to learn rare values.
         settings = settings._replace(
             shrinkage_priors=derive_shrinkage_priors(training, summary),
             hash_buckets_per_row=sum(map(len, weights)) / summary.row_count,
+            is_warm_start=summary.is_warm_start,
         )
     tables = [
         EmbeddingExchange(values, settings, encoding, grid, source.has_portable_tables)
