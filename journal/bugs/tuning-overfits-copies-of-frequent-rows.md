@@ -37,6 +37,15 @@ two inputs with the same 2,744 combinations (summed log loss gain over a constan
 | Independent, and each combination has an effect of its own | 375 | -164 | 0.894 | 0.969 |
 | 8 shuffled copies of a third of the rows | 325 | -169 | 1.275 | 0.978 |
 
+No rule can be right for every number of copies. 22,500 draws from 5,000 rows are shuffled, unevenly many copies of
+those. The same bytes are also independent impressions of 5,000 returning visitors who always act alike. The two need
+opposite settings, and the reported metrics are about right for the visitors (normalized entropy, 3 seeds, measured):
+
+| | Reported with `holdout_fraction` | On the visitors | On new rows |
+| --- | --- | --- | --- |
+| Tuned | 0.69 to 0.74 | 0.72 to 0.76 | 1.30 to 1.33 |
+| Untuned | 0.89 to 0.92 | 0.90 to 0.92 | 0.96 to 0.97 |
+
 Training also takes each copy as a row, so 160 copies act as 160 epochs, and give 1.08 with or without tuning.
 
 **Test:** `tests/data/test_copies.py` and
