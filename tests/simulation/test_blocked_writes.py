@@ -100,7 +100,8 @@ def test_a_successor_whose_predecessor_left_no_claim_and_no_heartbeat_is_a_retry
         block_writes("heartbeat.json", active_seconds=(0, 40)),
         Fault("deleted_object", "claim-0.json", at_seconds=5),
     )
-    simulate_stall(*faults, shard_count=1, lifetime_seconds=40, concurrency_quota=1)
+    for seed in range(6):
+        simulate_stall(*faults, seed=seed, shard_count=1, lifetime_seconds=40, concurrency_quota=1)
 
 
 def test_a_second_takeover_of_a_task_does_not_postpone_the_stall():

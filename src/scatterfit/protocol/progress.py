@@ -182,8 +182,11 @@ def _get_send_time(
     Without its claim a heartbeat has no such bound, so it is no evidence of progress.
     """
     claim_key = info.key.replace("/heartbeat.json", f"/claim-{heartbeat.claim_attempt}.json")
-    claim_time = modified_times.get(claim_key, -math.inf) + 1  # S3 keeps whole seconds.
-    return min(info.modified_time, claim_time + heartbeat.claim_age_seconds)
+    claim_time = modified_times.get(claim_key, math.inf)
+    if claim_time > info.modified_time:  # It is deleted, or a successor has reused its key.
+        return -math.inf
+    # S3 keeps whole seconds.
+    return min(info.modified_time, claim_time + 1 + heartbeat.claim_age_seconds)
 
 
 async def _read_heartbeats(run: Run, min_time: float) -> list[_TimedHeartbeat]:
