@@ -28,8 +28,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_holdout_fraction: float = 1.0
     """A warm start's chain has trained on the rows with higher split hashes. None is held out."""
     commit_range: tuple[int, ...] = ()
-    """For a table without day partitions, the commit that added the file. If the file is a copy, the
-    oldest commit of its sources precedes that."""
+    """For a table without day partitions, the commit that added the file. If the file is a copy,
+    the oldest commit of its sources precedes that."""
 
     @property
     def path(self) -> str:

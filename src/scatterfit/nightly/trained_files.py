@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import accumulate
 from os.path import normpath
 from typing import NamedTuple
 
@@ -48,11 +49,16 @@ class FileMatcher:
         self._patterns = set(list_patterns(patterns))
         self._files = files
         self._names = {normpath(file.name) for file in files}
-        self._indices: dict[str | int, set[int]] = defaultdict(set)
-        """By name, and by ETag or for a local file by size."""
+        self._indices: dict[str, set[int]] = defaultdict(set)
+        """By name, and by digest or ETag."""
+        self._undigested_indices: dict[int, list[int]] = defaultdict(list)
+        """The local files by size. They are read only if a trained file has that size."""
         for index, file in enumerate(files):
             self._indices[normpath(file.name)].add(index)
-            self._indices[file.digest or file.etag or file.size].add(index)
+            if key := file.digest or file.etag:
+                self._indices[key].add(index)
+            elif not file.bucket:
+                self._undigested_indices[file.size].append(index)
         self._digests: dict[int, dict[int, xxhash.xxh3_64]] = {}
         """By file index and prefix size."""
 
@@ -99,11 +105,14 @@ class FileMatcher:
             has_same_etag = bool(file.etag) and file.etag == trained.etag
             return file.size == trained.size and (has_same_etag or is_restored)
 
-        def find_indices(*keys: str | int) -> list[int]:
+        def find_indices(*keys: str) -> list[int]:
             return [i for key in keys for i in self._indices.get(key, ()) if has_bytes(i)]
 
-        named_indices = find_indices(normpath(trained.name))
-        return named_indices or find_indices(trained.digest, trained.etag, trained.size)
+        if indices := find_indices(normpath(trained.name)):
+            return indices
+        for index in self._undigested_indices.pop(trained.size, ()) if trained.digest else ():
+            self._indices[self._digest_prefix(index, trained.size)].add(index)
+        return find_indices(trained.digest, trained.etag)
 
     def _digest_prefix(self, index: int, size: int) -> str:
         """Return the `InputFile.digest` of a local file's first `size` bytes."""
@@ -117,11 +126,14 @@ class FileMatcher:
     def _select_removed(self, missing_files: list[InputFile], run: DataConfig) -> list[InputFile]:
         """Return the files that the job would select if they still existed."""
         has_same_catalog = any(map(CATALOG_URL.match, self._patterns & {*list_patterns(run.train)}))
-        patterns = (normpath(re.sub(r"/metadata/[^/]*\.json\Z", "", p)) for p in self._patterns)
-        prefixes = {pattern: get_listing_prefix(f"{pattern}/")[:-1] for pattern in patterns}
+        patterns: dict[str, list[str]] = defaultdict(list)
+        for pattern in self._patterns:
+            path = normpath(re.sub(r"/metadata/[^/]*\.json\Z", "", pattern))
+            patterns[get_listing_prefix(f"{path}/")].append(path)
 
         def is_selected(name: str) -> bool:
-            return any(name.startswith(prefixes[p]) and match_key(p, name) for p in prefixes)
+            prefixes = accumulate(f"{component}/" for component in name.split("/"))
+            return any(match_key(p, name) for prefix in prefixes for p in patterns.get(prefix, ()))
 
         return [
             file

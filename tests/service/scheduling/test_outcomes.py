@@ -204,3 +204,10 @@ def test_run_before_the_schedules_time_does_not_replace_the_submission(nights):
     scatterfit.schedule(JOB | {"schedule": {"time": "13:00"}})
     with pytest.raises(InvalidInputError, match="no input file"):
         nights.submit_date()
+
+
+def test_date_stays_rolled_back_after_its_run_is_deleted(nights):
+    run = nights.train_day(2)
+    asyncio.run(roll_back(run))
+    asyncio.run(nights.connection.client.delete([run.keys.index_marker, *run.keys.spec_copies]))
+    assert nights.list_outcomes() == ["rolled_back"]

@@ -225,7 +225,9 @@ def _attach_table(file: InputFile, live_file: LiveFile, table: _OpenTable) -> In
             f"{file.name}: the file has {file.size} bytes, but {live_file.size} according to its "
             "table, so it was truncated or replaced"
         )
-    file = replace(file, table_key=table.table_key)
+    commit_order = live_file.origin_order and max(live_file.origin_order, live_file.commit_order)
+    commit_range = live_file.oldest_order[:1] + commit_order[:1]
+    file = replace(file, table_key=table.table_key, commit_range=commit_range)
     partition = live_file.partition
     directories = parse_partitions(file.name.rpartition("#/")[2])
     keys = table.column_names.intersection(directories).union(partition)

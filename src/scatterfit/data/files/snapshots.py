@@ -53,6 +53,8 @@ class LiveFile(NamedTuple):
     """Without a time partition, the bounds of the date and timestamp columns."""
     origin_order: tuple[int, ...] = ()
     """Like `commit_order`, for the commit that first added the file's rows, if the log has it."""
+    oldest_order: tuple[int, ...] = ()
+    """If a commit that inserts no row has added the file, the oldest commit of its sources."""
 
 
 class UnsupportedTableError(InvalidInputError):

@@ -41,8 +41,9 @@ class Commit(NamedTuple):
 
 
 def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[LiveFile]:
-    """Set `origin_order` of `files` from `commits`, which are given oldest first."""
+    """Set `origin_order` and `oldest_order` of `files` from `commits`, oldest first."""
     orders: dict[str, Order] = {}
+    oldest_orders: dict[str, Order] = {}
     removals: dict[str, list[Removal]] = defaultdict(list)
     for order, added, removed, may_insert in commits:
         sources = [file._replace(order=orders.get(file.name, file.order)) for file in removed]
@@ -54,13 +55,19 @@ def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[
         if sources:
             copies = _exclude_new_files(added, sources) if may_insert else added
             orders.update(_match_sources(copies, sources))
+        if removed and not may_insert:
+            oldest_order = min(oldest_orders.get(file.name, file.order) for file in removed)
+            oldest_orders.update((file.name, oldest_order) for file in added)
     origins = [orders.get(file.name, file.commit_order) for file in files]
     corrections = (
         find_corrected_orders(list(zip(origins, ranges, strict=True)), removals[column])
         for column, ranges in list_time_columns(files).items()
     )
     origins = next(filter(None, corrections), origins)
-    return [file._replace(origin_order=order) for file, order in zip(files, origins, strict=True)]
+    return [
+        file._replace(origin_order=order, oldest_order=oldest_orders.get(file.name, ()))
+        for file, order in zip(files, origins, strict=True)
+    ]
 
 
 def _exclude_new_files(added: list[LoggedFile], removed: list[LoggedFile]) -> list[LoggedFile]:

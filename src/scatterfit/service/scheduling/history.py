@@ -97,9 +97,15 @@ async def describe_dates(
     day_count = (job.schedule.get_due_date(now) - min(dates)).days + 3
     runs = await _read_job_runs(connection, job, now - day_count * SECONDS_PER_DAY)
     numbers = [run.promotion.model_number for run in runs if run.promotion]
-    lineage = await _read_lineage(connection, job, min(filter(None, numbers), default=math.inf))
-    statuses = [_describe_run(run, lineage) for run in runs]
+    min_number = min(filter(None, numbers), default=math.inf)
+    lineage, undone_entries = await _read_lineage(connection, job, min_number)
     run_ids = {run.run_id for run in runs}
+    statuses = [
+        DateStatus(date=entry.date, state="unavailable", run_id=entry.run_id, outcome="rolled_back")
+        for entry in undone_entries
+        if entry.run_id not in run_ids and entry.run_id not in lineage
+    ]
+    statuses += (_describe_run(run, lineage) for run in runs)
     statuses += (
         DateStatus(date=date, state="unavailable", run_id=run_id, outcome="promoted")
         for run_id, date in lineage.items()
@@ -151,7 +157,7 @@ async def find_superseding_run(
         return None
     due_time = datetime.datetime.fromisoformat(f"{date}T{job.schedule.time}Z").timestamp()
     runs = await _read_job_runs(connection, job, due_time)
-    lineage = await _read_lineage(connection, job, math.inf) if runs else {}
+    lineage = (await _read_lineage(connection, job, math.inf))[0] if runs else {}
     statuses = [_describe_run(run, lineage) for run in runs if run.date == date]
     passed = [s for s in statuses if s.outcome in (*get_args(GoodOutcome), "rolled_back")]
     unfinished = [s for s in statuses if s.outcome is None and s.promotion is None]
@@ -198,16 +204,26 @@ def _get_outcome(run: RunResult, lineage: Lineage) -> Outcome | None:
     return None if run.state == "running" or awaits_gate else run.state
 
 
-async def _read_lineage(connection: Connection, job: Job, min_number: float) -> Lineage:
-    """Return the served lineage down to `min_number`, with at least `HISTORY_DATE_COUNT` runs."""
+async def _read_lineage(
+    connection: Connection, job: Job, min_number: float
+) -> tuple[Lineage, list[RegistryEntry]]:
+    """Return the served lineage, and the newest entries that its rollbacks skip.
+
+    It reaches down to `min_number`, and has at least `HISTORY_DATE_COUNT` runs.
+    """
     registry = Registry(connection.client, connection.buckets[0], job.name)
     lineage: Lineage = {}
-    async for entry in registry.iterate_lineage(await registry.find_last_number()):
+    last_number = await registry.find_last_number()
+    skipped_numbers = set(range(1, last_number + 1)[-2 * HISTORY_DATE_COUNT :])
+    async for entry in registry.iterate_lineage(last_number):
+        skipped_numbers.discard(entry.number)
         if entry.number < min_number and len(lineage) >= HISTORY_DATE_COUNT:
+            skipped_numbers.difference_update(range(entry.number))
             break
         if run_id := registry.get_run_id(entry):
             lineage.setdefault(run_id, entry.date if isinstance(entry, RegistryEntry) else None)
-    return lineage
+    entries = await map_concurrently(registry.read_entry, sorted(skipped_numbers))
+    return lineage, [entry for entry in entries if isinstance(entry, RegistryEntry)]
 
 
 async def _read_job_runs(
