@@ -12,9 +12,8 @@ resets, closes and half-closes in both directions, no other failure was misclass
 **Fix:** Both responses are retried. With half-closes after the headers, 3 of 3 runs had the reference digest, and
 with half-closes at a random byte, 2 of 3 (measured).
 
-**Status:** open for a HEAD whose headers are cut short, which stalled that third run. Its 400 has no body, and
-neither has the 400 of an expired token, which would be retried until the timeout too. A forked client uses boto3,
-and retries this 400 for no method.
+That third run had a HEAD whose headers were cut short. Its 400 has no body, and neither has that of an expired token, so
+a GET of one byte now tells them apart. A forked client's boto3 drops a body that is not XML, so a hook reads it first.
 
 **Test:** `test_request_on_a_half_closed_connection_is_retryable` and `test_request_with_truncated_headers_is_retryable`
-in `tests/storage/test_s3_errors.py`. The open cases are expected to fail.
+in `tests/storage/test_s3_errors.py`.

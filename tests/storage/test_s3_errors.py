@@ -30,10 +30,11 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.tokens.append(self.headers.get("x-amz-security-token"))
-        self.send_response(self.server.status)
+        self.send_response(self.server.statuses.get(self.command, self.server.status))
         self.send_header("Content-Length", str(len(self.server.body)))
         self.end_headers()
-        self.wfile.write(self.server.body.encode())
+        if self.command != "HEAD":
+            self.wfile.write(self.server.body.encode())
 
     do_HEAD = do_PUT = do_POST = do_GET
 
@@ -42,6 +43,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 def server():
     with HTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
         server.tokens = []
+        server.statuses = {}
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server
         server.shutdown()
@@ -55,7 +57,7 @@ def capture_error(server, operation, status, code, details=""):
 
 def capture_response_error(server, operation, status, body, library="obstore"):
     server.status = status
-    server.body = "" if operation == "head" else body
+    server.body = body
     config = StoreConfig(buckets=("bucket",), endpoint=f"http://127.0.0.1:{server.server_port}")
     create_store = STORE_FACTORIES[library]
     store = create_store(config, Credentials(access_key_id="id", secret_access_key="secret"))
@@ -89,19 +91,8 @@ def test_request_on_a_half_closed_connection_is_retryable(server, operation, lib
     assert type(error) is errors.StoreUnavailableError
 
 
-WITHOUT_BODY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the error lacks the body of the response"
-)
-
-
-@pytest.mark.parametrize(
-    ("operation", "library"),
-    [
-        *((operation, "obstore") for operation in OPERATIONS if operation != "head"),
-        pytest.param("head", "obstore", marks=WITHOUT_BODY),
-        pytest.param("get", "boto3", marks=WITHOUT_BODY),
-    ],
-)
+@pytest.mark.parametrize("library", STORE_FACTORIES)
+@pytest.mark.parametrize("operation", OPERATIONS)
 def test_request_with_truncated_headers_is_retryable(server, operation, library):
     error = capture_response_error(server, operation, 400, "400 Bad Request", library)
     assert type(error) is errors.StoreUnavailableError
@@ -115,8 +106,20 @@ def test_request_with_truncated_headers_is_retryable(server, operation, library)
         "<Error><Code>ExpiredToken</Code></Error>",
     ],
 )
-def test_status_400_with_a_cause_is_permanent(server, body):
-    assert type(capture_response_error(server, "get", 400, body)) is errors.StoreError
+@pytest.mark.parametrize("library", STORE_FACTORIES)
+@pytest.mark.parametrize("operation", ["get", "head"])
+def test_status_400_with_a_cause_is_permanent(server, body, operation, library):
+    assert type(capture_response_error(server, operation, 400, body, library)) is errors.StoreError
+
+
+@pytest.mark.parametrize("library", STORE_FACTORIES)
+@pytest.mark.parametrize(
+    ("get_status", "expected_type"),
+    [(416, errors.StoreUnavailableError), (404, errors.ObjectNotFoundError)],
+)
+def test_a_get_decides_about_status_400_of_a_head(server, get_status, expected_type, library):
+    server.statuses["GET"] = get_status
+    assert type(capture_response_error(server, "head", 400, "", library)) is expected_type
 
 
 @pytest.mark.parametrize(

@@ -1,9 +1,10 @@
 """S3 requests that obstore cannot send. boto3 is imported at the first one."""
 
 import functools
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from msgspec import structs
 
@@ -11,7 +12,7 @@ from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.concurrency import run_in_daemon_thread
 from scatterfit.storage.credentials import read_environment_credentials
-from scatterfit.storage.interface import Location, ObjectInfo, RangeOutsideObjectError
+from scatterfit.storage.interface import Location, ObjectInfo, RangeOutsideObjectError, Store
 
 Result = TypeVar("Result")
 
@@ -25,6 +26,8 @@ TRANSIENT_CODES = (
 """The codes of status 400 for a request body that arrived late, truncated or altered."""
 TRANSIENT_STATUSES = (408, 499)
 """MinIO answers 499 if a proxy closes its side of the connection before the response."""
+_BAD_REQUEST = re.compile(r"status code: 400 |An error occurred \(400\)")
+"""In the messages of obstore and of boto3."""
 _ERROR_TYPES: dict[int, type[errors.StoreError]] = {
     404: errors.ObjectNotFoundError,
     412: errors.ObjectChangedError,
@@ -90,7 +93,26 @@ class BotoRequests:
         )
         keys = structs.asdict(self._credentials) if self._credentials else {}
         session = boto3.Session(**{f"aws_{name}": value for name, value in keys.items()})
-        return session.client("s3", self._config.region, endpoint_url=endpoint, config=config)
+        client = session.client("s3", self._config.region, endpoint_url=endpoint, config=config)
+        client.meta.events.register("after-call.s3", _mark_truncated_request)
+        return client
+
+
+def _mark_truncated_request(http_response: Any, parsed: dict[str, Any], **_: Any) -> None:
+    """botocore drops an error's body unless it is XML."""
+    if http_response.status_code == 400 and http_response.content == b"400 Bad Request":
+        parsed["IsRequestTruncated"] = True
+
+
+async def raise_head_error(store: Store, location: Location, error: errors.StoreError) -> NoReturn:
+    """Raise `error` of a HEAD, or for status 400 the cause that only the body of a GET states.
+
+    That status is permanent for an expired token, and transient for a truncated request.
+    """
+    if not _BAD_REQUEST.search(str(error)):
+        raise error
+    await store.get(location, range(1))
+    raise errors.StoreUnavailableError(str(error))
 
 
 async def call_in_thread(location: Location, function: Callable[[], Result]) -> Result:
@@ -133,5 +155,5 @@ def _classify_response(response: dict[str, Any]) -> type[errors.StoreError]:
     if status in _ERROR_TYPES:
         return _ERROR_TYPES[status]
     is_transient = status >= 500 or status in (409, 429, *TRANSIENT_STATUSES)
-    is_transient |= code in TRANSIENT_CODES
+    is_transient |= code in TRANSIENT_CODES or "IsRequestTruncated" in response
     return errors.StoreUnavailableError if is_transient else errors.StoreError

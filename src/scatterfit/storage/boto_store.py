@@ -8,7 +8,12 @@ from typing import Any
 
 from scatterfit import errors
 from scatterfit.core.buffers import Buffer
-from scatterfit.storage.boto_requests import BotoRequests, call_in_thread, translate_errors
+from scatterfit.storage.boto_requests import (
+    BotoRequests,
+    call_in_thread,
+    raise_head_error,
+    translate_errors,
+)
 from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import (
     Body,
@@ -44,7 +49,10 @@ class BotoStore(BotoRequests):
         return await _receive_body(location, response["Body"])
 
     async def head(self, location: Location) -> ObjectInfo:
-        response = await self.send_request("head_object", location.bucket, Key=location.key)
+        try:
+            response = await self.send_request("head_object", location.bucket, Key=location.key)
+        except errors.StoreError as error:
+            await raise_head_error(self, location, error)
         with translate_errors(location):
             time = response["LastModified"].timestamp()
             return ObjectInfo(location.key, response["ContentLength"], response["ETag"], time)

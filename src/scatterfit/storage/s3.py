@@ -18,7 +18,12 @@ from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.storage.boto_requests import TRANSIENT_CODES, TRANSIENT_STATUSES, BotoRequests
+from scatterfit.storage.boto_requests import (
+    TRANSIENT_CODES,
+    TRANSIENT_STATUSES,
+    BotoRequests,
+    raise_head_error,
+)
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
 from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import (
@@ -218,9 +223,13 @@ class S3Store:
         return b""
 
     async def head(self, location: Location) -> ObjectInfo:
-        with _translate_errors(location):
-            client = self._get_client(location.bucket)
-            return _convert_metadata(await obstore.head_async(client, _validate_key(location.key)))
+        try:
+            with _translate_errors(location):
+                client = self._get_client(location.bucket)
+                metadata = await obstore.head_async(client, _validate_key(location.key))
+                return _convert_metadata(metadata)
+        except errors.StoreError as error:
+            await raise_head_error(self, location, error)
 
     async def create(self, location: Location, data: Body) -> None:
         await self._write_object(location, data, is_exclusive=True)
