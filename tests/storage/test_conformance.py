@@ -153,8 +153,8 @@ def test_listing_and_deletion_span_several_pages(store, prefix):
 
 @pytest.mark.parametrize("max_subdirectory_count", [2, 400])
 def test_concurrent_listing_has_every_key_once(store, prefix, monkeypatch, max_subdirectory_count):
-    monkeypatch.setattr("scatterfit.storage.s3.PAGE_KEY_COUNT", 2)
-    monkeypatch.setattr("scatterfit.storage.s3.MAX_SUBDIRECTORY_COUNT", max_subdirectory_count)
+    monkeypatch.setattr("scatterfit.storage.listing.PAGE_KEY_COUNT", 2)
+    monkeypatch.setattr("scatterfit.storage.listing.MAX_SUBDIRECTORY_COUNT", max_subdirectory_count)
     generator = random.Random(0)
     names = ["a", "a b+c", "100%25%", "t=00%3A00", "día", "?#[]*{}~^|"]
     paths = ("/".join(generator.choices(names, k=generator.randint(1, 4))) for _ in range(80))

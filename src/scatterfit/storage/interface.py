@@ -68,8 +68,7 @@ class Store(Protocol):
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         """Return all objects under `prefix.key`, which is empty or ends in `/`, sorted by key.
 
-        The marker `DIRECTORY/` of an empty directory may appear as the empty object `DIRECTORY`,
-        for which `head` finds nothing. The markers of other directories are omitted.
+        Directory markers are omitted. An incomplete listing raises `StoreUnavailableError`.
         """
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:

@@ -3,11 +3,9 @@
 import contextlib
 import os
 import re
-from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from functools import cache
-from itertools import chain
 from typing import TYPE_CHECKING
 
 import obstore
@@ -17,11 +15,9 @@ from obstore import exceptions
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import map_concurrently
 from scatterfit.storage.boto_requests import (
     TRANSIENT_CODES,
     TRANSIENT_STATUSES,
-    BotoRequests,
     raise_head_error,
 )
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
@@ -34,6 +30,7 @@ from scatterfit.storage.interface import (
     RangeOutsideObjectError,
     list_body_parts,
 )
+from scatterfit.storage.listing import Lister
 from scatterfit.storage.send_queues import report_upload_progress
 
 if TYPE_CHECKING:
@@ -48,10 +45,6 @@ REQUEST_TIMEOUT = timedelta(minutes=15)
 """A last resort: deadlines and hedging belong to the caller."""
 MAX_IDLE_CONNECTION_COUNT = 512
 """Over all buckets. A function has 1,024 file descriptors."""
-PAGE_KEY_COUNT = 1000
-MAX_SUBDIRECTORY_COUNT = 400
-"""Each takes a billed request, however few keys it has."""
-LISTING_CONCURRENCY = 16
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
 _TRUNCATED_HEADERS = re.compile(r"code: 400 Bad Request: 400 Bad Request$", re.MULTILINE)
@@ -142,29 +135,6 @@ def _convert_metadata(metadata: "ObjectMeta") -> ObjectInfo:
     return ObjectInfo(metadata["path"], metadata["size"], metadata["e_tag"] or "", modified_time)
 
 
-def _has_children(key: str, sorted_objects: Sequence[ObjectInfo]) -> bool:
-    """Return whether `key` is also a directory, which makes an empty object its marker."""
-    index = bisect_left(sorted_objects, f"{key}/", key=lambda info: info.key)
-    return index < len(sorted_objects) and sorted_objects[index].key.startswith(f"{key}/")
-
-
-async def _list_tree(
-    client: obstore.store.S3Store, path: str | None, concurrency: int
-) -> list["ObjectMeta"]:
-    """List the subdirectories of a large directory concurrently, since pages are sequential."""
-    stream = obstore.list(client, path, chunk_size=PAGE_KEY_COUNT)
-    objects = list(await anext(stream, []))
-    if len(objects) < PAGE_KEY_COUNT:
-        return objects
-    if concurrency > 1 and any("/" in item["path"][len(path or "") + 1 :] for item in objects):
-        level = await obstore.list_with_delimiter_async(client, path)
-        if 0 < len(children := level["common_prefixes"]) <= MAX_SUBDIRECTORY_COUNT:
-            share = concurrency // len(children)
-            trees = await map_concurrently(lambda child: _list_tree(client, child, share), children)
-            return [*level["objects"], *chain.from_iterable(trees)]
-    return [*objects, *await stream.collect_async()]
-
-
 async def _receive_body(result: "GetResult") -> Buffer:
     """Receive the body in a few chunks, each of which shows that the transfer advances."""
     size = result.range[1] - result.range[0]
@@ -195,7 +165,7 @@ class S3Store:
         self._credentials = credentials or read_environment_credentials()
         self._user_agent = format_user_agent(run_id)
         self._clients: dict[str, obstore.store.S3Store] = {}
-        self._boto_requests = BotoRequests(config, credentials, LISTING_CONCURRENCY)
+        self._lister = Lister(config, credentials, self._user_agent)
         self._intact_buckets: set[str] = set()
         if self._credentials is None and (config.endpoint or config.bucket_endpoints):
             raise errors.InvalidJobError(
@@ -239,26 +209,16 @@ class S3Store:
             await self._write_object(location, data, is_exclusive=False)
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        try:
-            objects = sorted(await self._list_paths(prefix))
-        except errors.StoreError as error:
-            # obstore fails the whole listing for one key that it cannot address.
-            if "Encountered object with invalid path" not in str(error):
-                raise
-            objects = sorted(await self._boto_requests.list_objects(prefix))
-        return [info for info in objects if info.size or not _has_children(info.key, objects)]
+        _check_process()
+        if prefix.key:
+            with _translate_errors(prefix):
+                _validate_key(prefix.key.removesuffix("/"))
+        return await self._lister.list_objects(prefix)
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         if keys:
             with _translate_errors(Location(bucket, keys[0])):
                 await obstore.delete_async(self._get_client(bucket), list(map(_validate_key, keys)))
-
-    async def _list_paths(self, prefix: Location) -> list[ObjectInfo]:
-        with _translate_errors(prefix):
-            path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
-            listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
-        # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
-        return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)
