@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from contextlib import contextmanager, suppress
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from random import Random
 
@@ -13,6 +14,7 @@ import pytest
 from scatterfit.config.platform import StoreConfig
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.storage import hedging
+from scatterfit.storage.boto_store import BotoStore
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
@@ -24,18 +26,19 @@ DATA = Random(0).randbytes(40 * CHUNK_BYTES + 1)
 
 
 @contextmanager
-def connect_slow_store(sent_size):
-    """Yield a client of a server that moves `sent_size` bytes of `DATA` slowly, and then hangs."""
+def connect_slow_store(sent_size, data=DATA, create_store=S3Store):
+    """Yield a client of a server that moves `sent_size` bytes of `data` slowly, and then hangs."""
     is_closed = threading.Event()
+    chunk_size = len(data) // 40
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             self.send_response_only(200)
-            self.send_header("Content-Length", str(len(DATA)))
+            self.send_header("Content-Length", str(len(data)))
             self.end_headers()
             with suppress(ConnectionError):
-                for start in range(0, sent_size, CHUNK_BYTES):
-                    self.wfile.write(DATA[start : start + CHUNK_BYTES])
+                for start in range(0, sent_size, chunk_size):
+                    self.wfile.write(data[start : start + chunk_size])
                     time.sleep(0.1)
             is_closed.wait()
 
@@ -55,7 +58,7 @@ def connect_slow_store(sent_size):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         config = StoreConfig(buckets=("main",), endpoint=f"http://127.0.0.1:{server.server_port}")
         try:
-            yield StoreClient(S3Store(config, None), Random(0), retry_timeout_seconds=0)
+            yield StoreClient(create_store(config, None), Random(0), retry_timeout_seconds=0)
         finally:
             is_closed.set()
             server.shutdown()
@@ -69,6 +72,13 @@ def shorten_timeout(monkeypatch):
 def test_download_that_receives_bytes_outlasts_the_timeout():
     with connect_slow_store(len(DATA)) as client:
         assert bytes(asyncio.run(client.get(Location("main", "object")))) == DATA
+
+
+@pytest.mark.parametrize("create_store", [S3Store, partial(BotoStore, connection_count=2)])
+def test_download_that_receives_less_than_a_chunk_per_timeout_completes(create_store):
+    data = DATA[:CHUNK_BYTES]
+    with connect_slow_store(len(data), data, create_store) as client:
+        assert bytes(asyncio.run(client.get(Location("main", "object")))) == data
 
 
 def test_download_that_stops_receiving_bytes_times_out():

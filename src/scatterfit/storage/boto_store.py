@@ -15,7 +15,7 @@ from scatterfit.storage.boto_requests import (
     raise_head_error,
     translate_errors,
 )
-from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
+from scatterfit.storage.hedging import IS_RETRY, ON_TRANSFER_PROGRESS, RETRY_CHUNK_BYTES
 from scatterfit.storage.interface import (
     Body,
     Location,
@@ -96,12 +96,13 @@ async def _receive_body(location: Location, stream: Any) -> Buffer:
     loop = asyncio.get_running_loop()
     context = contextvars.copy_context()
     record_progress = ON_TRANSFER_PROGRESS.get()
+    chunk_size = RETRY_CHUNK_BYTES if IS_RETRY.get() else CHUNK_BYTES
     is_awaited = True
 
     def read_chunks() -> Buffer:
         body = bytearray()
         with closing(stream):
-            while is_awaited and (chunk := stream.read(CHUNK_BYTES)):
+            while is_awaited and (chunk := stream.read(chunk_size)):
                 body += chunk
                 loop.call_soon_threadsafe(record_progress, context=context)
         return memoryview(body).toreadonly()

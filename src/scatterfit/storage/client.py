@@ -20,7 +20,7 @@ from scatterfit.errors import (
     StoreThrottledError,
     StoreUnavailableError,
 )
-from scatterfit.storage.hedging import Hedger, observe_slow_transfers
+from scatterfit.storage.hedging import IS_RETRY, Hedger, observe_slow_transfers
 from scatterfit.storage.interface import Body, Location, ObjectInfo, Store, list_body_parts
 
 Result = TypeVar("Result")
@@ -205,6 +205,7 @@ class StoreClient:
                 self._retried_errors.pop(token, None)
 
         self.pending_request_count += 1
+        was_retry = IS_RETRY.get()
         try:
             while True:
                 attempt_count += 1
@@ -221,9 +222,11 @@ class StoreClient:
                     is_late = elapsed_seconds > self.retry_timeout_seconds
                     if is_late and attempt_count >= min_attempt_count:
                         raise
+                IS_RETRY.set(True)
                 await asyncio.sleep(backoff_seconds * self.random.uniform(0.5, 1.0))
                 backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * backoff_seconds)
         finally:
+            IS_RETRY.set(was_retry)
             self.pending_request_count -= 1
             self._retried_errors.pop(token, None)
 

@@ -23,6 +23,9 @@ ON_TRANSFER_PROGRESS: contextvars.ContextVar[Callable[[], None]] = contextvars.C
     "on_transfer_progress", default=lambda: None
 )
 """A store calls this while it transfers a body, which restarts the timeout of the request."""
+IS_RETRY = contextvars.ContextVar("is_retry", default=False)
+RETRY_CHUNK_BYTES = 2**10
+"""A retry reports progress at this interval, which would cost too much CPU for every download."""
 _slow_transfer_observers: contextvars.ContextVar[tuple[Callable[[], None], ...]] = (
     contextvars.ContextVar("slow_transfer_observers", default=())
 )

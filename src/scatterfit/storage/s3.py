@@ -21,7 +21,7 @@ from scatterfit.storage.boto_requests import (
     raise_head_error,
 )
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
-from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
+from scatterfit.storage.hedging import IS_RETRY, ON_TRANSFER_PROGRESS, RETRY_CHUNK_BYTES
 from scatterfit.storage.interface import (
     INTACT_BODY_ATTRIBUTE,
     Body,
@@ -136,13 +136,15 @@ def _convert_metadata(metadata: "ObjectMeta") -> ObjectInfo:
 
 
 async def _receive_body(result: "GetResult") -> Buffer:
-    """Receive the body in a few chunks, each of which shows that the transfer advances."""
+    """Receive the body in chunks, each of which shows that the transfer advances."""
     size = result.range[1] - result.range[0]
-    if size <= MIN_CHUNK_BYTES:
+    usual_chunk_size = max(MIN_CHUNK_BYTES, size // MAX_CHUNK_COUNT)
+    chunk_size = RETRY_CHUNK_BYTES if IS_RETRY.get() else usual_chunk_size
+    if size <= chunk_size:
         return memoryview(await result.bytes_async())
     body = memoryview(bytearray(size))
     offset = 0
-    async for chunk in result.stream(max(MIN_CHUNK_BYTES, size // MAX_CHUNK_COUNT)):
+    async for chunk in result.stream(chunk_size):
         body[offset : offset + len(chunk)] = chunk
         offset += len(chunk)
         ON_TRANSFER_PROGRESS.get()()
