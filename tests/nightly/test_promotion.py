@@ -321,3 +321,33 @@ def test_model_that_needs_approval_is_neither_served_nor_a_base_until_it_is_prom
         assert base.spec.run_id == "night-2"
 
     asyncio.run(train_and_approve())
+
+
+async def delete_directories(client, *prefixes):
+    for prefix in prefixes:
+        objects = await client.list_objects(Location("bucket", prefix))
+        await client.delete(Location("bucket", info.key) for info in objects)
+
+
+async def promote_days(store, days):
+    runs = [await create_finished_run(store, f"run-{day:02}", day, 0.4) for day in days]
+    for run in runs:
+        assert (await promote_run(run, compare_stored_metrics, 0.0)).is_promoted
+    return runs
+
+
+@pytest.mark.parametrize("restored_number", [1, 8])
+def test_first_gate_copies_the_recent_models_that_were_rolled_back(restored_number):
+    async def check_copies():
+        store = MemoryStore()
+        runs = await promote_days(store, range(1, 10))
+        client = runs[0].client
+        await delete_directories(client, "models/")  # Earlier releases made no copies.
+        await roll_back_registry(client, ["bucket"], "job", restored_number)
+        await promote_days(store, [10])
+        await delete_directories(client, "runs/")
+        for run in runs[-7:]:
+            model = await open_model(client, ["bucket"], run.spec.run_id)
+            assert list(map(bytes, (await read_version(model, 1)).slices)) == [b"parameters"] * 4
+
+    asyncio.run(check_copies())

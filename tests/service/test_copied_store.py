@@ -88,6 +88,34 @@ def test_copy_in_other_buckets_serves_and_trains_the_next_night(tmp_path, reques
         assert (night.promotion.model_number, night.promotion.is_compared) == (2, True)
 
 
+@pytest.mark.parametrize("night_count", [1, 2])
+def test_resume_restores_the_entry_of_a_run_promoted_during_the_copy(
+    tmp_path, current_store, night_count
+):
+    run_id, digest = read_runs(current_store)["promoted"]
+    with open_copy(current_store, tmp_path) as platform:
+        if night_count == 2:
+            night = scatterfit.train(create_job(tmp_path, 2), platform=platform)
+            run_id, digest = night.run_id, night.model_digest
+        expected_entries = scatterfit.list_models("clicks", platform=platform)
+        for directory in ("registry", "backups/registry", "backups/numbers"):
+            delete_objects_of_number(platform, f"{directory}/clicks/", night_count)
+        damage_objects(platform, f"models/{run_id}/", "delete")
+        problems = scatterfit.verify(run_id, platform=platform).problems
+        assert any(f"promoted as model {night_count}" in problem for problem in problems)
+        scatterfit.resume(run_id, platform=platform)
+        assert scatterfit.verify(run_id, platform=platform).problems == []
+        assert scatterfit.list_models("clicks", platform=platform) == expected_entries
+        scatterfit.export_promoted("clicks", tmp_path / "promoted", platform=platform)
+    assert read_digest(tmp_path / "promoted") == digest
+
+
+def delete_objects_of_number(platform, prefix, number):
+    locations = [item for item in list_locations(platform, prefix) if f"/{number:06}" in item.key]
+    assert locations
+    asyncio.run(Connection(platform).client.delete(locations))
+
+
 @pytest.mark.parametrize("lost", ["nothing", "base", "inputs"])
 def test_stalled_run_resumes_in_a_copy(tmp_path, current_store, lost):
     runs = read_runs(current_store)

@@ -158,11 +158,18 @@ async def _adopt_recent_models(
 ) -> list[TrainingInput]:
     """Copy the recent models that earlier releases left in their runs, and return their inputs."""
     inputs = []
-    for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT):
+    lineage = await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
+    for entry in lineage:
         with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
             model = await open_model(run.client, run.spec.buckets, entry.run_id)
             inputs.append(await read_model(model, _read_training_input))
             await copy_model(model, [] if model.is_copy else None)
+    for entry in await registry.list_last_promotions(last_number, RECENT_MODEL_COUNT):
+        if entry not in lineage:  # `registry rollback` can serve an undone model again.
+            with suppress(*COMPARISON_ERRORS):
+                model = await open_model(run.client, run.spec.buckets, entry.run_id)
+                if not model.is_copy:
+                    await copy_model(model)
     return inputs
 
 

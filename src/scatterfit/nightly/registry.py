@@ -192,6 +192,17 @@ class Registry:
                 break
         return entries
 
+    async def list_last_promotions(self, last_number: int, count: int) -> list[RegistryEntry]:
+        """Return the last `count` intact entries that are no rollback, also the undone ones."""
+        entries: list[RegistryEntry] = []
+        for number in range(last_number, 0, -1):
+            entry = await self.read_entry(number)
+            if isinstance(entry, RegistryEntry) and entry.restored_number is None:
+                entries.insert(0, entry)
+            if len(entries) == count:
+                break
+        return entries
+
     async def find_latest(
         self, last_number: int, predicate: Callable[[RegistryEntry | DamagedEntry], bool]
     ) -> RegistryEntry | DamagedEntry | None:
@@ -226,6 +237,15 @@ class Registry:
         # The next command must find what this one reports.
         await wait_briefly(lambda: self._restore_entry(entry.number))
         return holder
+
+    async def recreate_entry(self, entry: RegistryEntry) -> None:
+        """Store a past entry unless the registry has a copy or a marker of its number."""
+        await self.find_last_number()
+        copies = self.get_copies(entry.number)
+        has_copy = any(await map_concurrently(self._client.head, copies))
+        if entry.number not in self._markers and not has_copy:
+            await create_both_copies(self._client, copies, entry)
+            await wait_briefly(lambda: self._restore_entry(entry.number))
 
     async def _restore_entry(self, number: int) -> RegistryEntry | None:
         """Give an entry two intact copies and its marker. Return None if no copy is intact."""

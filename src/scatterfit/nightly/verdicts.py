@@ -92,3 +92,11 @@ def open_registry(run: Run) -> Registry:
 
 async def find_model_number(run: Run) -> int | None:
     return min(await open_registry(run).list_run_numbers(run.spec.run_id), default=None)
+
+
+async def read_unregistered_promotion(run: Run) -> Promotion | None:
+    """Return the outcome of a promoted run that no entry names, as in a copy of a live store."""
+    outcome = run.spec.job.registry and await read_stored_promotion(run)
+    if outcome and outcome.is_promoted and await find_model_number(run) is None:
+        return outcome
+    return None

@@ -14,7 +14,12 @@ from scatterfit.errors import (
     VersionPrunedError,
 )
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
-from scatterfit.nightly.verdicts import Promotion, open_registry, read_stored_promotion
+from scatterfit.nightly.verdicts import (
+    Promotion,
+    open_registry,
+    read_stored_promotion,
+    read_unregistered_promotion,
+)
 from scatterfit.protocol.backups import (
     StoredRecord,
     find_spare,
@@ -79,6 +84,11 @@ async def verify_run(run: Run) -> Verification:
     result.problems += await _verify_other_records(run, control)
     if await has_model_copy(run):
         result.problems += (await verify_model_copy(get_model_copy(run))).problems
+    if outcome := await read_unregistered_promotion(run):
+        result.problems.append(
+            f"the run was promoted as model {outcome.model_number}, but no entry of the registry "
+            "names it; `resume` restores the entry unless that number is taken"
+        )
     result.is_valid = not result.problems
     return result
 
