@@ -52,6 +52,26 @@ def test_export_and_prune_work_on_a_full_disk(tmp_path):
     scatterfit.load_model("model")
 
 
+def test_read_only_directory_is_verified_and_exported_but_refuses_writes(tmp_path):
+    def run_on_read_only_mount(script):
+        script = f"mount --bind -o ro .scatterfit .scatterfit && {script}"
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+        return subprocess.run(command, capture_output=True, text=True, timeout=300)
+
+    Path(".scatterfit").mkdir()
+    if run_on_read_only_mount("true").returncode:
+        pytest.skip("this user cannot create a bind mount")
+    result = scatterfit.train(write_job(tmp_path))
+    command = shlex.join(COMMAND)
+    process = run_on_read_only_mount(
+        f"{command} verify {result.run_id} && {command} export {result.run_id} model && "
+        f"! {command} prune {result.run_id}"
+    )
+    assert process.returncode == 0, process.stderr
+    assert "read-only" in process.stderr
+    assert scatterfit.load_model("model").description.model_digest == result.model_digest
+
+
 def test_requests_during_a_full_disk_are_billed_afterwards(tmp_path, monkeypatch):
     def refuse_allocation(*_):
         raise OSError(errno.ENOSPC, "No space left on device")

@@ -23,6 +23,7 @@ from scatterfit.service.runs import orphans
 from scatterfit.service.runs.orphans import prune_orphans
 from scatterfit.service.training import prepare_spec
 from scatterfit.storage import multipart
+from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from tests.jobs import write_job
 from tests.minio import create_s3_client, start_minio
@@ -186,6 +187,20 @@ def test_submission_that_ends_after_its_spec_is_pruned_or_listed(bucket, monkeyp
         f"a{ID_SUFFIX}"
     ]
     assert bucket.list_keys() == [f"index/b{ID_SUFFIX}", *kept_keys]
+
+
+def test_prune_keeps_the_inputs_of_a_run_whose_records_are_unlisted(bucket, monkeypatch):
+    async def list_inputs(client, prefix, list_objects=StoreClient.list_objects):
+        return [info for info in await list_objects(client, prefix) if "/inputs/" in info.key]
+
+    names = ("control/0000.json", "inputs/train-0", "spec.json")
+    keys = [f"runs/a{ID_SUFFIX}/{name}" for name in names]
+    bucket.write_objects(*keys)
+    with monkeypatch.context() as patch:
+        patch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
+        patch.setattr(StoreClient, "list_objects", list_inputs)
+        asyncio.run(prune_orphans(bucket.connection))
+    assert bucket.list_keys() == keys
 
 
 @pytest.mark.parametrize("is_suspended", [False, True])

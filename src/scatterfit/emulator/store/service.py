@@ -1,5 +1,6 @@
 """The path of every request: authentication, rate limit, bill, operation, latency, bandwidth."""
 
+import os
 import random
 import re
 import time
@@ -106,6 +107,10 @@ class StoreService:
             return await operation.serve(call)
         except OSError as error:
             call.counters[operation.counter] -= 1
+            is_read_only = bucket.path.is_dir() and not os.access(bucket.path, os.W_OK)
+            if is_read_only and not _is_read(call.request):
+                message = f"the directory of bucket {bucket.name!r} is read-only"
+                raise S3Error(403, "AccessDenied", message) from error
             raise S3Error(500, "InternalError", str(error)) from error
 
     def _parse_call(

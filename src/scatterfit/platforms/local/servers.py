@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -18,6 +18,7 @@ from scatterfit.emulator.launcher import (
     translate_os_errors,
 )
 from scatterfit.emulator.launcher import serve_emulator as serve_emulator
+from scatterfit.emulator.read_only import open_writable_directory
 from scatterfit.platforms.local.platform import EmulatedPlatform
 
 
@@ -26,10 +27,12 @@ def open_local_platform(
     directory: Path, config: EmulatorConfig | None = None, *, keep_running: bool = False
 ) -> Iterator[EmulatedPlatform]:
     """Emulate the store and the functions in `directory`, as `open_local_emulator` describes."""
-    with translate_os_errors(directory):
-        create_private_directory(directory)
-    with open_local_emulator(directory, config, keep_running=keep_running) as settings:
-        yield EmulatedPlatform(settings)
+    with ExitStack() as stack:
+        with translate_os_errors(directory):
+            writable_directory = stack.enter_context(open_writable_directory(directory))
+            create_private_directory(writable_directory)
+        with open_local_emulator(writable_directory, config, keep_running=keep_running) as settings:
+            yield EmulatedPlatform(settings)
 
 
 @contextmanager

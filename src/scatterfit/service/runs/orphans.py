@@ -138,7 +138,9 @@ async def _revoke_submission(
     if not leases or _select_inputs(keys, objects, COMPLETION_NAME) or keys.spec in objects:
         write_times = [info.modified_time for info in objects.values()]
         write_times += (upload.start_time for upload in uploads)
-        return time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS
+        has_expired = time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS
+        # A listing alone must not delete the inputs of a run.
+        return has_expired and await client.head(keys.get_control(0)) is None
 
     async def read_input(name: str) -> list[ObjectInfo]:
         infos = await map_concurrently(client.head, _list_input_locations(keys, name))
