@@ -3,17 +3,23 @@
 **Found by:** a model that tested the core independently.
 
 **Symptom:** A proxy answered page 2 of a listing with status 200 and an `<Error>` or HTML body, or removed the token of
-page 1. The run succeeded with 20,000 of 30,000 rows. The same response made `prune --all` unlist an intact run.
+page 1. The run succeeded with 20,000 of 30,000 rows. The same response made `prune --all` unlist an intact run, and in a
+test, delete its inputs.
 
 **Cause:** obstore checks neither the root element nor `IsTruncated`, so any XML is an empty last page. It exposes no raw
 page, and a second listing meets the same fault.
 
-**Fix:** `storage/listing.py` sends every listing with botocore's signer and HTTP session. A listing ends only at a
-`ListBucketResult` with `IsTruncated` false. Any other body, a key outside the prefix and a repeated token are retried. This
-also replaces the second path through boto3 for unusual keys.
+**Fix:** A listing of input is repeated from its second last key. The response must contain the last key, and the listing
+continues if it has more. That costs one request per listed directory. `prune --all` confirms with a HEAD that a run has no
+spec or control record before it deletes its marker or its inputs.
 
-It costs each process about 0.12 s of imports on a loaded machine and 4 MB. Listing 4,200 keys on MinIO over TLS took 0.3 s
-instead of 0.2 s, with equal results (measured, one run each). Listings trust `SSL_CERT_FILE` or the system's bundle, but not
-`SSL_CERT_DIR`.
+**Rejected:** Sending every listing with botocore's signer and HTTP session, and validating its XML, detected every
+malformed page. It needed its own selection of certificates and proxies, could not be tested on AWS, and added 0.12 s to
+each cold start on a loaded machine. boto3's client detects them too, but does not trust the system's certificates.
 
-**Test:** `tests/storage/test_listing_pages.py`
+**Status:** open for a malformed first page, which equals an empty listing, and for one after a page with only the last
+known key. A pattern without files is an error, but a table's log or a registry can appear absent. Listings other than those
+of input are not confirmed.
+
+**Test:** `tests/storage/test_listing_pages.py`, where `test_malformed_first_page_is_not_an_empty_listing` is expected to
+fail, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/preparation/test_uploads.py`.

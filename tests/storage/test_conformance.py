@@ -1,6 +1,7 @@
 """One suite for every implementation of `Store`."""
 
 import asyncio
+import contextvars
 import random
 import time
 import uuid
@@ -15,7 +16,7 @@ from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import ObjectChangedError, ObjectExistsError, ObjectNotFoundError
 from scatterfit.storage.boto_store import BotoStore
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import CONFIRMS_LISTING_END, Location
 from scatterfit.storage.memory import MemoryStore
 from scatterfit.storage.s3 import S3Store
 from tests.minio import start_minio
@@ -153,8 +154,8 @@ def test_listing_and_deletion_span_several_pages(store, prefix):
 
 @pytest.mark.parametrize("max_subdirectory_count", [2, 400])
 def test_concurrent_listing_has_every_key_once(store, prefix, monkeypatch, max_subdirectory_count):
-    monkeypatch.setattr("scatterfit.storage.listing.PAGE_KEY_COUNT", 2)
-    monkeypatch.setattr("scatterfit.storage.listing.MAX_SUBDIRECTORY_COUNT", max_subdirectory_count)
+    monkeypatch.setattr("scatterfit.storage.s3.PAGE_KEY_COUNT", 2)
+    monkeypatch.setattr("scatterfit.storage.s3.MAX_SUBDIRECTORY_COUNT", max_subdirectory_count)
     generator = random.Random(0)
     names = ["a", "a b+c", "100%25%", "t=00%3A00", "día", "?#[]*{}~^|"]
     paths = ("/".join(generator.choices(names, k=generator.randint(1, 4))) for _ in range(80))
@@ -162,6 +163,9 @@ def test_concurrent_listing_has_every_key_once(store, prefix, monkeypatch, max_s
     for key in keys:
         asyncio.run(store.put(Location(BUCKET, key), b""))
     assert list_keys(store, prefix) == keys
+    context = contextvars.copy_context()
+    context.run(CONFIRMS_LISTING_END.set, True)
+    assert context.run(list_keys, store, prefix) == keys
 
 
 @pytest.mark.parametrize(

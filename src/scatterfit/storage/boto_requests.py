@@ -12,7 +12,7 @@ from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.concurrency import run_in_daemon_thread
 from scatterfit.storage.credentials import read_environment_credentials
-from scatterfit.storage.interface import Location, RangeOutsideObjectError, Store
+from scatterfit.storage.interface import Location, ObjectInfo, RangeOutsideObjectError, Store
 
 Result = TypeVar("Result")
 
@@ -55,6 +55,25 @@ class BotoRequests:
         method = getattr(self._get_boto_client(self._config.get_endpoint(bucket)), operation)
         location = Location(bucket, parameters.get("Key", ""))
         return await call_in_thread(location, lambda: method(Bucket=bucket, **parameters))
+
+    async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
+        """Return the objects under `prefix`, whatever their keys are, without directory markers."""
+        with translate_errors(prefix):
+            return await self._list_pages(prefix)
+
+    async def _list_pages(self, prefix: Location) -> list[ObjectInfo]:
+        objects: list[ObjectInfo] = []
+        parameters = {"Prefix": prefix.key}
+        while True:
+            page = await self.send_request("list_objects_v2", prefix.bucket, **parameters)
+            objects += (
+                ObjectInfo(i["Key"], i["Size"], i["ETag"], i["LastModified"].timestamp())
+                for i in page.get("Contents", [])
+                if not i["Key"].endswith("/")
+            )
+            if not page["IsTruncated"]:
+                return objects
+            parameters["ContinuationToken"] = page["NextContinuationToken"]
 
     def _create_boto_client(self, endpoint: str | None) -> Any:
         import boto3  # This takes 0.2 s, which a job with small files does not spend.

@@ -4,7 +4,6 @@ import asyncio
 import contextvars
 from collections.abc import Sequence
 from contextlib import closing
-from functools import cached_property
 from typing import Any
 
 from scatterfit import errors
@@ -23,7 +22,6 @@ from scatterfit.storage.interface import (
     RangeOutsideObjectError,
     list_body_parts,
 )
-from scatterfit.storage.listing import Lister
 from scatterfit.storage.send_queues import report_upload_progress
 
 CHUNK_BYTES = 2**16
@@ -68,9 +66,6 @@ class BotoStore(BotoRequests):
     async def put(self, location: Location, data: Buffer) -> None:
         await self._write_object(location, data)
 
-    async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        return await self._lister.list_objects(prefix)
-
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         for start in range(0, len(keys), MAX_DELETED_KEY_COUNT):
             objects = [{"Key": key} for key in keys[start : start + MAX_DELETED_KEY_COUNT]]
@@ -80,10 +75,6 @@ class BotoStore(BotoRequests):
                 is_denied = error["Code"] == "AccessDenied"
                 error_type = errors.StoreError if is_denied else errors.StoreUnavailableError
                 raise error_type(f"s3://{bucket}/{error['Key']}: cannot delete: {error['Code']}")
-
-    @cached_property
-    def _lister(self) -> Lister:
-        return Lister(self._config, self._credentials, self._user_agent)
 
     async def _write_object(self, location: Location, data: Body, **parameters: str) -> None:
         body = b"".join(list_body_parts(data))

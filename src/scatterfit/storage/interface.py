@@ -1,6 +1,7 @@
 """The store interface. Each call is one attempt: `StoreClient` adds retries and hedging."""
 
 from collections.abc import Sequence
+from contextvars import ContextVar
 from typing import NamedTuple, Protocol
 
 from scatterfit.core.buffers import Buffer
@@ -11,6 +12,9 @@ Body = Buffer | list[Buffer]
 
 INTACT_BODY_ATTRIBUTE = "scatterfit-intact-body"
 """Metadata of a GET response. The emulator sets it to the ETag unless it injects bit errors."""
+
+CONFIRMS_LISTING_END = ContextVar("confirms_listing_end", default=False)
+"""Whether a listing may spend requests to prove that no malformed page has ended it early."""
 
 
 def list_body_parts(body: Body) -> list[memoryview]:
@@ -68,7 +72,8 @@ class Store(Protocol):
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         """Return all objects under `prefix.key`, which is empty or ends in `/`, sorted by key.
 
-        Directory markers are omitted. An incomplete listing raises `StoreUnavailableError`.
+        The marker `DIRECTORY/` of an empty directory may appear as the empty object `DIRECTORY`,
+        for which `head` finds nothing. The markers of other directories are omitted.
         """
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:

@@ -3,9 +3,11 @@
 import contextlib
 import os
 import re
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from functools import cache
+from itertools import chain
 from typing import TYPE_CHECKING
 
 import obstore
@@ -15,14 +17,17 @@ from obstore import exceptions
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.storage.boto_requests import (
     TRANSIENT_CODES,
     TRANSIENT_STATUSES,
+    BotoRequests,
     raise_head_error,
 )
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
 from scatterfit.storage.hedging import IS_RETRY, ON_TRANSFER_PROGRESS, RETRY_CHUNK_BYTES
 from scatterfit.storage.interface import (
+    CONFIRMS_LISTING_END,
     INTACT_BODY_ATTRIBUTE,
     Body,
     Location,
@@ -30,7 +35,6 @@ from scatterfit.storage.interface import (
     RangeOutsideObjectError,
     list_body_parts,
 )
-from scatterfit.storage.listing import Lister
 from scatterfit.storage.send_queues import report_upload_progress
 
 if TYPE_CHECKING:
@@ -45,6 +49,10 @@ REQUEST_TIMEOUT = timedelta(minutes=15)
 """A last resort: deadlines and hedging belong to the caller."""
 MAX_IDLE_CONNECTION_COUNT = 512
 """Over all buckets. A function has 1,024 file descriptors."""
+PAGE_KEY_COUNT = 1000
+MAX_SUBDIRECTORY_COUNT = 400
+"""Each takes a billed request, however few keys it has."""
+LISTING_CONCURRENCY = 16
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
 _TRUNCATED_HEADERS = re.compile(r"code: 400 Bad Request: 400 Bad Request$", re.MULTILINE)
@@ -135,6 +143,49 @@ def _convert_metadata(metadata: "ObjectMeta") -> ObjectInfo:
     return ObjectInfo(metadata["path"], metadata["size"], metadata["e_tag"] or "", modified_time)
 
 
+def _has_children(key: str, sorted_objects: Sequence[ObjectInfo]) -> bool:
+    """Return whether `key` is also a directory, which makes an empty object its marker."""
+    index = bisect_left(sorted_objects, f"{key}/", key=lambda info: info.key)
+    return index < len(sorted_objects) and sorted_objects[index].key.startswith(f"{key}/")
+
+
+async def _list_tree(
+    client: obstore.store.S3Store, path: str | None, concurrency: int
+) -> list["ObjectMeta"]:
+    """obstore takes any XML for an empty last page, so only a repeated last key proves the end."""
+    objects = await _list_pages(client, path, concurrency)
+    while objects and CONFIRMS_LISTING_END.get():
+        keys = {item["path"] for item in objects}
+        last_key = max(keys)
+        offset = max(keys - {last_key}, default=None)
+        tail = await obstore.list(client, path, offset=offset).collect_async()
+        if all(item["path"] != last_key for item in tail):
+            raise errors.StoreUnavailableError(f"a second listing of {path} lacks {last_key}")
+        if not (new_objects := [item for item in tail if item["path"] not in keys]):
+            break
+        objects += new_objects
+    return objects
+
+
+async def _list_pages(
+    client: obstore.store.S3Store, path: str | None, concurrency: int
+) -> list["ObjectMeta"]:
+    """List the subdirectories of a large directory concurrently, since pages are sequential."""
+    stream = obstore.list(client, path, chunk_size=PAGE_KEY_COUNT)
+    objects = list(await anext(stream, []))
+    if len(objects) < PAGE_KEY_COUNT:
+        return objects
+    if concurrency > 1 and any("/" in item["path"][len(path or "") + 1 :] for item in objects):
+        level = await obstore.list_with_delimiter_async(client, path)
+        if 0 < len(children := level["common_prefixes"]) <= MAX_SUBDIRECTORY_COUNT:
+            share = concurrency // len(children)
+            trees = await map_concurrently(lambda child: _list_tree(client, child, share), children)
+            if CONFIRMS_LISTING_END.get() and not all(trees):
+                return objects  # A page may be malformed. The caller lists the rest in sequence.
+            return [*level["objects"], *chain.from_iterable(trees)]
+    return [*objects, *await stream.collect_async()]
+
+
 async def _receive_body(result: "GetResult") -> Buffer:
     """Receive the body in chunks, each of which shows that the transfer advances."""
     size = result.range[1] - result.range[0]
@@ -167,7 +218,7 @@ class S3Store:
         self._credentials = credentials or read_environment_credentials()
         self._user_agent = format_user_agent(run_id)
         self._clients: dict[str, obstore.store.S3Store] = {}
-        self._lister = Lister(config, credentials, self._user_agent)
+        self._boto_requests = BotoRequests(config, credentials, LISTING_CONCURRENCY)
         self._intact_buckets: set[str] = set()
         if self._credentials is None and (config.endpoint or config.bucket_endpoints):
             raise errors.InvalidJobError(
@@ -211,16 +262,26 @@ class S3Store:
             await self._write_object(location, data, is_exclusive=False)
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        _check_process()
-        if prefix.key:
-            with _translate_errors(prefix):
-                _validate_key(prefix.key.removesuffix("/"))
-        return await self._lister.list_objects(prefix)
+        try:
+            objects = sorted(await self._list_paths(prefix))
+        except errors.StoreError as error:
+            # obstore fails the whole listing for one key that it cannot address.
+            if "Encountered object with invalid path" not in str(error):
+                raise
+            objects = sorted(await self._boto_requests.list_objects(prefix))
+        return [info for info in objects if info.size or not _has_children(info.key, objects)]
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         if keys:
             with _translate_errors(Location(bucket, keys[0])):
                 await obstore.delete_async(self._get_client(bucket), list(map(_validate_key, keys)))
+
+    async def _list_paths(self, prefix: Location) -> list[ObjectInfo]:
+        with _translate_errors(prefix):
+            path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
+            listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
+        # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
+        return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)

@@ -189,12 +189,12 @@ def test_submission_that_ends_after_its_spec_is_pruned_or_listed(bucket, monkeyp
     assert bucket.list_keys() == [f"index/b{ID_SUFFIX}", *kept_keys]
 
 
-def test_prune_keeps_the_inputs_of_a_run_whose_records_are_unlisted(bucket, monkeypatch):
+def test_prune_keeps_a_run_whose_records_are_unlisted(bucket, monkeypatch):
     async def list_inputs(client, prefix, list_objects=StoreClient.list_objects):
-        return [info for info in await list_objects(client, prefix) if "/inputs/" in info.key]
+        return [info for info in await list_objects(client, prefix) if ".json" not in info.key]
 
     names = ("control/0000.json", "inputs/train-0", "spec.json")
-    keys = [f"runs/a{ID_SUFFIX}/{name}" for name in names]
+    keys = [f"index/a{ID_SUFFIX}", *(f"runs/a{ID_SUFFIX}/{name}" for name in names)]
     bucket.write_objects(*keys)
     with monkeypatch.context() as patch:
         patch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)

@@ -35,7 +35,7 @@ from scatterfit.platforms.selection import PLATFORM_VARIABLE
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.service.preparation.frames import FRAME_PREFIX, describe_frame_file
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location, ObjectInfo
+from scatterfit.storage.interface import CONFIRMS_LISTING_END, Location, ObjectInfo
 
 URL_PREFIX = "s3://"
 LISTING_CONCURRENCY = 128
@@ -242,8 +242,12 @@ async def _find_object(client: StoreClient, url: str) -> InputFile | None:
 
 async def _list_directory(client: StoreClient, url: str, pattern: str = "") -> list[InputFile]:
     location = _split_url(url)
-    with _translate_store_errors(pattern or url):
-        objects = await client.list_objects(location)
+    token = CONFIRMS_LISTING_END.set(True)
+    try:
+        with _translate_store_errors(pattern or url):
+            objects = await client.list_objects(location)
+    finally:
+        CONFIRMS_LISTING_END.reset(token)
     return [_describe_object(location.bucket, info) for info in objects]
 
 

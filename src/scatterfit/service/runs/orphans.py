@@ -54,10 +54,14 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     objects_by_run = await _list_objects_by_run(client, buckets)
     # A marker follows its spec, so one without any data belongs to a run that was deleted.
     # Such a run may have left empty objects, such as directory markers.
-    await client.delete(
-        Location(connection.buckets[0], RUN_INDEX_PREFIX + run_id)
+    unlisted = [
+        KeyLayout(run_id, buckets)
         for run_id in indexed_run_ids
         if not any(info.size for info in objects_by_run.get(run_id, {}).values())
+    ]
+    specs = await map_concurrently(lambda keys: client.head(keys.spec), unlisted)
+    await client.delete(
+        keys.index_marker for keys, spec in zip(unlisted, specs, strict=True) if spec is None
     )
     uploads_by_run = defaultdict(list)
     for upload in uploads:
