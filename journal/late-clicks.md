@@ -39,7 +39,7 @@ Of 400,000 rows, 5% of the clicks at the end left 99.0 to 99.4%, and 15% left 95
 - **The run keeps both of its labels.** Interleaving by label would be wrong for a last file of a placement with a high
   rate: its clicks would come long before its other rows. So the two inputs need not be told apart.
 - **A run spans all dates.** At first it stayed within the period of its own date, which left 76% and 90% of the gain.
-  It still does if the logs are shuffled or partitioned within periods, or if their files are not in the order of their dates.
+  Above 64 MiB, it still does if the logs are shuffled or partitioned within periods, or if their files are not in the order of their dates.
 
 ## A check that was removed
 

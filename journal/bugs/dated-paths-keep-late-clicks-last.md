@@ -8,9 +8,21 @@ Clicks alone at the end of the last of 28 daily files left 83% to 97%.
 **Cause:** Groups are interleaved only within a period, and the run was in the last one.
 
 **Fix:** With such a run, all dates are one period if file order already has them in time order. Clicks stay
-within their date if other rows are sorted too, or if the rows before them have no clicks. They also do if
-partitions are read side by side: merging those periods lost the time order of short-lived partitions, and 21% of the gain.
+within their date if other rows are sorted too, or if the rows before them have no clicks. Merging the periods of
+partitions that are read side by side lost the time order of short-lived partitions, and 21% of the gain.
+
+So an input of up to 64 MiB keeps such periods, and the run is spread over the ordered rows afterwards. On 320,000 drifting
+rows in three layouts with three seeds each, that changed the gain as follows (measured). Four layouts whose last rows
+are a placement with a high click rate changed by -0.6% to +1.4%.
+
+| Late clicks | 1 shard | 8 shards |
+| --- | --- | --- |
+| 15% | -3% to 0% | +1% to +6% |
+| 30% | 0% to +6% | +5% to +9% |
+
+**Status:** open above 64 MiB if the periods cannot be merged. Every period would have to enter the run's file, which
+means decoding a compressed file up to there. That was not built.
 
 **Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_is_spread_over_all_dates`.
 
-For the open case, `test_final_run_is_spread_over_dates_that_recur` is expected to fail.
+The large cases of `test_final_run_is_spread_over_dates_that_recur` are expected to fail.

@@ -105,6 +105,9 @@ def order_rows(
             generator.shuffle(period)
         else:
             period[:] = period[_interleave_groups(groups[period])]
+    if order.final_run_length and order.file_periods:
+        is_in_run = indices >= len(indices) - order.final_run_length
+        indices = indices[_interleave_groups(is_in_run.astype(np.int64))]
     return indices
 
 

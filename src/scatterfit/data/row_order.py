@@ -25,7 +25,7 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     """Ascending ranges that cover whole files. Each has a subgroup, such as its label, and a
     duration, which replaces its size as its share of that subgroup's positions."""
     final_run_length: int = 0
-    """The number of rows at the end of a small input that are a group of their own."""
+    """The number of rows at the end of a small input that are spread over all periods."""
     shuffles_blocks: bool = False
     """Whether the blocks of each group are permuted. In a resident input, a block is a row."""
     seed: int = 0
@@ -44,10 +44,14 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     def describe(self) -> str:
         """Return the order and its reason in one line."""
         text = "file order"
+        run_text = f"last {self.final_run_length:,} rows interleaved"
+        if self.final_run_length and self.file_periods:
+            other_rows = msgspec.structs.replace(self, final_run_length=0)
+            return f"{run_text}, and otherwise {other_rows.describe()}"
         if self.shuffles_blocks:
             text = "shuffled"
         elif self.final_run_length:
-            text = f"last {self.final_run_length:,} rows interleaved"
+            text = run_text
         elif self._has_groups:
             text = "labels interleaved" if self.interleaves_labels else "partitions interleaved"
         if self.file_periods:

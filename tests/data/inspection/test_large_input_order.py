@@ -111,11 +111,17 @@ def test_clicks_of_their_own_date_stay_within_it(request, is_large, layout):
     assert (order.interleaves_labels, order.file_periods) == (True, (0, 1, 2, 3, 4))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the periods put these files in time order"
+LARGE_INPUT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a range of a large input belongs to one period"
 )
-def test_final_run_is_spread_over_dates_that_recur():
-    names = [f"{region}/2026-03-0{day}" for region in "ab" for day in range(1, 6)]
+
+
+@pytest.mark.parametrize("is_large", [False, pytest.param(True, marks=LARGE_INPUT)])
+@pytest.mark.parametrize("layout", ["{0}/2026-03-0{1}", "dt=2026-03-0{1}/region={0}/a"])
+def test_final_run_is_spread_over_dates_that_recur(request, layout, is_large):
+    if is_large:
+        request.getfixturevalue("large_input")
+    names = sorted(layout.format(region, day) for region in "ab" for day in range(1, 6))
     tables = {name: generate_table(20_000, 0.01, seed) for seed, name in enumerate(names)}
     tables[names[-1]] = pa.concat_tables([tables[names[-1]], generate_table(3000, 0.3)])
     rate = pa.concat_tables(tables.values())["clicked"].to_numpy().mean()
