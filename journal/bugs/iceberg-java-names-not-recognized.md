@@ -13,7 +13,8 @@ file whose task index has six digits, or whose operation id is no UUID, did not 
 The 28 tables in the test data of duckdb-iceberg whose snapshots name Spark were also listed, without the check of
 file sizes, because their data files have other sizes than recorded. 10 have the files of PyIceberg's scan. 15 are refused,
 for delete files, relative or missing paths, or unreadable or ambiguous metadata. PyIceberg fails on the partition spec
-id of the other three: two are listed, and one raises the same `KeyError`. No Spark process was run.
+id of the other three: two are listed, and one raised a `KeyError`, which is now a refusal.
+No Spark process was run.
 
 **Test:** `test_newest_iceberg_metadata_may_be_compressed` and
 `test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed` in `tests/service/preparation/test_table_selection.py`.

@@ -6,8 +6,14 @@
 
 **Cause:** Only the catalog knows that path. Nothing in the table's directory refers to it.
 
-**Status:** open. The directory has exactly the files of a copy of a table's data files, which is valid plain input, so a
-refusal by the files' names was not built. `iceberg://` is exact.
+**Fix:** Files that belong to no known table are refused if they have the names of Iceberg's writers, in `data/` or its
+partition or hash directories. Their footers are not read, because a copy has the same field ids.
 
-**Test:** `test_iceberg_directory_whose_metadata_is_elsewhere_has_no_replaced_rows` in
-`tests/service/preparation/test_table_selection.py` is expected to fail.
+**Cost:** A copy of a table's `data/` is refused too, until it has another name.
+
+**Status:** open if the property is set on an existing table, whose old `metadata/` is then read. The newer data files
+equal those of an uncommitted write. The directory of `write.data.path` is still plain input unless it is named `data`.
+`iceberg://` is exact.
+
+**Test:** `test_iceberg_directory_whose_metadata_is_elsewhere_is_refused` in
+`tests/service/preparation/test_table_selection.py`, and the expected failure after it.

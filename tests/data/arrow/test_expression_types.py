@@ -439,3 +439,46 @@ def test_prefix_of_a_date_in_another_notation_is_refused(text, value, tmp_path):
 def test_dates_without_leading_zeros_are_not_ordered_as_strings(tmp_path):
     path = write_values(tmp_path, "csv", ["2026/3/7", "2026/3/8", "2026/3/12", "2026/11/12"])
     assert count_values(path, "x >= '2026/3/10'") == 2
+
+
+@pytest.mark.parametrize(
+    ("values", "literal"),
+    [
+        ([14102401, 14102500, 14102501], "14102500"),
+        ([14102401, 14102500, 14102501], "141025"),
+        ([20260228070001, 20260301070000, 20260301070001], "20260301"),
+        ([1772323101, 1772323200, 1772323201], "1772323200"),
+    ],
+)
+def test_times_of_one_width_may_be_ordered_and_sliced(values, literal, tmp_path):
+    condition = f"x >= '{literal}' AND right(x, 2) <> '00'"
+    assert count_values(write_values(tmp_path, "csv", values), condition) == 1
+
+
+def test_equality_ignores_other_notations_of_other_days(tmp_path):
+    values = ["brand", "2026-03-01", "1736402918", "May 2026 promo", "1.2.3"]
+    path = write_values(tmp_path, "parquet", values)
+    assert [count_values(path, f"x <> '{value}'") for value in values[1:3]] == [4, 4]
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["03/01/2026", "1.3.26", "2026/3/1 7:00", "Sun, 01 Mar 2026", "March 1, 2026", "1772323200000"],
+)
+def test_equality_refuses_another_notation_of_the_same_day(text, tmp_path):
+    path = write_values(tmp_path, "parquet", ["brand", "2026-03-01", text])
+    for literal in ("2026-03-01", text):
+        with pytest.raises(InvalidInputError, match="different notations"):
+            count_values(path, f"x <> '{literal}'")
+
+
+@pytest.mark.parametrize("kind", ["csv", "jsonl", "partition", "parquet"])
+def test_compact_time_is_not_compared_with_a_shorter_date_as_a_number(kind, tmp_path):
+    path = write_values(tmp_path, kind, [20260228235959, 20260301000000, 20260302070000])
+    if kind == "parquet":
+        with pytest.raises(InvalidInputError, match="different numbers of digits"):
+            count_values(path, "x >= '20260301'")
+    else:
+        assert count_values(path, "x >= '20260301'") == 2
+    assert count_values(path, "x >= '20260301000000'") == 2
+    assert count_values(path, "x >= '20000000'") == 3

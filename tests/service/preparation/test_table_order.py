@@ -188,3 +188,43 @@ def test_time_of_loading_does_not_order_a_table_of_one_day():
         rows = rows.append_column("loaded_at", [[datetime.datetime(2026, 3, day)] * 2])
         write_deltalake("table", rows, mode="append", partition_by=["hour"])
     assert read_row_ids("table") == [2, 2, 10, 10]
+
+
+@pytest.mark.parametrize("is_delta", [True, False])
+@pytest.mark.parametrize(
+    ("key", "values"),
+    [
+        ("time_month", ["2026-02", "2026-03"]),
+        ("dt", [202602, 202603]),
+        ("year", [2025, 2026]),
+        ("week", [9, 10]),
+    ],
+)
+def test_rewritten_file_keeps_its_position_in_a_partition_of_several_days(key, values, is_delta):
+    rows = create_rows(range(12)).append_column(key, [sorted(values * 6)])
+    table = None if is_delta else create_iceberg_table("table", rows.schema, [key])
+    for start in (6, 9, 0, 3):
+        if is_delta:
+            write_deltalake("table", rows[start : start + 3], mode="append", partition_by=[key])
+        else:
+            table.append(rows[start : start + 3])
+    (table or DeltaTable("table")).delete("row_id IN (1, 7)")
+    assert read_row_ids("table") == [0, *range(2, 7), *range(8, 12)]
+
+
+@pytest.mark.parametrize("keys", [["day_of_week"], ["weekDay"], ["month", "day", "dayOfWeek"]])
+def test_weekday_does_not_precede_the_date(keys):
+    row_ids = list(range(0, 9 * 24, 24))
+    for day, row_id in enumerate(row_ids, 1):
+        rows = create_rows([row_id], has_time=True)
+        for key in keys:
+            rows = rows.append_column(key, [[{"month": 3, "day": day}.get(key, (day + 5) % 7)]])
+        write_deltalake("table", rows, mode="append", partition_by=keys)
+    assert read_row_ids("table") == row_ids
+
+
+def test_table_of_one_week_is_read_by_weekday():
+    for day in (2, 0, 1):
+        rows = create_rows([day]).append_column("day_of_week", [[day]])
+        write_deltalake("table", rows, mode="append", partition_by=["day_of_week"])
+    assert read_row_ids("table") == [0, 1, 2]

@@ -7,7 +7,7 @@ import os
 import random
 import re
 import uuid
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -164,27 +164,40 @@ def test_newest_iceberg_metadata_may_be_compressed(suffix):
     assert read_row_ids("table") == read_row_ids(path) == [1]
 
 
-@pytest.mark.parametrize(
-    "is_directory",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it equals a copy of the data files"
-            ),
-        ),
-    ],
-)
-def test_iceberg_directory_whose_metadata_is_elsewhere_has_no_replaced_rows(is_directory):
-    properties = {"write.metadata.path": Path("other").absolute().as_uri()}
-    table = create_iceberg_table("table", create_row(0).schema, **properties)
+@pytest.mark.parametrize("is_hashed", [False, True])
+def test_iceberg_directory_whose_metadata_is_elsewhere_is_refused(is_hashed):
+    properties = {
+        "write.metadata.path": Path("other").absolute().as_uri(),
+        "write.object-storage.enabled": str(is_hashed),
+    }
+    table = create_iceberg_table("table", create_row(0, dt="a").schema, ["dt"], **properties)
+    table.append(create_row(0, dt="a"))
+    table.overwrite(create_row(1, dt="a"))
+    with pytest.raises(InvalidInputError, match=r"write\.metadata\.path"):
+        read_row_ids("table")
+    assert read_row_ids(table.metadata_location.removeprefix("file://")) == [1]
+    assert sorted(map(read_row_ids, Path("table").rglob("*.parquet"))) == [[0], [1]]
+    Path("data").mkdir()
+    assert sorted(read_row_ids(Path("table/data").rename("data/copy"))) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an uncommitted write")
+def test_iceberg_directory_is_current_after_its_metadata_path_changes():
+    table = create_iceberg_table("table", create_row(0).schema)
     table.append(create_row(0))
+    with table.transaction() as transaction:
+        transaction.set_properties({"write.metadata.path": Path("other").absolute().as_uri()})
     table.overwrite(create_row(1))
-    with suppress(InvalidInputError) if is_directory else nullcontext():
-        assert read_row_ids(
-            "table" if is_directory else table.metadata_location.removeprefix("file://")
-        ) == [1]
+    assert read_row_ids("table") == [1]
+
+
+def test_unknown_partition_spec_of_a_manifest_is_refused():
+    table = create_iceberg_table("table", create_row(0).schema)
+    table.append(create_row(0))
+    path = max(Path("table/metadata").glob("*.json"))
+    path.write_text(path.read_text().replace('spec-id":0', 'spec-id":1'))
+    with pytest.raises(InvalidInputError, match="cannot read the metadata: unknown id 0"):
+        read_row_ids("table")
 
 
 def test_partition_directory_may_be_a_symbolic_link():

@@ -27,7 +27,7 @@ from scatterfit.data.files.snapshots import (
     resolve_location,
 )
 from scatterfit.data.files.table_history import apply_history
-from scatterfit.data.files.table_order import has_date_partition
+from scatterfit.data.files.table_order import has_day_partition
 from scatterfit.errors import InvalidInputError
 
 MAX_READER_VERSION = 3
@@ -41,7 +41,7 @@ READER_FEATURES = {
 }
 """A table may have these enabled. A deletion vector is refused where a selected file has one."""
 MAX_COMMIT_COUNT = 10_000
-"""The newest commits that are read for the order of a table without a date partition."""
+"""The newest commits that are read for the order of a table without a day partition."""
 
 _COMMIT_FILE = re.compile(r"\d{20}\.json")
 _LOG_FILE = re.compile(
@@ -76,7 +76,7 @@ def _list_files(table: DeltaTable, commits: Iterator[bytes]) -> list[LiveFile]:
     actions = pa.table(table.get_add_actions())
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
     files = [_convert_action(row) for row in actions.drop_columns(statistics).to_pylist()]
-    if has_date_partition(files):
+    if has_day_partition(files):
         return files
     files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
     return apply_history(files, parse_commits(commits))

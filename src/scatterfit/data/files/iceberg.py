@@ -46,7 +46,7 @@ from scatterfit.data.files.snapshots import (
 )
 from scatterfit.data.files.table_formats import ICEBERG_METADATA_NAME
 from scatterfit.data.files.table_history import Commit, LoggedFile, apply_history
-from scatterfit.data.files.table_order import has_date_partition
+from scatterfit.data.files.table_order import has_day_partition
 from scatterfit.errors import InvalidInputError
 
 _METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
@@ -86,6 +86,9 @@ def read_snapshot(root: str, metadata_name: str | None, file_system: FileSystem)
     except (ValidationError, ValueError, EOFError, OSError, zlib.error) as error:
         reason = " ".join(str(error).split())[:300]
         raise InvalidInputError(f"{root}: PyIceberg cannot read the metadata: {reason}") from None
+    except KeyError as error:
+        message = f"{root}: PyIceberg cannot read the metadata: unknown id {error}"
+        raise InvalidInputError(message) from None
     fields = index_by_id(metadata.schema()).values()
     details = {
         "names": dict(_iterate_mapped_names(metadata.name_mapping() or ())),
@@ -105,7 +108,7 @@ def _list_files(
         converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
         for entry in entries
     ]
-    if has_date_partition(files):
+    if has_day_partition(files):
         return files
     snapshots = list(ancestors_of(metadata.current_snapshot(), metadata))
     files = [

@@ -23,6 +23,7 @@ from scatterfit.data.files.table_formats import (
     ICEBERG_METADATA_NAME,
     Table,
     TableFormat,
+    check_plain_names,
     find_tables,
 )
 from scatterfit.data.files.table_order import sort_live_files
@@ -141,6 +142,7 @@ class FileSelector:
         tables = [table for table in candidates if paths[table]]
         roots = tuple(directory for table in tables for directory in paths[table])
         files = [self._describe_file(n, listing) for n in listing.files if not n.startswith(roots)]
+        check_plain_names(file.name for file in files)
         groups = [(file.name, [file]) for file in self._remove_sidecars(files)]
         for table in tables:
             live_files = self._select_live_files(table, paths[table].values(), listing)

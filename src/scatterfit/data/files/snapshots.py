@@ -50,7 +50,7 @@ class LiveFile(NamedTuple):
     bounds: Mapping[str, tuple[str, str]] = {}
     """The lowest and highest value of time partition fields that are newer than the file."""
     ranges: Mapping[str, ValueRange] = {}
-    """Without a time partition, the bounds of the date and timestamp columns."""
+    """Without a day partition, the bounds of the date and timestamp columns."""
     origin_order: tuple[int, ...] = ()
     """Like `commit_order`, for the commit that first added the file's rows, if the log has it."""
 

@@ -61,6 +61,9 @@ TABLE_FORMATS = (
 )
 
 _MARKER = re.compile("/(?:" + "|".join(f"({f.marker_pattern})" for f in TABLE_FORMATS) + ")")
+_ICEBERG_DATA_FILE = re.compile(
+    r"/data/(?:(?:[^/]*=[^/]*|[01]{4,8})/)*(?:[01]{8}-)?\d{5,6}-\d+-[0-9a-f-]{36}[^/]*\.parquet\Z"
+)
 
 
 def list_marker_directories(names: Iterable[str]) -> set[str]:
@@ -89,6 +92,17 @@ def check_unlisted_marker(directory: str, names: Iterable[str]) -> None:
                 f"the credentials may not list {directory}; allow s3:ListBucket for that prefix, "
                 "even if it is empty"
             )
+
+
+def check_plain_names(names: Iterable[str]) -> None:
+    """Raise `InvalidInputError` if files outside all known tables have the layout of Iceberg."""
+    for match in filter(None, map(_ICEBERG_DATA_FILE.search, names)):
+        raise InvalidInputError(
+            f"{match.string} may be a replaced file of an Iceberg table whose metadata is not in "
+            f"{match.string[: match.start()]}/metadata/, as with write.metadata.path; use "
+            "iceberg://CATALOG/NAMESPACE.TABLE or the table's metadata_location as the input, or "
+            "give a copy of the current files a directory name other than data"
+        )
 
 
 def find_tables(listed_names: Iterable[str]) -> list[Table]:
