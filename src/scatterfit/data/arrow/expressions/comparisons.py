@@ -103,6 +103,7 @@ def _check_digit_count(name: str, array: pa.Array, literal: str) -> None:
         _COMPACT_DATE.fullmatch(text) and _LONG_INTEGER.fullmatch(text) and len(text) % 2 == 0
         for text in (lower, upper, literal)
     )
+    are_dates &= literal[:2] in (lower[:2], upper[:2])  # An identifier may resemble a date.
     if are_dates and len(lower) == len(upper) != len(literal):
         raise ColumnTypeError(
             f"{lower} in column {name!r} and the date {literal!r} have different numbers of "
