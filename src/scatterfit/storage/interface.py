@@ -1,6 +1,7 @@
 """The store interface. Each call is one attempt: `StoreClient` adds retries and hedging."""
 
 from collections.abc import Sequence
+from contextvars import ContextVar
 from typing import NamedTuple, Protocol
 
 from scatterfit.core.buffers import Buffer
@@ -11,6 +12,9 @@ Body = Buffer | list[Buffer]
 
 INTACT_BODY_ATTRIBUTE = "scatterfit-intact-body"
 """Metadata of a GET response. The emulator sets it to the ETag unless it injects bit errors."""
+
+CONFIRMS_LISTING_END = ContextVar("confirms_listing_end", default=False)
+"""Whether a listing may spend requests to prove that no malformed page has ended it early."""
 
 
 def list_body_parts(body: Body) -> list[memoryview]:

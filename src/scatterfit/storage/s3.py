@@ -25,8 +25,9 @@ from scatterfit.storage.boto_requests import (
     raise_head_error,
 )
 from scatterfit.storage.credentials import create_credential_provider, read_environment_credentials
-from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
+from scatterfit.storage.hedging import IS_RETRY, ON_TRANSFER_PROGRESS, RETRY_CHUNK_BYTES
 from scatterfit.storage.interface import (
+    CONFIRMS_LISTING_END,
     INTACT_BODY_ATTRIBUTE,
     Body,
     Location,
@@ -151,6 +152,24 @@ def _has_children(key: str, sorted_objects: Sequence[ObjectInfo]) -> bool:
 async def _list_tree(
     client: obstore.store.S3Store, path: str | None, concurrency: int
 ) -> list["ObjectMeta"]:
+    """obstore takes any XML for an empty last page, so only a repeated last key proves the end."""
+    objects = await _list_pages(client, path, concurrency)
+    while objects and CONFIRMS_LISTING_END.get():
+        keys = {item["path"] for item in objects}
+        last_key = max(keys)
+        offset = max(keys - {last_key}, default=None)
+        tail = await obstore.list(client, path, offset=offset).collect_async()
+        if all(item["path"] != last_key for item in tail):
+            raise errors.StoreUnavailableError(f"a second listing of {path} lacks {last_key}")
+        if not (new_objects := [item for item in tail if item["path"] not in keys]):
+            break
+        objects += new_objects
+    return objects
+
+
+async def _list_pages(
+    client: obstore.store.S3Store, path: str | None, concurrency: int
+) -> list["ObjectMeta"]:
     """List the subdirectories of a large directory concurrently, since pages are sequential."""
     stream = obstore.list(client, path, chunk_size=PAGE_KEY_COUNT)
     objects = list(await anext(stream, []))
@@ -161,18 +180,22 @@ async def _list_tree(
         if 0 < len(children := level["common_prefixes"]) <= MAX_SUBDIRECTORY_COUNT:
             share = concurrency // len(children)
             trees = await map_concurrently(lambda child: _list_tree(client, child, share), children)
+            if CONFIRMS_LISTING_END.get() and not all(trees):
+                return objects  # A page may be malformed. The caller lists the rest in sequence.
             return [*level["objects"], *chain.from_iterable(trees)]
     return [*objects, *await stream.collect_async()]
 
 
 async def _receive_body(result: "GetResult") -> Buffer:
-    """Receive the body in a few chunks, each of which shows that the transfer advances."""
+    """Receive the body in chunks, each of which shows that the transfer advances."""
     size = result.range[1] - result.range[0]
-    if size <= MIN_CHUNK_BYTES:
+    usual_chunk_size = max(MIN_CHUNK_BYTES, size // MAX_CHUNK_COUNT)
+    chunk_size = RETRY_CHUNK_BYTES if IS_RETRY.get() else usual_chunk_size
+    if size <= chunk_size:
         return memoryview(await result.bytes_async())
     body = memoryview(bytearray(size))
     offset = 0
-    async for chunk in result.stream(max(MIN_CHUNK_BYTES, size // MAX_CHUNK_COUNT)):
+    async for chunk in result.stream(chunk_size):
         body[offset : offset + len(chunk)] = chunk
         offset += len(chunk)
         ON_TRANSFER_PROGRESS.get()()
