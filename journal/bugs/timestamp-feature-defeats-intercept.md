@@ -25,10 +25,7 @@ week, for 14 days with 700,000 rows on 8 shards (measured, one run each):
 | A sale on days 8 to 11 | 1.00 | **1.22** | 1.00 |
 | A fall of 60% on the last day | 1.27 | **2.50** | 1.27 |
 
-One input became worse. A sale on days 2 and 3 and a lasting rise on day 12 are the rows of a cycle of ten days, and
-give 0.82 instead of about 1. The same logs without the timestamp give 0.82 too
-([the known ambiguity](intercept-undoes-real-step.md)). `test_timestamp_keeps_a_rise_after_an_earlier_sale` is
-expected to fail.
+A cycle must have [the period of a day or a week](clock-fit-cancels-lasting-change.md).
 
 **Status:** open for a cross with such a field, a shuffled order, a single week, a holdout with incomplete labels,
 and `holdout_fraction`, which the test has as an expected failure. Held-out rows lie within the logs, so one offset

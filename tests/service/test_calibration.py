@@ -212,16 +212,32 @@ def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
     assert len(offsets) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cycle gives the same logs")
-def test_timestamp_keeps_a_rise_after_an_earlier_sale(tmp_path):
-    days = np.linspace(0, 14, 200_000)
-    rates = 0.2 + 0.1 * ((abs(days - 3) < 1) | (days > 12))
+WEEKLY_SALE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two weekends give the same logs"
+)
+
+
+@pytest.mark.parametrize(
+    ("day_count", "sale_day", "time_unit", "expected"),
+    [
+        (14, 3, 1, 0.3),
+        (14, 3, 1000, 0.3),
+        (28, 6, 1, 0.3),
+        (14, 6, 1000, 0.2 + 0.1 * 2 / 7),
+        pytest.param(14, 6, 1000, 0.3, marks=WEEKLY_SALE),
+    ],
+)
+def test_timestamp_keeps_a_rise_after_an_earlier_sale(
+    tmp_path, day_count, sale_day, time_unit, expected
+):
+    shares = np.linspace(0, 1, 200_000)
+    days = day_count * shares * (1.2 - 0.2 * shares)  # The traffic grows by half.
+    rates = 0.2 + 0.1 * ((abs(days - sale_day) < 1) | (days > day_count - 2))
     labels = np.random.default_rng(0).random(len(days)) < rates
-    rows = pd.DataFrame({"label": labels, "time": 1.77e9 + 86_400 * days})
+    rows = pd.DataFrame({"label": labels, "time": time_unit * (1.77e9 + 86_400 * days)})
     scatterfit.train_reference({"data": {"train": rows, "numeric": ["time"]}}, tmp_path)
-    assert scatterfit.load_model(tmp_path).predict({"time": [1.78e9]}) == pytest.approx(
-        0.3, rel=0.12
-    )
+    prediction = scatterfit.load_model(tmp_path).predict({"time": [time_unit * 1.78e9]})
+    assert prediction == pytest.approx(expected, rel=0.12)
 
 
 @pytest.mark.parametrize("seed", range(3))

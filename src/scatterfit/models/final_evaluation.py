@@ -26,7 +26,7 @@ from scatterfit.core.schedule import get_shard_interval, sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.data.features.clocks import advance_clocks
+from scatterfit.data.features.clocks import advance_clocks, compute_day_lags, count_clock_bins
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.holdout_overlap import EncodedSample, OverlapSample, check_overlap
@@ -60,6 +60,7 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     present_counts: dict[str, int]
     clock_rows: dict[int, bytes]
     """`scored_rows` in the last bin of each of `FeatureSpec.clock_names`, if there are any."""
+    clock_bin_counts: list[int]
 
 
 class FinalEvaluation(NamedTuple):
@@ -122,6 +123,7 @@ class Evaluator:
             _score_samples(replica, samples, running_weights),
             present_counts,
             _score_samples(replica, clock_samples, running_weights),
+            count_clock_bins(samples.values(), features),
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -165,7 +167,10 @@ class Evaluator:
         if any(shard.holdout_row_count for shard in shards):
             return choose_clock_fit(fit, clock_fit, holdout)
         positive_count = sum_first_epoch(self.history, self.training).positive_count
-        return clock_fit if is_last_bin_transient(rows, clock_rows, positive_count) else fit
+        bin_counts = np.sum([shard.clock_bin_counts for shard in shards], axis=0)
+        day_lags = compute_day_lags(bin_counts, get_features(self.data))
+        is_transient = is_last_bin_transient(rows, clock_rows, positive_count, day_lags)
+        return clock_fit if is_transient else fit
 
     def _fit_intercept(self, rows: NDArray[Any], holdout: LogitTotals) -> InterceptFit | None:
         return fit_intercept(

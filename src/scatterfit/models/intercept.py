@@ -6,6 +6,8 @@ only sequential sums and basic IEEE 754 operations, so every CPU computes the sa
 """
 
 import math
+import statistics
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,6 +27,7 @@ SCORED_ROW = np.dtype(
 CELL_COUNT = 112
 WINDOW_CELL_COUNT = 8
 """A window is a 14th of the rows, so it is a day of two weeks."""
+DAYS_PER_WEEK = 7
 MAX_OFFSET = 8.0
 OFFSET_RESOLUTION = 2**-10
 MAX_ITERATION_COUNT = 30
@@ -116,11 +119,12 @@ def choose_clock_fit(
 
 
 def is_last_bin_transient(
-    rows: NDArray[Any], clock_rows: NDArray[Any], positive_count: int
+    rows: NDArray[Any], clock_rows: NDArray[Any], positive_count: int, day_lags: Sequence[float]
 ) -> bool:
     """Return whether the rows end in a timestamp's last bin, with late labels or within a cycle.
 
-    `clock_rows` are `rows` with the logits of that bin.
+    `clock_rows` are `rows` with the logits of that bin. `day_lags` are the shares of the rows in
+    the last 1, 2, ... days.
     """
     last_bin_rows = np.flatnonzero(rows["logit"] == clock_rows["logit"])
     if not len(last_bin_rows) or 2 * last_bin_rows[len(last_bin_rows) // 10] < len(rows):
@@ -132,7 +136,8 @@ def is_last_bin_transient(
     if _count_mature_cells(cells) < CELL_COUNT:  # Unlike a past step, late labels keep falling.
         expected = cells.expected[-1] * (1 + _list_changes(cells)[-1])
         return bool(cells.observed[-1] <= STEEP_DECLINE_RATIO * expected)
-    return _is_cyclic(cells, offset - solve_offset(rows["logit"], rows["weight"], rate))
+    last_bin_effect = offset - solve_offset(rows["logit"], rows["weight"], rate)
+    return _is_cyclic(cells, last_bin_effect) and _is_periodic(cells, day_lags)
 
 
 def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> float:
@@ -248,6 +253,27 @@ def _is_cyclic(cells: _Cells, last_bin_effect: float) -> bool:
         for half in (slice(CELL_COUNT // 2), slice(CELL_COUNT // 2, None))
     )
     return bool(excess <= noise) and abs(second_level - first_level) < abs(last_bin_effect)
+
+
+def _is_periodic(cells: _Cells, day_lags: Sequence[float]) -> bool:
+    """Return False if the same time of earlier weeks lacks most of the last window's change.
+
+    Logs of up to a week compare earlier days, of which the first may be in the previous weekend.
+    """
+    changes = _list_changes(cells)
+    changes *= math.copysign(1, changes[-1])
+    lags = [round(lag * CELL_COUNT) for lag in day_lags]
+    daily_changes = [changes[-1 - lag] for lag in lags if lag < len(changes)]
+    if not daily_changes:
+        return True
+    if weekly_changes := daily_changes[DAYS_PER_WEEK - 1 :: DAYS_PER_WEEK]:
+        earlier_change = statistics.median(weekly_changes)
+    else:
+        earlier_change = max(statistics.median(daily_changes), daily_changes[-1])
+    excess = (changes[-1] - earlier_change) * _sum_windows(cells.expected)[-1]
+    variance = 2 * _sum_windows(cells.expected + cells.excess_variances)[-1]
+    is_noise = excess <= DEVIATION_COUNT * math.sqrt(variance)
+    return bool(is_noise or 2 * earlier_change >= changes[-1])
 
 
 def _measure_abrupt_change(cells: _Cells) -> float:
