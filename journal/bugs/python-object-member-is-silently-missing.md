@@ -11,14 +11,19 @@ letter case, and accepted unparsed JSON text and a renamed key.
 the exact member, and a column of JSON text is refused.
 
 `{"system": "a"}` is both a record with a renamed `os` and a [valid one](sparse-json-member-fails-single-row.md)
-without it, from a producer that has added a key. So the export records the keys in the heads of 16 training files,
-with their shares. A call is refused if no row has the member, and so many distinct objects have an unseen key that
-chance is below 10⁻⁹, which takes at least 30. Either condition alone would refuse valid calls: a batch of one
-platform, or one row after a key was added. The record also stops a key in another letter case that training saw
-from being read in a small call, where the file has a missing value.
+without it, from a producer that has added a key. So the export records the keys in the heads of 16 training files. A
+call is refused if no row has the member, and some row has an unseen key in its position or with its name. The record
+also stops a key in another letter case that training saw from being read in a small call, where the file has a missing
+value.
 
-**Status:** open for calls with fewer distinct objects, and if only some rows have the new key or letter case.
+A first rule needed 30 distinct objects with an unseen key, so single requests were scored wrongly. The cost of the
+present one is that after a key was added, a call without the member must pass it as `None`. A file of the same rows is
+refused too, and 64e03f7 refused both.
+
+**Status:** open if only some rows have the new key or letter case. A batch from a producer that has added a key has
+the same rows, and 64e03f7 scores both alike, as dicts and as a file (measured).
 
 **Test:** `test_member_is_found_by_its_json_key_or_in_another_letter_case`, `test_exact_key_precedes_another_letter_case`,
-`test_renamed_sparse_member_is_refused_in_many_distinct_objects` and
-`test_column_that_cannot_have_a_sparse_member_is_refused` in `tests/data/arrow/test_expression_sources.py`.
+`test_renamed_sparse_member_is_refused` and `test_only_a_new_key_that_can_replace_the_member_is_refused` in
+`tests/data/arrow/test_expression_sources.py`. `test_sparse_member_that_only_some_records_have_renamed_is_refused` is
+expected to fail.

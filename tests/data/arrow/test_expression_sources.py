@@ -102,31 +102,41 @@ def test_exact_key_precedes_another_letter_case(tmp_path):
 
 
 @pytest.mark.parametrize("derived", [{}, {"y": "upper(x.a)"}])
-def test_renamed_sparse_member_is_refused_in_many_distinct_objects(derived, tmp_path):
+@pytest.mark.parametrize("row_count", [1, 40])
+def test_renamed_sparse_member_is_refused(derived, row_count, tmp_path):
     path = write_values(tmp_path, "jsonl", [{"a": "b", "id": 0}, {"id": 1}])
     config = inspect_path(path, [] if derived else ["x.a"], **derived)
-    renamed = [{"renamed": "b", "id": index} for index in range(40)]
+    sparse = [{"id": index} for index in range(row_count)]
+    renamed = [value | {"renamed": "b"} for value in sparse]
     with pytest.raises(InvalidInputError, match=r"no column is named 'x\.a'.*'renamed'"):
         read_hashes({"x": renamed}, config)
     missing = read_hashes({"x": [None]}, config)
-    for values in ([{"id": i} for i in range(40)], renamed[:1] * 40, [*renamed, {"a": None}]):
+    for values in (sparse, [*renamed, {"a": None}]):
         assert read_hashes({"x": values}, config) == missing * len(values)
+    optional_config = replace(config, optional_columns=("x.a",))
+    assert read_hashes({"x": renamed}, optional_config) == missing * row_count
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        '{"a": "b"}',
-        pytest.param(
-            {"renamed": "b"},
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a valid record may lack the key too",
-            ),
-        ),
-    ],
+def test_only_a_new_key_that_can_replace_the_member_is_refused(tmp_path):
+    path = write_values(tmp_path, "jsonl", [{"a": {"b": "c"}}, {"tags": {"old": 1}}])
+    config = inspect_path(path, ["x.a.b"])
+    for value in ({"a": {"new": "c"}}, {"new": {"b": "c"}}, {"tags": {"b": "c"}}):
+        with pytest.raises(InvalidInputError, match="which training did not see"):
+            read_hashes({"x": [value]}, config)
+    for value in ({"a": None, "new": 1}, {"tags": {"new": 1}}):
+        assert read_hashes({"x": [value]}, config) == read_hashes({"x": [None]}, config)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an added key gives the same records"
 )
+def test_sparse_member_that_only_some_records_have_renamed_is_refused(tmp_path):
+    config = inspect_path(write_values(tmp_path, "jsonl", [{"a": "b"}, {}]), ["x.a"])
+    with pytest.raises(InvalidInputError):
+        read_hashes({"x": [{"a": "b"}, {"renamed": "b"}]}, config)
+
+
+@pytest.mark.parametrize("value", ['{"a": "b"}', {"renamed": "b"}])
 def test_column_that_cannot_have_a_sparse_member_is_refused(value, tmp_path):
     path = write_values(tmp_path, "jsonl", [{"a": "b"}, {}])
     train_model(path, tmp_path / "model", categorical=["x.a"])

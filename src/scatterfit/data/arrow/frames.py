@@ -176,7 +176,7 @@ def _check_renamed_key(name: str, new_keys: list[str]) -> None:
         raise InvalidInputError(
             f"{TABLE_NAME}: no column is named {name!r}, and its parent has the keys "
             f"{format_names(new_keys)}, which training did not see. If it was not renamed, pass it "
-            "as None in some row"
+            "as None in some row, or train with it in data.optional_columns"
         )
 
 

@@ -9,10 +9,6 @@ import numpy as np
 from scatterfit.data.json_paths import list_paths
 from scatterfit.data.schema import fold_name
 
-MIN_ABSENCE_PROBABILITY = 1e-9
-MIN_ABSENT_SHARE = 0.5
-"""The first rows of a file may have a key more often than its other rows."""
-
 
 def select_members(
     values: Collection[Any], path: str | None, is_list: bool, known_keys: Collection[str]
@@ -38,15 +34,27 @@ def list_object_keys(values: Collection[Any]) -> list[set[str]]:
     return [set(list_paths(json.loads(text)[""])) for text in texts]
 
 
-def find_replacing_keys(
-    paths: list[set[str]], path: str, key_shares: Mapping[str, float]
-) -> list[str]:
-    """Return the keys that training lacked, if too many of `paths` have them instead of `path`."""
-    new_keys = [keys.difference(key_shares) for keys in paths]
-    probability = max(1 - key_shares[path], MIN_ABSENT_SHARE) ** sum(map(bool, new_keys))
-    if probability >= MIN_ABSENCE_PROBABILITY or any(path in keys for keys in paths):
+def find_replacing_keys(paths: list[set[str]], path: str, known_keys: Collection[str]) -> list[str]:
+    """Return the keys outside `known_keys` that may replace `path`, if none of `paths` has it.
+
+    Such a key is in the object that lacks the rest of `path`, or has its last component.
+    """
+    if any(path in keys for keys in paths):
         return []
-    return sorted(set().union(*new_keys))
+    new_keys = {
+        key
+        for keys in paths
+        for key in keys.difference(known_keys)
+        if _find_parent(key, keys) == _find_parent(path, keys)
+        or key.rpartition(".")[2] == path.rpartition(".")[2]
+    }
+    return sorted(new_keys)
+
+
+def _find_parent(path: str, keys: Collection[str]) -> str:
+    """Return the longest of `keys` that contains the member `path`, or an empty string."""
+    parent = path.rpartition(".")[0]
+    return parent if not parent or parent in keys else _find_parent(parent, keys)
 
 
 def has_value(member: Any) -> bool:
