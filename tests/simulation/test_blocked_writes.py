@@ -167,3 +167,20 @@ def test_the_checker_adds_no_task_time_to_the_bound(monkeypatch):
     changes = {"workload": Workload(train_seconds=100), "is_client_attached": True}
     world = simulate(replace(SCENARIO, faults=(fault,), **changes))
     assert "still running" in world.history.limit_violations[0]
+
+
+COUNTS_AS_RETRY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a restart, every task of the round is a retry"
+)
+
+
+@pytest.mark.parametrize("kill_count", [0, pytest.param(1, marks=COUNTS_AS_RETRY)])
+def test_a_short_outage_late_in_a_first_attempt_causes_no_stall(kill_count):
+    faults = (Fault("kill_all", at_seconds=3),) * kill_count
+    faults += (Fault("outage", at_seconds=360, seconds=30),)
+    workload = Workload(input_bytes=100 * 128, train_seconds=200)
+    changes = {"worker_count": 1, "round_count": 1, "is_client_attached": True}
+    world = simulate(
+        replace(SCENARIO, faults=faults, workload=workload, timeout_seconds=900, **changes)
+    )
+    assert world.history.final_state == "succeeded"
