@@ -1,38 +1,52 @@
-"""S3 may return a short or an empty page before the end of a listing, as after many deletions."""
+"""S3 may return a short, an empty or an invalid page before the end of a listing."""
 
 import asyncio
+import re
 import threading
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from random import Random
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
 from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
+from scatterfit.errors import StoreUnavailableError
+from scatterfit.service.preparation.listing import list_input_files
+from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
 
 PAGE_SIZES = [0, 3, 0, 0, 1000, 1]
+MALFORMED_PAGES = {
+    "error": lambda _: "<Error><Code>InternalError</Code></Error>",
+    "html": lambda _: "<html><body>Service unavailable</body></html>",
+    "no token": lambda body: re.sub("<NextContinuationToken>.*Token>", "", body),
+}
 
 
 class ListingHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         query = dict(parse_qsl(urlsplit(self.path).query))
-        entries = list(dict.fromkeys(self.iterate_entries(query["prefix"], "delimiter" in query)))
+        entries = list(dict.fromkeys(self.iterate_entries(query)))
         page, start = map(int, query.get("continuation-token", "0-0").split("-"))
-        end = start + PAGE_SIZES[page % len(PAGE_SIZES)]
+        end = start + self.server.page_sizes[page % len(self.server.page_sizes)]
         body = "".join(entries[start:end])
         body += f"<IsTruncated>{str(end < len(entries)).lower()}</IsTruncated>"
         if end < len(entries):
             body += f"<NextContinuationToken>{page + 1}-{end}</NextContinuationToken>"
         self.send_response(200)
         self.end_headers()
-        self.wfile.write(f"<ListBucketResult>{body}</ListBucketResult>".encode())
+        body = f"<ListBucketResult>{body}</ListBucketResult>"
+        self.wfile.write(self.server.alter_page(query, body).encode())
 
-    def iterate_entries(self, prefix, has_delimiter):
-        for key in (key for key in self.server.keys if key.startswith(prefix)):
+    def iterate_entries(self, query):
+        prefix = query["prefix"]
+        offset = query.get("start-after", "")
+        for key in (key for key in self.server.keys if key.startswith(prefix) and key > offset):
             child, slash, _ = key.removeprefix(prefix).partition("/")
-            if has_delimiter and slash:
+            if "delimiter" in query and slash:
                 yield f"<CommonPrefixes><Prefix>{prefix}{child}/</Prefix></CommonPrefixes>"
             else:
                 yield (
@@ -41,18 +55,64 @@ class ListingHandler(BaseHTTPRequestHandler):
                 )
 
 
+@contextmanager
+def connect_store(keys, page_sizes, alter_page=lambda query, body: body):
+    with ThreadingHTTPServer(("127.0.0.1", 0), ListingHandler) as server:
+        server.keys = keys
+        server.page_sizes = page_sizes
+        server.alter_page = alter_page
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        config = StoreConfig(buckets=("bucket",), endpoint=f"http://127.0.0.1:{server.server_port}")
+        try:
+            yield S3Store(config, generate_credentials())
+        finally:
+            server.shutdown()
+
+
+def list_input_keys(store, pattern):
+    client = StoreClient(store, Random(0), retry_timeout_seconds=0)
+    files = asyncio.run(list_input_files([f"s3://bucket/{pattern}"], client))
+    return sorted(file.path for file in files)
+
+
 @pytest.mark.parametrize(
     "template", ["logs/{index}", "logs/{directory}/{index}", "logs/{directory}//{index}"]
 )
 def test_listing_continues_after_a_short_or_empty_page(template):
     keys = sorted(template.format(index=index, directory=index % 2) for index in range(2500))
-    with ThreadingHTTPServer(("127.0.0.1", 0), ListingHandler) as server:
-        server.keys = keys
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        config = StoreConfig(buckets=("bucket",), endpoint=f"http://127.0.0.1:{server.server_port}")
-        store = S3Store(config, generate_credentials())
-        try:
-            objects = asyncio.run(store.list_objects(Location("bucket", "logs/")))
-        finally:
-            server.shutdown()
+    with connect_store(keys, PAGE_SIZES) as store:
+        objects = asyncio.run(store.list_objects(Location("bucket", "logs/")))
     assert [info.key for info in objects] == keys
+
+
+@pytest.mark.parametrize("kind", MALFORMED_PAGES)
+@pytest.mark.parametrize("page_size", [700, 1000])
+@pytest.mark.parametrize("template", ["logs/{index}", "logs/{directory}/{index}"])
+def test_malformed_page_drops_no_input_file(template, page_size, kind):
+    def alter_page(query, body):
+        is_later = "continuation-token" in query or query["prefix"] == "logs/0/"
+        return MALFORMED_PAGES[kind](body) if is_later or kind == "no token" else body
+
+    keys = sorted(template.format(index=index, directory=index % 2) for index in range(2500))
+    with connect_store(keys, [page_size], alter_page) as store:
+        assert list_input_keys(store, "logs/") == keys
+
+
+def test_input_listing_fails_unless_its_end_is_confirmed():
+    def alter_page(query, body):
+        is_later = "continuation-token" in query or "start-after" in query
+        return MALFORMED_PAGES["error"](body) if is_later else body
+
+    keys = [f"logs/{index}" for index in range(9)]
+    with connect_store(keys, [5], alter_page) as store, pytest.raises(StoreUnavailableError):
+        list_input_keys(store, "logs/")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore exposes no raw page")
+def test_malformed_first_page_is_not_an_empty_listing():
+    keys = ["table/_delta_log/0.json"]
+    with (
+        connect_store(keys, [1000], lambda _, body: MALFORMED_PAGES["error"](body)) as store,
+        suppress(StoreUnavailableError),
+    ):
+        assert asyncio.run(store.list_objects(Location("bucket", "table/_delta_log/")))

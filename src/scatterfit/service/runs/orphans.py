@@ -54,10 +54,14 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
     objects_by_run = await _list_objects_by_run(client, buckets)
     # A marker follows its spec, so one without any data belongs to a run that was deleted.
     # Such a run may have left empty objects, such as directory markers.
-    await client.delete(
-        Location(connection.buckets[0], RUN_INDEX_PREFIX + run_id)
+    unlisted = [
+        KeyLayout(run_id, buckets)
         for run_id in indexed_run_ids
         if not any(info.size for info in objects_by_run.get(run_id, {}).values())
+    ]
+    specs = await map_concurrently(lambda keys: client.head(keys.spec), unlisted)
+    await client.delete(
+        keys.index_marker for keys, spec in zip(unlisted, specs, strict=True) if spec is None
     )
     uploads_by_run = defaultdict(list)
     for upload in uploads:
@@ -138,7 +142,9 @@ async def _revoke_submission(
     if not leases or _select_inputs(keys, objects, COMPLETION_NAME) or keys.spec in objects:
         write_times = [info.modified_time for info in objects.values()]
         write_times += (upload.start_time for upload in uploads)
-        return time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS
+        has_expired = time.time() > max(write_times) + UNLEASED_TIMEOUT_SECONDS
+        # A listing alone must not delete the inputs of a run.
+        return has_expired and await client.head(keys.get_control(0)) is None
 
     async def read_input(name: str) -> list[ObjectInfo]:
         infos = await map_concurrently(client.head, _list_input_locations(keys, name))
