@@ -27,6 +27,29 @@ obstore.finalizer = SlowFinalizer()
 run_coroutine(write_object())
 """
 
+# Each allocation of the exit handler in turn starts a collection that frees a `threading.local`.
+COLLECTION_SCRIPT = """
+import faulthandler, gc, threading
+from scatterfit.core.concurrency import _wait_for_native_threads
+
+faulthandler.dump_traceback_later(20, exit=True)
+for allocation_count in range(20):
+    gc.collect()
+    cycle = [threading.local()]
+    cycle.append(cycle)
+    del cycle
+    gc.set_threshold(gc.get_count()[0] + allocation_count)
+    _wait_for_native_threads()
+    gc.set_threshold(700)
+assert gc.isenabled()
+"""
+
+
+def test_garbage_collection_does_not_deadlock_the_exit_handler():
+    command = [sys.executable, "-c", COLLECTION_SCRIPT]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (process.returncode, process.stderr) == (0, "")
+
 
 def test_program_exits_normally_while_a_store_thread_delivers_a_result():
     command = [sys.executable, "-c", SLOW_DELIVERY_SCRIPT]

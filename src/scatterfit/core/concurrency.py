@@ -7,13 +7,14 @@ memory addresses.
 import asyncio
 import atexit
 import concurrent.futures
+import gc
 import os
 import sys
 import threading
 import time
 import traceback
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from types import TracebackType
+from types import FrameType, TracebackType
 from typing import Any, Self, TypeVar
 
 Item = TypeVar("Item")
@@ -190,12 +191,23 @@ def _wait_for_native_threads() -> None:
 
 
 def _has_native_thread_in_python() -> bool:
-    for thread_id, frame in sys._current_frames().items():
+    for thread_id, frame in _get_thread_frames().items():
         *_, (root_frame, _) = traceback.walk_stack(frame)
         is_python_thread = root_frame.f_globals is vars(threading)
         if not is_python_thread and thread_id != threading.get_ident():
             return True
     return False
+
+
+def _get_thread_frames() -> dict[int, FrameType]:
+    """A garbage collection inside this call can deadlock CPython 3.11 (gh-106883)."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return sys._current_frames()
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def get_monotonic_time() -> float:

@@ -84,10 +84,7 @@ class _SettingsLock:
     def hold_settings(self, settings: Settings, is_exclusive: bool) -> Iterator[None]:
         """A nested call, as from a builder that loads an export, suspends the outer one."""
         was_exclusive: bool | None = getattr(self._thread_state, "is_exclusive", None)
-        with ExitStack() as stack:
-            if was_exclusive is not None:
-                stack.callback(self._acquire, read_settings(), was_exclusive)
-                self._release()
+        with self.suspend_hold():
             self._acquire(settings, is_exclusive)
             try:
                 self._thread_state.is_exclusive = is_exclusive
@@ -95,6 +92,16 @@ class _SettingsLock:
             finally:
                 self._thread_state.is_exclusive = was_exclusive
                 self._release()
+
+    @contextmanager
+    def suspend_hold(self) -> Iterator[None]:
+        """Release the calling thread's hold, if any, and take it again with the same settings."""
+        is_exclusive: bool | None = getattr(self._thread_state, "is_exclusive", None)
+        with ExitStack() as stack:
+            if is_exclusive is not None:
+                stack.callback(self._acquire, read_settings(), is_exclusive)
+                self._release()
+            yield
 
     def _acquire(self, settings: Settings, is_exclusive: bool) -> None:
         key = object() if is_exclusive else settings
@@ -135,7 +142,10 @@ def seed_random_state(*entropy: int) -> Iterator[None]:
     They are shared by all threads, so only one thread at a time is in this context.
     """
     seed = int(np.random.SeedSequence(entropy).generate_state(1)[0])
-    with _random_state_lock, torch.random.fork_rng(devices=[]):
+    with ExitStack() as stack:
+        with _settings_lock.suspend_hold():  # The lock's owner may be waiting for the settings.
+            stack.enter_context(_random_state_lock)
+        stack.enter_context(torch.random.fork_rng(devices=[]))
         numpy_state = np.random.get_state()
         python_state = random.getstate()
         torch.default_generator.manual_seed(seed)
