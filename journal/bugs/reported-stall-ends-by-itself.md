@@ -7,16 +7,21 @@
 **Cause:** `status` derives a stall and does not record it, and the watchdog restarts a dead fleet once
 however late it is.
 
-**Fix:** Whatever reports an overdue run as stalled confirms that on the store's clock and records it. The watchdog logs
-outcomes after its restarts, so an unobserved night still recovers from a long outage. If the watchdog refused a late
-restart instead, those nights would be lost too.
+**Status:** open. A `status` that records the stall was built and simulated on 20 detached runs with default limits,
+one store outage of 60 to 240 s, and a `status` every 10 s. Without the record, all 20 succeeded, 17 of them after a
+reported stall. With it, 16 stayed stalled. A monitor would thus lose nights that succeed unobserved, which is worse
+than the bug, and `list` would still report stalls that end. If the watchdog refused a late restart instead, those
+nights would be lost even without a monitor.
 
-The cost is availability. Of 20 simulated detached runs with default limits, one outage of 60 to 240 s and a `status`
-every 10 s, all succeeded without the record, 17 of them after a reported stall. With a prototype of the record, 16
-needed a `resume`.
+A second attempt let every observer record the stall after confirming it on the store's clock. A model that tested it
+independently on real processes found four new bugs, so it was undone:
 
-**Status:** open for a client that cannot write. It also stays open for the run of a stopped emulator: `status` must not
-call it running, and the next emulator's watchdog is documented to restart it.
+| Trigger | Result |
+| --- | --- |
+| Writes recover while the watchdog logs a night's outcome | The watchdog stalls a run that it has not restarted |
+| `status` follows a restart whose workers need over 8 s to start | The healthy fleet is stopped |
+| The observer's machine sleeps during `status` (emulated) | A run that has advanced by 67 rounds is stopped |
+| `list` reads a backup of a running run | The backup gets a control record that conflicts with the original's |
 
-**Test:** `test_a_run_that_status_reported_as_stalled_stays_stalled`, with an expected failure for refused writes, and
-`test_status_records_only_a_stall_that_the_store_clock_confirms`
+**Test:** An expected failure in `tests/simulation/test_observers.py`. `test_status_appends_no_control_record` guards
+against the four bugs.

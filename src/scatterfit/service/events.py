@@ -102,12 +102,10 @@ async def check_store(connection: Connection, now: float) -> None:
     checks = [
         check_active_runs(connection.platform.create_launcher(), client, buckets),
         *map(partial(request_submission, connection, now=now), names),
+        *map(partial(log_outcomes, connection, now=now), names),
         *map(partial(request_promotion, connection, now=now), run_ids),
     ]
-    errors = await gather(map(capture_error, checks))
-    # Reading the outcome of an overdue run records its stall, so the restarts come first.
-    errors += await gather(capture_error(log_outcomes(connection, name, now)) for name in names)
-    for error in filter(None, errors):
+    for error in filter(None, await gather(map(capture_error, checks))):
         raise error
 
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.garbage import remove_active_markers
@@ -93,33 +93,13 @@ def test_status_derives_a_stall(store_offset, now, is_fleet_dead, platform_start
     assert asyncio.run(read_status(run, now, is_fleet_dead, platform_start_time)).state == expected
 
 
-@pytest.mark.parametrize(
-    ("age_seconds", "platform_start_time", "refused_count", "expected_states"),
-    [
-        pytest.param(200, -1, 0, ["stalled", "stalled"], id="overdue"),
-        pytest.param(200, 1, 0, ["stalled", "running"], id="new emulator"),
-        pytest.param(200, -1, 2, ["stalled", "running"], id="read-only client"),
-        pytest.param(5, -1, 1, ["running", "running"], id="fast clock and failed probe"),
-    ],
-)
-def test_status_records_only_a_stall_that_the_store_clock_confirms(
-    age_seconds, platform_start_time, refused_count, expected_states, monkeypatch
-):
+@pytest.mark.parametrize("is_fleet_dead", [False, True])
+def test_status_appends_no_control_record(is_fleet_dead):
     store_time = 0
-    store = MemoryStore(lambda: store_time)
-    run = asyncio.run(start_idle_run(store))
-    store_time += age_seconds
-    errors = [StoreError("access denied")] * refused_count
-    put = store.put
-
-    async def put_or_refuse(*arguments):
-        if errors:
-            raise errors.pop()
-        await put(*arguments)
-
-    monkeypatch.setattr(store, "put", put_or_refuse)
-    status = asyncio.run(read_status(run, 200, True, platform_start_time))
-    assert [status.state, asyncio.run(find_latest_control(run)).state] == expected_states
+    run = asyncio.run(start_idle_run(MemoryStore(lambda: store_time)))
+    store_time = 200
+    assert asyncio.run(read_status(run, store_time, is_fleet_dead, -1)).state == "stalled"
+    assert asyncio.run(find_latest_control(run)).state == "running"
 
 
 @pytest.mark.parametrize(("max_cost_usd", "memory_mb"), [(0.0009, 512), (0.004, 10240)])

@@ -1,9 +1,7 @@
 """The state of a run, derived from the store alone."""
 
-import asyncio
 import datetime
 import time
-from contextlib import suppress
 from typing import Any, Literal
 
 import msgspec
@@ -13,27 +11,21 @@ from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.model import KERNEL_VERSION, Metrics, Statistics
+from scatterfit.core.model import Metrics, Statistics
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
-from scatterfit.errors import CorruptObjectError, StoreError
+from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
-from scatterfit.fleet.watchdog import Activity, read_activity, read_write_time
+from scatterfit.fleet.watchdog import read_activity, read_write_time
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
-from scatterfit.protocol.control import Control, append_control, find_latest_control
-from scatterfit.protocol.outcome import has_succeeded, record_success
-from scatterfit.protocol.progress import (
-    MAX_CLOCK_ERROR_SECONDS,
-    read_clock_offset,
-    read_stall_time,
-    read_store_time,
-)
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.outcome import has_succeeded
+from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
 
 MAX_SPEC_DELAY_SECONDS = 10.0
-RECORD_TIMEOUT_SECONDS = 8.0
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
 """Only listings use `damaged`, for a run whose records cannot be read."""
@@ -195,7 +187,6 @@ async def read_status(
 ) -> RunResult:
     """Return the status without the bill. A run that makes no progress is stalled.
 
-    Such a stall is recorded if the store accepts it, and then lasts until a `resume`.
     `is_fleet_dead` means that the platform reported no invocation just before this call. Such a
     run counts as running while the watchdog may still restart it within the stall timeout.
     `now` and `platform_start_time` are on the caller's clock.
@@ -214,57 +205,20 @@ async def read_status(
             return msgspec.structs.replace(result, is_version_lower_bound=True)
     if control.state == "running" and not has_succeeded(run, control):
         offset = await read_clock_offset(run, now + get_monotonic_time() - start_time)
-        # The watchdog of a new emulator restarts the runs that the previous one left behind.
+        store_time = now + offset
+        idle_seconds = store_time - activity.last_time
+        cause = None
         if is_fleet_dead and activity.last_time < platform_start_time + offset:
             cause = "no worker is alive, because the emulator was stopped"
-            control = derive_stall(
-                control, activity.last_time - offset, await describe_stall(run, control, cause)
-            )
-        elif reason := await _find_stall_reason(run, activity, now + offset, is_fleet_dead):
+        elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
+            cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
+        elif await read_stall_time(run, control, store_time, OBSERVER_MARGIN_SECONDS) <= store_time:
+            cause = describe_timeout(control)
+        if cause is not None:
+            reason = await describe_stall(run, control, cause)
             control = derive_stall(control, activity.last_time - offset, reason)
-            if run.spec.kernel_version == KERNEL_VERSION:  # This release cannot resume other runs.
-                with suppress(StoreError, TimeoutError):
-                    control = await _record_stall(
-                        run, activity, now + offset, is_fleet_dead, reason
-                    )
     result = await correct_wall_seconds(run, describe_run(run, control, now))
     return msgspec.structs.replace(result, promotion=await read_latest_verdict(run))
-
-
-async def _find_stall_reason(
-    run: Run, activity: Activity, store_time: float, is_fleet_dead: bool
-) -> str | None:
-    control = activity.control
-    idle_seconds = store_time - activity.last_time
-    if is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
-        cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
-    elif await read_stall_time(run, control, store_time, OBSERVER_MARGIN_SECONDS) <= store_time:
-        cause = describe_timeout(control)
-    else:
-        return None
-    return await describe_stall(run, control, cause)
-
-
-async def _record_stall(
-    run: Run, activity: Activity, assumed_time: float, is_fleet_dead: bool, reason: str
-) -> Control:
-    """Record the stall that was found at `assumed_time`, so that nothing restarts the run.
-
-    Returns the last record, which may be that of a rival, or unchanged if the store's clock
-    refutes the stall.
-    """
-    store_time = await asyncio.wait_for(read_store_time(run), RECORD_TIMEOUT_SECONDS)
-    is_clock_ahead = assumed_time > store_time + MAX_CLOCK_ERROR_SECONDS
-    if is_clock_ahead and not await _find_stall_reason(run, activity, store_time, is_fleet_dead):
-        return activity.control
-    author = f"status-{run.client.random.getrandbits(64):016x}"
-    async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
-        control = await record_success(run, activity.control, author, store_time)
-        if control == activity.control:
-            control = await append_control(
-                run, control, author, store_time, state="stalled", reason=reason
-            )
-        return await find_latest_control(run, control)
 
 
 def add_bill(result: RunResult, usage: Usage, prices: Prices) -> RunResult:
