@@ -152,13 +152,30 @@ def test_an_attached_client_saves_requests_while_it_cannot_record_them(seconds):
     assert 0.8 <= compute_cost_ratio(replace(scenario, faults=faults, limits=limits)) <= 1.2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the store cannot tell a frozen worker from a dead one",
-)
 def test_the_cost_limit_holds_with_a_frozen_worker():
     pause = Fault("pause", "manifests/0002.json", seconds=90)
+    limits = LimitsConfig(max_cost_usd=0.002)
+    assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
+
+
+@pytest.mark.parametrize("max_cost_usd", [0.01, 0.04])
+@pytest.mark.parametrize("pause_count", [1, 4, 8])
+def test_the_cost_limit_holds_with_several_frozen_workers(pause_count, max_cost_usd):
+    pause = Fault("pause", "0003/*/contribution-*", ("create",), seconds=900, max_count=pause_count)
+    limits = LimitsConfig(max_cost_usd=max_cost_usd)
+    scenario = replace(ONE_WORKER, shard_count=4, faults=(pause,), limits=limits)
+    assert 0.8 <= compute_cost_ratio(scenario) <= 1.2
+
+
+def test_a_pause_far_from_the_cost_limit_ends_no_worker():
+    pause = Fault("pause", "manifests/0002.json", seconds=90)
+    world = simulate(replace(ONE_WORKER, round_count=4, faults=(pause,)))
+    assert all(worker.report for worker in world.functions.started if worker.invocation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow import looks the same")
+def test_the_cost_limit_holds_with_a_worker_that_is_frozen_while_it_starts():
+    pause = Fault("pause", "claim-0.json", seconds=90)
     limits = LimitsConfig(max_cost_usd=0.002)
     assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
 
