@@ -6,20 +6,27 @@
 
 **Cause:** A frozen worker is billed and records nothing.
 
-**Status:** open. A worker that is killed at a request, and one that is frozen at it, leave the same objects.
-Charging a silent worker for its whole lifetime stops the killed run at a tenth of its limit. The frozen
-invocation alone costs 2.6 times the limit, and no API ends it, so refusing the second fleet would not hold
-the bound either. A shorter `workers.lifetime_seconds` bounds the excess.
+**Fix:** The worker's event loop renews a POSIX timer that sends SIGKILL, which also reaches a stopped process. The
+timeout is 12% of the worker's share of the limit, and at least 4 s of CPU time. The same run ended at 1.01 times the limit,
+and one with both of its two workers stopped at 1.13 (measured once each). The timer was not tested on Lambda, and a
+worker runs without it if the kernel refuses it.
 
-Two fixes were simulated, with a limit of $0.002 and one worker that is frozen for 90 s or killed at the same request.
+**Cost:** Under a small limit, a pause of a few seconds now ends the worker.
+
+**Status:** open for a worker that is frozen before it has loaded its kernels, and for a paused virtual machine. An import
+can hold the GIL for an unknown time, and a short timeout would then kill every worker. A starting worker may therefore
+use its whole share, and one that is frozen before its handler has no timer.
+
+A killed worker and a frozen one leave the same objects, so the store alone allows no fix. Two were simulated, with a limit of $0.002 and one worker that is frozen for 90 s or killed at the same request.
 The table has the bill as a multiple of the limit.
 
 | Design | Frozen | Killed |
 | --- | --- | --- |
-| The current one | 3.12 | 0.89 |
+| No fix | 3.12 | 0.89 |
 | A restart charges the silent seconds of the previous fleet | 2.43 | 0.20 |
 | The lifetime is cut to what a fifth of the limit pays for, 8 s | 0.98 | 0.90 |
 
 The last holds the bound, but a job with tasks of 10 s then spends its limit without committing any version.
 
-**Test:** An expected failure in `tests/simulation/test_metering.py`.
+**Test:** `tests/worker/test_kill_timer.py` and the tests of frozen workers in `tests/simulation/test_metering.py`, where
+the open case is expected to fail.
