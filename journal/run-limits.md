@@ -95,6 +95,9 @@ outages, full disks or a held bucket, 135 runs of 1 to 12 workers ended at 0.92 
 worth 90 s, 0.95 to 1.19 at 200 s, and 0.92 to 1.13 at 400 s. The 1.19 came from lifetimes of 12 s:
 each successor spent its whole lifetime unrecorded. A cap of a quarter of the lifetime gave 1.00 to 1.06.
 
+Near the limit, workers still exit when the first bucket is held, because both goals cannot be met there: a fleet
+that has used 85 s of a limit worth 90 s and then waits for 30 s ends at 1.28 times the limit.
+
 ## Stalls
 
 Progress is now read from the store, on the store's clock: the commit, the round's outputs, and the

@@ -8,9 +8,8 @@
 watchdog while its meter waited for a write. After it had recorded a stall, it also repeated the diagnosis until its
 next poll.
 
-**Fix:** A client whose entry is overdue by 1.5% of the limit polls every 10 s and skips its watchdog checks, for as
-long as a request keeps failing. Its tasks share the newest control record. Slower polls alone let the repeated diagnosis
-take the bill to twice the limit. An outage that outlasts the stall timeout is
-[still open](repeated-outages-exceed-small-cost-limit.md).
+**Fix:** A client whose entry is overdue by 1.5% of the limit polls every 10 s and skips its watchdog checks and
+its refreshes of the progress, for as long as a request keeps failing. Its tasks share the newest control record. Slower polls alone let the repeated diagnosis
+take the bill to twice the limit. Several outages are [still open](repeated-outages-exceed-small-cost-limit.md).
 
 **Test:** `test_an_attached_client_saves_requests_while_it_cannot_record_them` in `tests/simulation/test_metering.py`.

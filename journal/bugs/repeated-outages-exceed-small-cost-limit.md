@@ -14,7 +14,14 @@ Half of the excess came from successors that started just before an outage and s
 expected number of them at each restart was simulated with a lifetime of 12 s: 2 of 80 runs with outages still
 reached 1.23, and runs whose fleets were killed fell from 0.82 to 0.76.
 
-An attached client also spends about $0.0004 on polls while a full disk refuses its entries for two minutes. With
-one worker and a limit of $0.001, 6 of 80 simulated runs with outages ended above 1.2, and the worst at 1.51.
+**Partial fix:** Near the limit, a worker stores an entry that covers its successor's start before it invokes that
+successor, which costs a write for each handover. Of 200 simulated runs with a lifetime of 12 s and six full disks, 2 now end
+above 1.2 instead of 14, and the worst at 1.23 instead of 1.29. The lowest of 200 runs with killed fleets fell from 0.83 to
+0.81, so the margin cannot grow further. [A client's polls](client-polls-in-write-outage-exceed-cost-limit.md) were another part.
 
-**Test:** An expected failure in `tests/simulation/test_metering.py`.
+The stored entries allow no complete fix. With one worker and a limit of $0.0011, a kill at each worker's second entry
+gives 0.89 to 0.96 times the limit, and an outage at the same request gives 1.52 to 1.62 (six seeds, simulated). Both leave
+the same entries, and they differ by more than the whole tolerance.
+
+**Test:** `test_a_small_cost_limit_holds_through_six_outages` in `tests/simulation/test_metering.py`.
+`test_a_small_cost_limit_holds_if_every_worker_meets_an_outage` is expected to fail.

@@ -16,7 +16,7 @@ from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
 from simulation.runtime import SimulatedRuntime
-from simulation.scenario import Workload
+from simulation.scenario import HeldBucket, Workload
 from simulation.store import StoreConnection
 from simulation.world import RUN_ID, simulate
 from tests.simulation.test_limits import LONG_RUN
@@ -178,6 +178,19 @@ def test_the_cost_limit_holds_with_a_worker_that_is_frozen_while_it_starts():
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="each outage leaves some seconds unrecorded"
 )
+def test_a_small_cost_limit_holds_if_every_worker_meets_an_outage():
+    outage = Fault("outage", "usage/*/1-*", ("put",), seconds=8, max_count=math.inf)
+    limits = LimitsConfig(max_cost_usd=0.0011)
+    assert compute_cost_ratio(replace(ONE_WORKER, faults=(outage,), limits=limits)) <= 1.2
+
+
+@pytest.mark.parametrize("start_seconds", [20, 50, 70, 80])
+def test_the_cost_limit_holds_if_the_first_bucket_is_held_near_it(start_seconds):
+    scenario = create_cost_scenario("4 workers", "none", seed=0, seconds=90)
+    held_bucket = HeldBucket("bucket-0", start_seconds, start_seconds + 30)
+    assert 0.8 <= compute_cost_ratio(replace(scenario, held_bucket=held_bucket)) <= 1.2
+
+
 def test_a_small_cost_limit_holds_through_six_outages():
     scenarios = [create_cost_scenario("short lifetime", "full_disk", s, 30) for s in range(12)]
     assert max(map(compute_cost_ratio, scenarios)) <= 1.2

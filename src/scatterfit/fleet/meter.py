@@ -19,7 +19,7 @@ from scatterfit.core.billing import MEMORY_MB_PER_VCPU, USD_PER_GB_SECOND, USD_P
 from scatterfit.core.concurrency import TaskScope, map_concurrently
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.claims import ClaimLog
-from scatterfit.protocol.control import Control
+from scatterfit.protocol.control import FAILED_START_SECONDS, Control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
@@ -194,6 +194,14 @@ class UsageMeter:
         is_overdue = self._get_overdue_usd() > CLIENT_GRACE_FRACTION * self._budget_usd
         return is_overdue and self._client.get_retried_error() is not None
 
+    async def record_before_handover(self) -> None:
+        """Near the limit, store an entry that covers a successor whose start meets an outage.
+
+        This blocks during an outage, in which the successor could record nothing.
+        """
+        if self._grace_usd < FAILED_START_SECONDS * self._usd_per_second:
+            await self._write_open_entry(self._get_cost_usd(), invocation_count=2)
+
     async def write_final_entry(self, cost_usd: float) -> None:
         await self._write_entry(cost_usd + USD_PER_PUT, is_final=True)
 
@@ -223,12 +231,15 @@ class UsageMeter:
             # In an outage, exit near the cost that the last entry states.
             self._write_due_usd = min(self._write_due_usd, self._early_write_due_usd)
         if cost_usd >= self._write_due_usd:
-            # If this process is killed, it has on average spent half of its next allowance.
-            unrecorded_seconds = math.sqrt(self._scale) * UNRECORDED_SECONDS
-            margin_usd = self._allowance_usd / 2 + unrecorded_seconds * self._usd_per_second
-            await self._write_entry(cost_usd + margin_usd, is_final=False)
+            await self._write_open_entry(cost_usd)
             self._write_due_usd = cost_usd + self._allowance_usd
             self._early_write_due_usd = cost_usd + self._allowance_usd / 4
+
+    async def _write_open_entry(self, cost_usd: float, invocation_count: int = 1) -> None:
+        # If this process is killed, it has on average spent half of its next allowance.
+        unrecorded_seconds = invocation_count * math.sqrt(self._scale) * UNRECORDED_SECONDS
+        margin_usd = self._allowance_usd / 2 + unrecorded_seconds * self._usd_per_second
+        await self._write_entry(cost_usd + margin_usd, is_final=False)
 
     async def _check_limit(self) -> bool:
         """Return whether the budget is spent. Otherwise adapt the allowance to what remains."""

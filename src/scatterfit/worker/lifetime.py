@@ -5,6 +5,7 @@ from typing import NoReturn
 
 from scatterfit.core.concurrency import gather
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, compute_handover_lead
+from scatterfit.fleet.meter import UsageMeter
 from scatterfit.protocol.failures import create_lifetime_failure, write_failure
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import WorkerExit
@@ -18,9 +19,10 @@ async def exit_before_lifetime(runtime: Runtime) -> NoReturn:
     raise WorkerExit("the lifetime ended")
 
 
-async def hand_over_in_time(worker: WorkerContext) -> None:
+async def hand_over_in_time(worker: WorkerContext, meter: UsageMeter) -> None:
     """Start the successor, or stall the run if successive lifetimes finish no task."""
     await _wait_for_handover_time(worker)
+    await meter.record_before_handover()
     invocation = worker.invocation
     claim_manager = worker.claim_manager
     has_progressed = worker.progress.is_advancing(invocation.has_predecessor_progressed)

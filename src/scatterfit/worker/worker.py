@@ -144,7 +144,7 @@ class _Worker:
     async def _start_and_serve(self) -> NoReturn:
         worker = await self._startup.create_context()
         self._is_starting = False
-        self._scope.start(hand_over_in_time(worker))
+        self._scope.start(hand_over_in_time(worker, self._account.meter))
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
         await serve_rounds(worker)
