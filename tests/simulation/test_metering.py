@@ -8,6 +8,7 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
+from scatterfit.errors import InvalidJobError
 from scatterfit.fleet import watchdog
 from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.run import open_run
@@ -202,6 +203,35 @@ def test_the_reported_bill_has_workers_that_are_killed_at_once():
     run.wait_for_key("claim-0")
     run.kill_workers()
     assert run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run)).gb_seconds
+
+
+def compute_reported_ratio(run):
+    usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
+    return compute_cost(usage).total / run.world.limits.compute_bill()
+
+
+def test_a_refused_resume_hides_no_later_snapshot():
+    run = SimulatedRun(replace(ONE_WORKER, memory_mb=4096))
+    run.wait_for_key("backups/commit-0002")
+    refused = RunChanges(max_cost_usd=0.0015)
+    with pytest.raises(InvalidJobError):
+        run.operate(lambda agent, opened_run: resume_run(agent, opened_run, refused))
+    run.cancel_at_version(30)
+    assert compute_reported_ratio(run) > 0.8
+    changes = RunChanges(max_cost_usd=1.3 * run.world.limits.compute_bill())
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_for(lambda _: asyncio.sleep(120))
+    assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
+
+
+def test_a_failed_snapshot_is_repeated_before_the_next_is_due():
+    fault = Fault(
+        "internal_error", "usage/*", ("put",), max_count=math.inf, active_seconds=(0, 200)
+    )
+    run = SimulatedRun(replace(ONE_WORKER, faults=(fault,)))
+    run.wait_for(lambda _: asyncio.sleep(204))
+    run.kill_workers()
+    assert compute_reported_ratio(run) > 0.8
 
 
 @pytest.mark.parametrize("version", [2, 10, 40])

@@ -24,6 +24,7 @@ from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import (
+    MIN_SNAPSHOT_STEP_USD,
     UsageEntry,
     UsageSnapshot,
     compute_snapshot_step,
@@ -158,8 +159,10 @@ class UsageMeter:
                     estimate_final_cost(cost_usd), is_final=False
                 )
             if (entry := self._stored_entry) is not None:
-                with suppress(StoreError):
+                try:
                     await client.put(entry.get_location(self._keys), self._take_snapshot())
+                except StoreError:  # A refusal is billed, so the next attempt waits too.
+                    self._snapshot_due_usd = cost_usd + MIN_SNAPSHOT_STEP_USD
 
     async def raise_on_unrecorded_usage(self) -> NoReturn:
         """Raise `StoreUnavailableError` once an overdue entry or listing endangers the limit.

@@ -23,7 +23,7 @@ NANODOLLARS_PER_USD = 10**9
 SNAPSHOT_GROWTH_FRACTION = 0.2
 MIN_SNAPSHOT_STEP_USD = 16 * USD_PER_PUT
 """Each snapshot is a write, so this bounds their share of the bill."""
-_ENTRY_NAME = re.compile(r"([^/]+)/(\d+)-(\d+)-(open|final)")
+_ENTRY_NAME = re.compile(r"([^/]+)/(\d+)-(\d+)-(open|adjusted|final)")
 
 
 class UsageSnapshot(msgspec.Struct, frozen=True):
@@ -41,11 +41,13 @@ class UsageEntry(NamedTuple):
     is_final: bool
     """If False, the process is running or was killed, and `cost_usd` is an estimate."""
     has_body: bool = True
-    """Earlier releases stored empty entries."""
+    """Earlier releases stored empty entries, and so does `resume`."""
+    is_adjusted: bool = False
+    """Whether this replaces the amount of the open entry with the same `sequence_number`."""
 
     def get_location(self, keys: KeyLayout) -> Location:
         nanodollars = round(self.cost_usd * NANODOLLARS_PER_USD)
-        state = "final" if self.is_final else "open"
+        state = "final" if self.is_final else "adjusted" if self.is_adjusted else "open"
         name = f"{self.launcher_id}/{self.sequence_number}-{nanodollars}-{state}"
         return Location(keys.usage_prefix.bucket, keys.usage_prefix.key + name)
 
@@ -60,16 +62,26 @@ def estimate_final_cost(recorded_usd: float) -> float:
     return recorded_usd + compute_snapshot_step(recorded_usd) / 2
 
 
-async def list_usage_entries(client: StoreClient, keys: KeyLayout) -> list[UsageEntry]:
-    """Return the latest entry of each process."""
+async def list_usage_entries(
+    client: StoreClient, keys: KeyLayout, requires_body: bool = False
+) -> list[UsageEntry]:
+    """Return the latest entry of each process, or with `requires_body` its latest snapshot's."""
     entries = []
     # The entries of a large fleet change between any two listings, and each one is billed.
     for info in await client.list_objects(keys.usage_prefix, max_listing_count=3):
         if match := _ENTRY_NAME.fullmatch(info.key.removeprefix(keys.usage_prefix.key)):
             cost_usd = int(match[3]) / NANODOLLARS_PER_USD
-            is_final = match[4] == "final"
-            entries.append(UsageEntry(match[1], int(match[2]), cost_usd, is_final, info.size > 0))
-    entries.sort(key=lambda entry: (entry.is_final, entry))
+            entry = UsageEntry(
+                match[1],
+                int(match[2]),
+                cost_usd,
+                is_final=match[4] == "final",
+                has_body=info.size > 0,
+                is_adjusted=match[4] == "adjusted",
+            )
+            if entry.has_body or not requires_body:
+                entries.append(entry)
+    entries.sort(key=lambda e: (e.is_final, e.sequence_number, e.is_adjusted, e.cost_usd))
     return list({entry.launcher_id: entry for entry in entries}.values())
 
 
@@ -85,7 +97,7 @@ async def read_usage_records(run: Run) -> list[InvocationReport | UsageSnapshot]
     """Return the report of each process, or its last snapshot if it has stored no report."""
     reports = await read_reports(run)
     reported_ids = {report.invocation_id for report in reports}
-    entries = await list_usage_entries(run.client, run.keys)
-    unreported = (e for e in entries if e.has_body and e.launcher_id not in reported_ids)
+    entries = await list_usage_entries(run.client, run.keys, requires_body=True)
+    unreported = (e for e in entries if e.launcher_id not in reported_ids)
     snapshots = await map_concurrently(lambda entry: read_snapshot(run, entry), unreported)
     return [*reports, *filter(None, snapshots)]

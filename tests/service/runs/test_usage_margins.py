@@ -19,13 +19,13 @@ from tests.service.idle_runs import start_idle_run
 USAGE = Usage(RequestCounts(put=100), gb_seconds=30.0)
 
 
-async def create_claim(run, time):
+async def create_claim(run):
     claim = Claim(
         worker_index=0,
         attempt=0,
         invocation_id="worker",
         kind="launch",
-        time=time,
+        time=0.0,
         round_index=1,
         round_attempt_count=0,
     )
@@ -48,7 +48,7 @@ def test_amount_follows_from_the_snapshot_although_its_writer_is_alive(factor, e
 
     async def read_amounts():
         run = await start_idle_run()
-        await create_claim(run, 0.0)
+        await create_claim(run)
         await write_entry(run, 0, factor * recorded_usd)
         for _ in range(3):
             await reduce_usage_margins(run)
@@ -61,11 +61,21 @@ def test_amount_follows_from_the_snapshot_although_its_writer_is_alive(factor, e
     assert asyncio.run(read_amounts()) == pytest.approx(expected, abs=1e-9)
 
 
-@pytest.mark.parametrize("skew_seconds", [-3600, 0, 3600])
-def test_worker_without_an_entry_has_spent_half_a_step_whatever_its_clock(skew_seconds):
+def test_next_entry_of_a_live_writer_replaces_the_adjusted_amount():
+    async def read_next_amount():
+        run = await start_idle_run()
+        await write_entry(run, 0, 1.0)
+        await reduce_usage_margins(run)
+        await write_entry(run, 1, 0.00105)
+        return await read_amount(run)
+
+    assert asyncio.run(read_next_amount()) == 0.00105
+
+
+def test_worker_without_an_entry_has_spent_half_a_step():
     async def estimate_cost():
         run = await start_idle_run()
-        await create_claim(run, skew_seconds)
+        await create_claim(run)
         await reduce_usage_margins(run)
         return await read_amount(run)
 

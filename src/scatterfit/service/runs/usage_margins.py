@@ -6,7 +6,6 @@ one. Its body is wrong by less than `compute_snapshot_step`, whatever the limit.
 
 from scatterfit.core.billing import compute_cost
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import (
     UsageEntry,
@@ -25,18 +24,19 @@ async def reduce_usage_margins(run: Run) -> None:
         await run.client.put(entry.get_location(run.keys), b"")
 
     claimant_ids = {claim.invocation_id for _, claim in (await read_claims(run)).claims}
-    entries = await list_usage_entries(run.client, run.keys)
-    open_entries = (entry for entry in entries if entry.has_body and not entry.is_final)
-    await map_concurrently(lambda entry: _supersede_entry(run, entry), open_entries)
+    entries = await list_usage_entries(run.client, run.keys, requires_body=True)
+    open_entries = (entry for entry in entries if not entry.is_final)
+    await map_concurrently(lambda entry: _adjust_entry(run, entry), open_entries)
     await map_concurrently(add_entry, sorted(claimant_ids - {e.launcher_id for e in entries}))
 
 
-async def _supersede_entry(run: Run, entry: UsageEntry) -> None:
-    """A live writer stores `entry` again, so only a higher `sequence_number` replaces it."""
+async def _adjust_entry(run: Run, entry: UsageEntry) -> None:
+    """A live writer keeps storing its snapshots under the key of `entry`, so that key stays."""
     if (snapshot := await read_snapshot(run, entry)) is None:
         return
     recorded_usd = compute_cost(snapshot.usage).total
     cost_usd = estimate_final_cost(recorded_usd)
-    if not recorded_usd <= entry.cost_usd <= cost_usd:
-        successor = entry._replace(sequence_number=entry.sequence_number + 1, cost_usd=cost_usd)
-        await run.client.put(successor.get_location(run.keys), encode_record(snapshot))
+    if recorded_usd <= entry.cost_usd <= cost_usd:
+        cost_usd = entry.cost_usd  # It must still replace an earlier, lower adjustment.
+    adjusted = entry._replace(cost_usd=cost_usd, is_adjusted=True)
+    await run.client.put(adjusted.get_location(run.keys), b"")
