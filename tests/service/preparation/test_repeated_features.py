@@ -69,6 +69,31 @@ def measure_epoch_ratio(job, platform=None):
     return tuned / abs(single)
 
 
+def create_sum_job(value_count, weights, interaction=0.0):
+    random = np.random.default_rng(5)
+
+    def generate_rows():
+        values = random.integers(0, value_count, (100_000, 3))
+        effects = EFFECTS[np.arange(3), values]
+        logits = effects.sum(axis=1) + interaction * (-1) ** values[:, :2].sum(axis=1) - 2
+        labels = random.random(len(values)) < 1 / (1 + np.exp(-logits))
+        return pd.DataFrame(values, columns=NAMES).assign(label=labels, weight=1)
+
+    rows = generate_rows().assign(weight=random.choice(weights, 100_000))
+    sums = rows.groupby([*NAMES, "label"], as_index=False).sum().sample(frac=1, random_state=0)
+    data = {"train": sums, "holdout": generate_rows(), "categorical": NAMES, "weight": "weight"}
+    return {"data": data}
+
+
+def test_sums_of_unequal_weights_are_not_overfitted():
+    assert measure_epoch_ratio(create_sum_job(24, [1] * 90 + [10] * 9 + [100])) > 0.95
+
+
+def test_dispersion_from_an_interaction_keeps_the_epochs_of_counts():
+    job = create_sum_job(10, [1], interaction=1.5)
+    assert scatterfit.train_reference(job).tuned.epoch_count == 32
+
+
 def test_counts_give_dcn_further_epochs():
     pytest.importorskip("torch")
     assert measure_epoch_ratio(create_count_job(2, "dcn")) > 1.2

@@ -2,21 +2,25 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job
-from scatterfit.config.model import TunedSettings
+from scatterfit.config.model import ModelConfig, TrainingConfig, TunedSettings
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.inspection.added_crosses import add_crosses
+from scatterfit.data.inspection.dispersion import measure_dispersion
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.schema import fold_name
 from scatterfit.models.tuning.search import SearchSpace, search_settings
-from scatterfit.models.tuning.trials import Trials
+from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Trials
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.preparation.compilation import wait_for_compilation
 
@@ -46,7 +50,7 @@ MAX_THREAD_COUNT = 4
 
 def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection, is_warm_start: bool) -> Inputs:
     """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
-    epoch_count = _count_aggregated_epochs(job, inputs.train, inspection.rows)
+    epoch_count = _count_aggregated_epochs(job, inputs.train, inspection)
     if epoch_count > 1:
         job = replace(job, training=replace(job.training, epoch_count=epoch_count))
     if not is_warm_start:
@@ -57,18 +61,45 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection, is_warm_start:
     return Inputs(inputs.train, inputs.holdout, replace(tuned, epoch_count=epoch_count))
 
 
-def _count_aggregated_epochs(job: Job, train: Dataset, rows: RowBatch) -> int:
+def _count_aggregated_epochs(job: Job, train: Dataset, inspection: Inspection) -> int:
     """Return the epochs that replace the steps which grouping rows into counts has removed.
 
-    No trial can choose them, since each scored row is a combination that training has not seen.
-    The lightest row gets at most the weight of one step in all epochs together.
+    The lightest row gets at most the weight of one step in all epochs together. A trial cannot
+    choose them, since each scored row is a combination that training has not seen. It only decides
+    whether a dispersion beyond that of counts is noise, which needs fewer epochs.
     """
-    is_open = job.training.tune and not _fixes_epochs(job)
-    if not (is_open and train.is_exact and is_aggregated(rows, get_features(train.config))):
+    rows = inspection.rows
+    features = get_features(train.config)
+    max_count = MAX_AGGREGATED_EPOCH_COUNTS.get(job.model.type, 1)
+    is_open = job.training.tune and max_count > 1 and not _fixes_epochs(job)
+    if not (is_open and train.is_exact and is_aggregated(rows, features)):
         return 1
     assert rows.weights is not None
-    step_count = int(train.summary.unit_weight / float(rows.weights[rows.weights > 0].min()))
-    return min(step_count, MAX_AGGREGATED_EPOCH_COUNTS.get(job.model.type, 1))
+    min_weight = float(rows.weights[rows.weights > 0].min())
+    count = min(int(train.summary.unit_weight / min_weight), max_count)
+    dispersion = max(measure_dispersion(rows, features), min_weight)
+    reduced_count = max(int(train.summary.unit_weight / dispersion), 1)
+    if 2 * reduced_count > count:
+        return count
+    sample = read_training_sample(train, inspection, _choose_sample_size(train.summary))
+    return _compare_epoch_counts(job, train, sample, (reduced_count, count))
+
+
+def _compare_epoch_counts(job: Job, train: Dataset, rows: RowBatch, counts: tuple[int, int]) -> int:
+    """Return the count with the lower loss on unseen combinations, or else the first."""
+    if rows.row_count < BLOCK_COUNT:
+        return counts[0]
+    fingerprints = compute_fingerprints(rows, get_features(train.config))
+    is_scored = fingerprints <= np.sort(fingerprints)[rows.row_count // BLOCK_COUNT]
+    rows = select_rows(rows, np.argsort(is_scored, kind="stable"))
+    if job.model.type not in TUNED_TYPES:
+        job = replace(job, model=ModelConfig(), training=TrainingConfig())
+    wait_for_compilation(job.model)
+    trials = Trials(job.model, job.training, train.summary, rows)
+    first, second = (trials.compute_logits(Candidate(epoch_count=count)) for count in counts)
+    if first is None or second is None:
+        return counts[0]
+    return counts[trials.measure_gain(first, second, BLOCK_COUNT - 1).total > 0]
 
 
 def _fixes_epochs(job: Job) -> bool:
