@@ -1,6 +1,7 @@
 """Bounds the noise of aggregated rows, with sequential sums and basic IEEE 754 operations."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,12 +13,21 @@ from scatterfit.data.fingerprints import compute_fingerprints
 ITERATION_COUNT = 8
 
 
-def measure_dispersion(rows: RowBatch, features: FeatureSpec) -> float:
-    """Return Pearson's dispersion of the feature combinations around a model of main effects.
+class Dispersion(NamedTuple):
+    """The squared error of the feature combinations over their binomial variance.
 
     It is the weight of one impression if the weights are counts. Sums of unequal weights raise it,
     and so do interactions.
     """
+
+    mean: float
+    """The mean of the ratios, which a few large combinations hardly affect."""
+    pooled: float
+    """The ratio of the sums, which includes all the noise of rare, large weights."""
+
+
+def measure_dispersion(rows: RowBatch, features: FeatureSpec) -> Dispersion:
+    """Return the dispersion around a logistic model of main effects."""
     assert rows.weights is not None
     indices = np.flatnonzero(rows.weights)
     weights = rows.weights[indices].astype(np.float64)
@@ -42,5 +52,7 @@ def measure_dispersion(rows: RowBatch, features: FeatureSpec) -> float:
         sums = [np.bincount(values, part) + prior for part in parts]
         odds *= (sums[0] / sums[1] / (sums[2] / sums[3]))[values]
     expected = totals * odds / (1 + odds)
-    errors = positives - expected
-    return math.fsum(errors * errors * (1 + odds) / expected) / len(totals)
+    squares = (positives - expected) * (positives - expected)
+    variances = expected / (1 + odds)
+    mean = math.fsum(squares / variances) / len(totals)
+    return Dispersion(mean, math.fsum(squares) / math.fsum(variances))

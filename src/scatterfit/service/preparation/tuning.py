@@ -77,10 +77,10 @@ def _count_aggregated_epochs(job: Job, train: Dataset, inspection: Inspection) -
     assert rows.weights is not None
     min_weight = float(rows.weights[rows.weights > 0].min())
     count = min(int(train.summary.unit_weight / min_weight), max_count)
-    dispersion = max(measure_dispersion(rows, features), min_weight)
-    reduced_count = max(int(train.summary.unit_weight / dispersion), 1)
-    if 2 * reduced_count > count:
+    dispersion = measure_dispersion(rows, features)
+    if count <= 1 or count * dispersion.mean < 2 * train.summary.unit_weight:
         return count
+    reduced_count = max(int(train.summary.unit_weight / max(dispersion)), 1)
     sample = read_training_sample(train, inspection, _choose_sample_size(train.summary))
     return _compare_epoch_counts(job, train, sample, (reduced_count, count))
 
