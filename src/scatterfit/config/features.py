@@ -136,8 +136,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     object_paths: tuple[str, ...] = ()
     """Where training had maps, JSON, NaN or words for null, which Python objects do not tell from
     structs and nulls. Examples are `user.tags.MAP`, `user.JSON`, `prices.[].NaN` and `os.NULL`."""
-    json_key_shares: dict[str, dict[str, float]] = {}
-    """By column of JSON objects, the share of the sampled ones that have each dotted key."""
+    json_keys: dict[str, tuple[str, ...]] = {}
+    """By column of JSON objects, the dotted keys of the sampled ones."""
     delimiters: tuple[str, ...] = ()
     """Unless `data.quoting` is standard, those of the sampled training files. If there are any,
     a file to score with another delimiter has standard quoting."""

@@ -157,16 +157,16 @@ def _convert_members(
     for name in list_source_names(config, has_label):
         if (path := finder.find_path(name)) and keys[path.column_index] == key:
             is_list = features.column_types.get(name, "").endswith("[]")
-            key_shares = features.json_key_shares.get(name.removesuffix(f".{path.field_name}"), {})
-            members = select_members(values, path.field_name, is_list, key_shares)
+            known_keys = features.json_keys.get(name.removesuffix(f".{path.field_name}"), {})
+            members = select_members(values, path.field_name, is_list, known_keys)
             is_absent = all(member is None for member in members)
             if is_absent and (name in required_names or any(map(_is_json_text, values))):
                 # The selector raises an error for a renamed key, and for unparsed objects.
                 batch = pa.record_batch({key: _convert_column(values, [])})
                 ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
             field = path.field_name or ""
-            if field in key_shares and not (has_value(members) or is_optional(name, config)):
-                _check_renamed_key(name, find_replacing_keys(get_object_keys(), field, key_shares))
+            if field in known_keys and not (has_value(members) or is_optional(name, config)):
+                _check_renamed_key(name, find_replacing_keys(get_object_keys(), field, known_keys))
             arrays[name] = _convert_objects(members, [])
     return arrays
 

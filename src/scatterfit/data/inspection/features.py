@@ -21,7 +21,7 @@ from scatterfit.data.features.columns import (
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.features.rule_choice import choose_value_rules
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.inspection.json_members import measure_key_shares
+from scatterfit.data.inspection.json_members import list_json_keys
 from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
 from scatterfit.data.inspection.sampling import Sampler
 
@@ -40,8 +40,7 @@ def inspect_features(
     features = choose_bins(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
-    key_shares = measure_key_shares(sampler.files, sampler.source, config)
-    features = replace(features, json_key_shares=key_shares)
+    features = replace(features, json_keys=list_json_keys(sampler.files, sampler.source, config))
     if config.quoting != "standard":
         features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)

@@ -1,7 +1,6 @@
 """Records the keys of nested JSON objects, which tell a renamed key from a rare one."""
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 
 from scatterfit.config.data import DataConfig
@@ -18,10 +17,10 @@ MAX_KEY_COUNT = 256
 """An object with more keys is a map, in which a new key means nothing."""
 
 
-def measure_key_shares(
+def list_json_keys(
     files: Sequence[InputFile], source: FileSource, config: DataConfig
-) -> dict[str, dict[str, float]]:
-    """Return `FeatureSpec.json_key_shares`, from the heads of some of `files`."""
+) -> dict[str, tuple[str, ...]]:
+    """Return `FeatureSpec.json_keys`, from the heads of some of `files`."""
     columns = {name.partition(".")[0] for name in list_source_names(config, False) if "." in name}
     columns = {c for c in columns if f"{fold_name(c)}.JSON" in get_features(config).object_paths}
     if not columns:
@@ -30,15 +29,12 @@ def measure_key_shares(
     heads = map_ahead(
         lambda file: open_content(read_head(file, source)).read_head(HEAD_SIZE), files
     )
-    key_counts = {column: Counter[str]() for column in sorted(columns)}
-    object_counts = Counter[str]()
+    column_keys = {column: set[str]() for column in sorted(columns)}
     for record in (row for head in heads for row in iterate_records(head.decode(errors="replace"))):
         for column in columns:
-            paths = list_paths(record.get(column))
-            key_counts[column].update(paths)
-            object_counts[column] += bool(paths)
+            column_keys[column].update(list_paths(record.get(column)))
     return {
-        column: {key: counts[key] / object_counts[column] for key in sorted(counts)}
-        for column, counts in key_counts.items()
-        if 0 < len(counts) <= MAX_KEY_COUNT and all(map(str.isprintable, counts))
+        column: tuple(sorted(keys))
+        for column, keys in column_keys.items()
+        if 0 < len(keys) <= MAX_KEY_COUNT and all(map(str.isprintable, keys))
     }
