@@ -6,8 +6,12 @@
 
 **Cause:** A column of only nulls has no string type, so it counted as one whose reader had converted `NA`.
 
-**Fix:** Polars reads no word as null by default, so its frames are not checked for that. An Arrow column of the
-null type is still refused, because `pyarrow.csv` gives the same table for a file with only `NA`. Give it the
-string type.
+**Fix:** Polars reads no word as null by default, so its frames are not checked for that.
 
-**Test:** `test_row_with_a_missing_value_is_scored_alone` in `tests/data/features/test_frame_spellings.py`.
+**Status:** open for an Arrow column of the null type. `pyarrow.table({"value": [None]})` equals the table that
+`pyarrow.csv` reads from the row `NA`, including its metadata, and the two rows need different predictions. Accepting it
+would score `NA` as missing without an error, so the refusal stays. It now names the remedy for Arrow, which is the
+string type, instead of an option of pandas.
+
+**Test:** `test_row_with_a_missing_value_is_scored_alone` and `test_arrow_column_of_the_null_type_has_two_meanings` in
+`tests/data/features/test_frame_spellings.py`.

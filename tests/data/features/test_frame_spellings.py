@@ -55,6 +55,18 @@ def test_row_with_a_missing_value_is_scored_alone(tmp_path, create_frame):
     assert model.predict(create_frame({"value": [None]}))[0] == expected
 
 
+def test_arrow_column_of_the_null_type_has_two_meanings(tmp_path):
+    model = train_model(tmp_path, write_log(tmp_path / "log.csv", ["NA", None, "US"]))
+    path = tmp_path / "row.csv"
+    path.write_text("value\nNA\n")
+    table = pyarrow.table({"value": [None]})
+    assert table.equals(pyarrow.csv.read_csv(path), check_metadata=True)
+    with pytest.raises(InvalidInputError, match="the type string instead of null"):
+        model.predict(table)
+    missing = model.predict(table.cast(pyarrow.schema({"value": pyarrow.string()})))
+    assert model.predict({"value": [None]}) == missing != model.predict(path)
+
+
 def test_model_of_typed_input_accepts_a_frame_of_missing_values(tmp_path):
     model = train_model(tmp_path, write_log(tmp_path / "log.parquet", ["NA", None]))
     assert model.predict(pd.DataFrame({"value": [None]})) == model.predict({"value": [None]})

@@ -157,7 +157,7 @@ def _convert_members(
     for name in list_source_names(config, has_label):
         if (path := finder.find_path(name)) and keys[path.column_index] == key:
             is_list = features.column_types.get(name, "").endswith("[]")
-            known_keys = features.json_keys.get(name.removesuffix(f".{path.field_name}"), {})
+            known_keys = features.json_keys.get(name.removesuffix(f".{path.field_name}"), ())
             members = select_members(values, path.field_name, is_list, known_keys)
             is_absent = all(member is None for member in members)
             if is_absent and (name in required_names or any(map(_is_json_text, values))):

@@ -46,7 +46,10 @@ def _describe_loss(array: pa.Array, rules: ValueRules, library: str) -> str | No
     markers = pa.array(rules.kept_notations, pa.string())
     if kind in STRING_TYPES and (not is_pandas or pc.is_in(values, markers.cast(kind)).true_count):
         return None  # Only pandas converts the markers among strings, and then all of them.
+    remedy = "read it as strings with keep_default_na=False"
+    if not is_pandas:
+        remedy = f"read it as strings, create it with the type string instead of {kind}"
     return (
         "has missing values, but the training text distinguishes a word such as NA from a missing "
-        "value; read it as strings with keep_default_na=False, or write a missing value as ''"
+        f"value; {remedy}, or write a missing value as ''"
     )
