@@ -20,5 +20,9 @@ because the caller's process needs it.
 like any other module, and between the two models of one gate. Comparing PyTorch's attributes before and after a builder
 cannot find its patches: creating one optimizer already replaces `torch.manual_seed` and `SGD.step` (measured).
 
+An attempt scoped the global forward hooks like the settings. A later `dcn` job then kept its digest. But a library
+registers its hook only at its first import, so the second builder that imported it lost the hook, and got another
+digest than in a new process (measured). It was not kept.
+
 **Test:** `tests/models/pytorch/test_worker_isolation.py`. For the open case,
 `tests/models/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.

@@ -168,6 +168,18 @@ def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path,
     assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few labels decide the click rate")
+def test_weights_without_a_finite_mean_give_calibrated_predictions(tmp_path):
+    for seed in range(4):
+        rows = generate_day(7 * seed, 40_000).to_pandas()
+        rows["weight"] = 1 + np.random.default_rng(seed).pareto(1, len(rows))
+        job = create_job(rows, [], "linear")
+        job["data"]["weight"] = "weight"
+        scatterfit.train_reference(job, tmp_path)
+        prediction = scatterfit.load_model(tmp_path).predict(rows).mean()
+        assert prediction == pytest.approx(rows.probability.mean(), rel=0.05)
+
+
 ONE_OFFSET = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="held-out and later rows need different offsets"
 )
