@@ -2,14 +2,19 @@
 
 **Found by:** a model that fixed a related bug.
 
-**Symptom:** Among 400 files with footers of 560 bytes, one of 194 kB is not counted in the planned memory. A
-far larger one can exhaust a worker's memory, which was not run.
+**Symptom:** Among 400 files with footers of 560 bytes, one of 194 kB was not counted in the planned memory. Neither was
+a dictionary page of 480 MB in one of 3,000 files, nor a large zstd window.
 
-**Cause:** The planner used the layout of a typical file.
+**Cause:** The planner used the layout of a typical file. A first fix used the most demanding of the sampled and the 16
+largest files, but a large page can compress to very little.
 
-**Fix:** It uses the most demanding of the files that inspection opens, which include the 16 largest Parquet files.
+**Fix:** Inspection also measures the 10,000 largest unsampled files, unless they have the suffix of sampled plain text
+or gzip. What such a file needs beyond the sampled ones is planned for one stream, since counting it for all streams would
+refuse jobs that fit. The cost is a request per file, and more for a footer above 64 KiB or chunks above 8 MiB. With
+25 ms per request, 2,800 files took 7.6 s as Parquet and 2.5 s as zstd (measured once, on loaded cores).
 
-**Status:** Open for a file that is neither sampled nor among those. Finding it takes a request for every file.
+**Status:** Open for further files, since 240,000 of them would take most of a scheduled submission's 900 s (computed).
+Later row groups and frames are not examined either. Nor are the pages of an unsampled file whose footer is above
+768 KiB, or above its share of 1 GiB.
 
-**Test:** `tests/data/arrow/test_parquet_footers.py::test_layout_has_the_largest_footer`.
-`test_large_footer_of_a_small_file_is_planned` in `tests/data/inspection/test_memory_sizes.py` is expected to fail.
+**Test:** `tests/data/inspection/test_memory_sizes.py`, where the case with a lower file limit is expected to fail.

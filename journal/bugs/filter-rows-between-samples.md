@@ -16,6 +16,12 @@ selective one. A note says so before the pass. A scheduled submission may time o
 A search of 8 GiB took 3.1 GB with 32 open files, so it has 8, and batches without a kept row keep no value samples.
 A search of 2.5 GiB then peaked at 1.3 GB.
 
+**Status:** That cost is open, and no exact fix exists for text. Take a file in which `ad < 0` keeps no row, and a copy in
+which one unread `123` is `-12`. They have the same size and the same sampled bytes, but only the first keeps no row. So
+any earlier refusal also refuses valid input, as the first fix did. Two special cases were not built. Parquet's statistics
+could decide plain comparisons, but not a misspelled string between their bounds. A filter on partition directories
+would still need each file's header, because a stored column takes precedence over a directory.
+
 **Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
 `tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,
 `tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_in_a_very_large_input`.

@@ -9,6 +9,6 @@
 **Fix:** A window above 8 MiB counts like a Parquet footer: in the plan, the cursor cache and the client's concurrency.
 Each stream counts one window, up to its file's estimated content. A first fix counted two, and five times that content. It
 predicted 2,687 MB for this job, and refused another one that fits.
-Only the first frame of a sampled file is examined.
+Only the first frame of a [measured file](few-large-footers-are-underestimated.md) is examined.
 
 **Test:** `test_long_zstd_window_is_planned` in `tests/data/inspection/test_memory_sizes.py`.

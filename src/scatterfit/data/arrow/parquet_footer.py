@@ -175,7 +175,8 @@ def open_reader(
     return reader
 
 
-def _decode_footer(reader: FileReader) -> Footer:
+def read_trailer(reader: FileReader) -> tuple[FileReader, int, bytes]:
+    """Return a reader that holds the file's end, the size of the footer and the magic bytes."""
     file = reader.file
     tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
     trailer = bytes(tail_reader.read_range(max(0, file.size - 8), file.size))
@@ -189,6 +190,12 @@ def _decode_footer(reader: FileReader) -> Footer:
             f"{file.name}: the Parquet footer has {size} bytes, more than the limit of "
             f"{MAX_FOOTER_SIZE}; write larger row groups, fewer columns or smaller files"
         )
+    return tail_reader, size, trailer[4:]
+
+
+def _decode_footer(reader: FileReader) -> Footer:
+    file = reader.file
+    tail_reader, size, _ = read_trailer(reader)
     has_unsupported_type = False
     try:
         with RandomAccessFile(tail_reader) as source:

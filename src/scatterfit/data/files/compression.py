@@ -11,6 +11,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.errors import InvalidInputError
 
 MAGIC_SIZE = 10
+MAX_FRAME_HEADER_SIZE = 18
 MAX_USUAL_WINDOW_SIZE = 8 << 20
 """That of zstd without `--long` or `--ultra`."""
 

@@ -1,11 +1,13 @@
 """What a format provides, and the list of formats. Imports no kernel."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from importlib import import_module
+from operator import attrgetter
 from typing import NamedTuple, Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import Columns, RowBatch
@@ -24,6 +26,7 @@ MAX_OPEN_FOOTER_SIZE = 24 << 20
 MAX_OPEN_WINDOW_SIZE = 512 << 20
 
 _SIGNATURE_SIZE = 64
+_SIZE_NAMES = ("footer_size", "page_size", "window_size")
 
 
 class Layout(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,6 +54,10 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
     window_size: int = 0
     """The bytes of an unusually large zstd window, which each cursor holds."""
+    max_excess_size: int = 0
+    """The part of `decoded_size` that no sampled file needs."""
+    total_excess_size: int = 0
+    """The sum of that part over all files."""
     delimiter: str | None = None
     """None unless the file is delimited text."""
 
@@ -58,6 +65,16 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     def decoded_size(self) -> int:
         """The memory of a cursor besides its downloads: the footer, large pages or the window."""
         return 10 * self.footer_size + 2 * self.page_size + self.window_size
+
+    def compute_stream_size(self, stream_count: int) -> int:
+        """Return the mean `decoded_size` of streams that have all the unusual files open."""
+        excess_size = min(self.max_excess_size, self.total_excess_size // stream_count)
+        return self.decoded_size - self.max_excess_size + excess_size
+
+    def copy_memory_sizes(self, layouts: Iterable["Layout"]) -> "Layout":
+        """Return this layout with the footer, pages and window of the most demanding one."""
+        largest = max(layouts, key=attrgetter("decoded_size", *_SIZE_NAMES))
+        return replace(self, **{name: getattr(largest, name) for name in _SIZE_NAMES})
 
     def limit_concurrency(self, max_count: int) -> int:
         """Return how many cursors may be open at a time."""

@@ -11,6 +11,7 @@ from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.counting import count_rows, is_countable
 from scatterfit.data.inspection.features import inspect_features
 from scatterfit.data.inspection.order_choice import choose_order
@@ -74,7 +75,7 @@ def inspect_samples(
         summary=summarize_samples(samples, columns),
         is_exact=sampler.is_exact,
         is_resident=sampler.is_exact,
-        layout=sampler.layout,
+        layout=sampler.measure_layout(RowRequest(config, columns)),
     )
     if order_seed is not None:
         stride = 1 + rows.row_count // SKEW_ROW_COUNT

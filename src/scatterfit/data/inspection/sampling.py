@@ -19,8 +19,9 @@ from msgspec.structs import replace
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.files.caching import CachingSource
 from scatterfit.data.files.content import PlainContent, open_content, read_head
-from scatterfit.data.files.reading import CONCURRENCY, map_ahead
+from scatterfit.data.files.reading import CONCURRENCY, FileReader, map_ahead
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
+from scatterfit.data.inspection.cursor_sizes import add_unsampled_sizes
 from scatterfit.data.inspection.sample_reads import (
     SizeLimit,
     SizeLimitError,
@@ -72,7 +73,6 @@ SEARCH_CONCURRENCY = 8
 ROW_GROUP_CONCURRENCY = 8
 """Each open row group holds a footer and a page of every column."""
 
-_SIZE_NAMES = ("footer_size", "page_size", "window_size")
 _logger = logging.getLogger(__name__)
 
 
@@ -83,6 +83,7 @@ class Sampler:
         """`effort` scales the samples and their download. Below 1, they are only drawn heads."""
         self.files = files
         self.source = CachingSource(source, 2 * MAX_DOWNLOAD_SIZE)
+        self._uncached_source = source
         self.layout = Layout()
         """That of a typical file, after the first call."""
         self._offsets = [0, *accumulate(file.size for file in files)]
@@ -140,6 +141,17 @@ class Sampler:
         delimiters = {layout.delimiter for layout in self._file_layouts.values()}
         return tuple(sorted(filter(None, delimiters)))
 
+    def measure_layout(self, request: RowRequest) -> Layout:
+        """After `read_samples`, return `layout` with the memory that unsampled files need."""
+
+        def open_reader(file: InputFile) -> FileReader:
+            if self.is_exact:  # The heads are in the cache.
+                return read_head(file, self.source)
+            return FileReader(file, self._uncached_source)
+
+        layouts = self._file_layouts
+        return add_unsampled_sizes(self.layout, self.files, layouts, request, open_reader)
+
     def _describe_files(
         self, file_indices: Iterable[int], request: RowRequest
     ) -> dict[int, Layout]:
@@ -174,12 +186,7 @@ class Sampler:
         typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
         typical = replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
-        return self._add_memory_sizes(typical)
-
-    def _add_memory_sizes(self, typical: Layout) -> Layout:
-        """A worker must be able to open each of the described files."""
-        largest = max(self._file_layouts.values(), key=attrgetter("decoded_size", *_SIZE_NAMES))
-        return replace(typical, **{name: getattr(largest, name) for name in _SIZE_NAMES})
+        return typical.copy_memory_sizes(self._file_layouts.values())
 
     def _check_uncompressed_size(self) -> None:
         limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
@@ -239,7 +246,8 @@ class Sampler:
         if not self._are_heads_typical:
             units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
         unit_samples = scale_samples(units, unit_samples)
-        self.layout = self._add_memory_sizes(average_layouts(self.layout, units, unit_samples))
+        typical = average_layouts(self.layout, units, unit_samples)
+        self.layout = typical.copy_memory_sizes(self._file_layouts.values())
         return list(chain.from_iterable(unit_samples))
 
     def _choose_units(self, request: RowRequest, effort: float, row_count: float) -> list[Unit]:
