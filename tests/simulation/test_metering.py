@@ -8,6 +8,7 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
+from scatterfit.errors import InvalidJobError
 from scatterfit.fleet import watchdog
 from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.run import open_run
@@ -16,7 +17,7 @@ from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from simulation.faults import Fault
 from simulation.limit_scenarios import create_cost_scenario
 from simulation.runtime import SimulatedRuntime
-from simulation.scenario import Workload
+from simulation.scenario import HeldBucket, Workload
 from simulation.store import StoreConnection
 from simulation.world import RUN_ID, simulate
 from tests.simulation.test_limits import LONG_RUN
@@ -147,13 +148,30 @@ def test_an_attached_client_saves_requests_while_it_cannot_record_them(seconds):
     assert 0.8 <= compute_cost_ratio(replace(scenario, faults=faults, limits=limits)) <= 1.2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the store cannot tell a frozen worker from a dead one",
-)
 def test_the_cost_limit_holds_with_a_frozen_worker():
     pause = Fault("pause", "manifests/0002.json", seconds=90)
+    limits = LimitsConfig(max_cost_usd=0.002)
+    assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
+
+
+@pytest.mark.parametrize("max_cost_usd", [0.01, 0.04])
+@pytest.mark.parametrize("pause_count", [1, 4, 8])
+def test_the_cost_limit_holds_with_several_frozen_workers(pause_count, max_cost_usd):
+    pause = Fault("pause", "0003/*/contribution-*", ("create",), seconds=900, max_count=pause_count)
+    limits = LimitsConfig(max_cost_usd=max_cost_usd)
+    scenario = replace(ONE_WORKER, shard_count=4, faults=(pause,), limits=limits)
+    assert 0.8 <= compute_cost_ratio(scenario) <= 1.2
+
+
+def test_a_pause_far_from_the_cost_limit_ends_no_worker():
+    pause = Fault("pause", "manifests/0002.json", seconds=90)
+    world = simulate(replace(ONE_WORKER, round_count=4, faults=(pause,)))
+    assert all(worker.report for worker in world.functions.started if worker.invocation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow import looks the same")
+def test_the_cost_limit_holds_with_a_worker_that_is_frozen_while_it_starts():
+    pause = Fault("pause", "claim-0.json", seconds=90)
     limits = LimitsConfig(max_cost_usd=0.002)
     assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
 
@@ -161,6 +179,19 @@ def test_the_cost_limit_holds_with_a_frozen_worker():
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="each outage leaves some seconds unrecorded"
 )
+def test_a_small_cost_limit_holds_if_every_worker_meets_an_outage():
+    outage = Fault("outage", "usage/*/1-*", ("put",), seconds=8, max_count=math.inf)
+    limits = LimitsConfig(max_cost_usd=0.0011)
+    assert compute_cost_ratio(replace(ONE_WORKER, faults=(outage,), limits=limits)) <= 1.2
+
+
+@pytest.mark.parametrize("start_seconds", [20, 50, 70, 80])
+def test_the_cost_limit_holds_if_the_first_bucket_is_held_near_it(start_seconds):
+    scenario = create_cost_scenario("4 workers", "none", seed=0, seconds=90)
+    held_bucket = HeldBucket("bucket-0", start_seconds, start_seconds + 30)
+    assert 0.8 <= compute_cost_ratio(replace(scenario, held_bucket=held_bucket)) <= 1.2
+
+
 def test_a_small_cost_limit_holds_through_six_outages():
     scenarios = [create_cost_scenario("short lifetime", "full_disk", s, 30) for s in range(12)]
     assert max(map(compute_cost_ratio, scenarios)) <= 1.2
@@ -172,6 +203,35 @@ def test_the_reported_bill_has_workers_that_are_killed_at_once():
     run.wait_for_key("claim-0")
     run.kill_workers()
     assert run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run)).gb_seconds
+
+
+def compute_reported_ratio(run):
+    usage = run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
+    return compute_cost(usage).total / run.world.limits.compute_bill()
+
+
+def test_a_refused_resume_hides_no_later_snapshot():
+    run = SimulatedRun(replace(ONE_WORKER, memory_mb=4096))
+    run.wait_for_key("backups/commit-0002")
+    refused = RunChanges(max_cost_usd=0.0015)
+    with pytest.raises(InvalidJobError):
+        run.operate(lambda agent, opened_run: resume_run(agent, opened_run, refused))
+    run.cancel_at_version(30)
+    assert compute_reported_ratio(run) > 0.8
+    changes = RunChanges(max_cost_usd=1.3 * run.world.limits.compute_bill())
+    run.operate(lambda agent, opened_run: resume_run(agent, opened_run, changes))
+    run.wait_for(lambda _: asyncio.sleep(120))
+    assert 0.8 <= run.world.limits.compute_bill() / changes.max_cost_usd <= 1.2
+
+
+def test_a_failed_snapshot_is_repeated_before_the_next_is_due():
+    fault = Fault(
+        "internal_error", "usage/*", ("put",), max_count=math.inf, active_seconds=(0, 200)
+    )
+    run = SimulatedRun(replace(ONE_WORKER, faults=(fault,)))
+    run.wait_for(lambda _: asyncio.sleep(204))
+    run.kill_workers()
+    assert compute_reported_ratio(run) > 0.8
 
 
 @pytest.mark.parametrize("version", [2, 10, 40])
