@@ -21,7 +21,9 @@ are a placement with a high click rate changed by -0.6% to +1.4%.
 | 30% | 0% to +6% | +5% to +9% |
 
 **Status:** open above 64 MiB if the periods cannot be merged. Every period would have to enter the run's file, which
-means decoding a compressed file up to there. That was not built.
+means decoding a compressed file up to there. A prototype gave each period a share of the run, in proportion to its size. On
+320,000 drifting rows in five dates and two regions, read as a large input, it changed the gain by -2.7% to +1.4%, and
+lowered it in 10 of 12 cases (measured: three seeds, 15% and 30% late clicks, 1 and 8 shards). It was not kept.
 
 **Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_is_spread_over_all_dates`.
 

@@ -129,6 +129,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         get_count = max(get_count, plan.count_blocks())
         opening_seconds += max(0, plan.count_blocks() - len(dataset.files)) * BLOCK_SECONDS
     decoded_size = layout.compute_stream_size(stream_count)
+    sampled_size = layout.decoded_size - layout.max_excess_size
+    unusual_page_size = min(2 * layout.page_size, decoded_size - sampled_size)
     return DatasetProfile(
         row_count=dataset.summary.row_count,
         record_size=dataset.parsed_row_size,
@@ -142,7 +144,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         stream_count=stream_count,
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         decoded_size=decoded_size,
-        window_size=min(layout.window_size, decoded_size),
+        window_size=min(layout.window_size, decoded_size) + unusual_page_size,
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

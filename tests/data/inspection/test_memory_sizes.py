@@ -83,3 +83,12 @@ def test_unusual_file_is_planned_for_one_stream(file_count, expected):
     layout = Layout(window_size=1000, max_excess_size=800, total_excess_size=800 * file_count)
     assert layout.compute_stream_size(8) == expected
     assert layout.compute_stream_size(1) == 1000
+
+
+def test_pages_of_an_unusual_file_are_not_planned_for_the_next_cursors():
+    logs = describe_logs(10**7, is_compressed=True)
+    size = 400 << 20
+    layout = replace(logs.layout, page_size=size // 2, max_excess_size=size, total_excess_size=size)
+    tables = {"training": {"shard_count": 1}, "workers": {"memory_mb": 3008}}
+    larger_mb = plan_logs(replace(logs, layout=layout), **tables).peak_memory_mb
+    assert larger_mb - plan_logs(logs, **tables).peak_memory_mb == pytest.approx(400, abs=1)
