@@ -13,13 +13,17 @@ page, and a second listing meets the same fault.
 continues if it has more. That costs one request per listed directory. `prune --all` confirms with a HEAD that a run has no
 spec or control record before it deletes its marker or its inputs.
 
+An empty listing of input is repeated with boto3, whose response shows whether the page is a listing. That costs the client
+one request per empty directory and the import of boto3. If boto3 cannot connect, the empty listing is accepted, since
+a store with a private certificate would otherwise be refused.
+
 **Rejected:** Sending every listing with botocore's signer and HTTP session, and validating its XML, detected every
 malformed page. It needed its own selection of certificates and proxies, could not be tested on AWS, and added 0.12 s to
 each cold start on a loaded machine. boto3's client detects them too, but does not trust the system's certificates.
 
-**Status:** open for a malformed first page, which equals an empty listing, and for one after a page with only the last
-known key. A pattern without files is an error, but a table's log or a registry can appear absent. Listings other than those
-of input are not confirmed.
+**Status:** open for listings other than those of input, so a registry can appear absent, and where boto3 cannot connect.
+Workers list empty prefixes all the time, and must not import boto3. Also open for a malformed page after an empty one, or
+after one with only the last known key.
 
 **Test:** `tests/storage/test_listing_pages.py`, where `test_malformed_first_page_is_not_an_empty_listing` is expected to
 fail, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/preparation/test_uploads.py`.

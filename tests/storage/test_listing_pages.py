@@ -9,11 +9,12 @@ from random import Random
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
+from botocore.exceptions import SSLError
 
 from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.errors import StoreUnavailableError
-from scatterfit.service.preparation.listing import list_input_files
+from scatterfit.service.preparation.listing import _list_directory, list_input_files
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
@@ -108,7 +109,37 @@ def test_input_listing_fails_unless_its_end_is_confirmed():
         list_input_keys(store, "logs/")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore exposes no raw page")
+@pytest.mark.parametrize("kind", ["error", "html"])
+@pytest.mark.parametrize("fault_count", [2, 1000])
+def test_malformed_first_page_does_not_hide_the_log_of_a_table(kind, fault_count):
+    faults = iter(range(fault_count, 0, -1))
+
+    def alter_page(query, body):
+        is_altered = query["prefix"] == "table/_delta_log/" and next(faults, 0)
+        return MALFORMED_PAGES[kind](body) if is_altered else body
+
+    keys = ["table/_delta_log/0.json"]
+    with connect_store(keys, [1000], alter_page) as store:
+        client = StoreClient(store, Random(0), retry_timeout_seconds=0)
+        assert asyncio.run(_list_directory(client, "s3://bucket/table/metadata/")) == []
+        listing = _list_directory(client, "s3://bucket/table/_delta_log/")
+        if fault_count == 2:
+            assert [file.path for file in asyncio.run(listing)] == keys
+        else:
+            with pytest.raises(StoreUnavailableError, match="table/_delta_log/"):
+                asyncio.run(listing)
+
+
+def test_empty_listing_is_accepted_if_boto3_distrusts_the_certificate(monkeypatch):
+    def refuse_certificate(_, request):
+        raise SSLError(endpoint_url=request.url, error="certificate verify failed")
+
+    monkeypatch.setattr("botocore.httpsession.URLLib3Session.send", refuse_certificate)
+    with connect_store(["logs/day/1"], [1000]) as store:
+        assert list_input_keys(store, "logs/day/") == ["logs/day/1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only input listings are confirmed")
 def test_malformed_first_page_is_not_an_empty_listing():
     keys = ["table/_delta_log/0.json"]
     with (

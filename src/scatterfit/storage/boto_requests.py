@@ -49,6 +49,7 @@ class BotoRequests:
         self._credentials = credentials or read_environment_credentials()
         self._connection_count = connection_count
         self._user_agent = user_agent
+        self._unreachable_buckets: set[str] = set()
         self._get_boto_client = functools.cache(self._create_boto_client)
 
     async def send_request(self, operation: str, bucket: str, **parameters: Any) -> Any:
@@ -60,6 +61,30 @@ class BotoRequests:
         """Return the objects under `prefix`, whatever their keys are, without directory markers."""
         with translate_errors(prefix):
             return await self._list_pages(prefix)
+
+    async def confirm_empty_listing(self, prefix: Location) -> None:
+        """Raise `StoreUnavailableError` if the first page of `prefix` is malformed or has objects.
+
+        boto3 has other certificates and proxies than obstore, so it may be unable to connect.
+        """
+        from botocore import exceptions
+
+        client = self._get_boto_client(self._config.get_endpoint(prefix.bucket))
+
+        def is_empty() -> bool:
+            try:
+                page = client.list_objects_v2(Bucket=prefix.bucket, Prefix=prefix.key)
+            except exceptions.ConnectionError:
+                self._unreachable_buckets.add(prefix.bucket)
+                return True
+            keys = (item["Key"] for item in page.get("Contents", []))
+            return "IsTruncated" in page and all(key.endswith("/") for key in keys)
+
+        if prefix.bucket in self._unreachable_buckets or await call_in_thread(prefix, is_empty):
+            return
+        raise errors.StoreUnavailableError(
+            f"s3://{prefix.bucket}/{prefix.key}: the first page of the listing is malformed"
+        )
 
     async def _list_pages(self, prefix: Location) -> list[ObjectInfo]:
         objects: list[ObjectInfo] = []

@@ -218,7 +218,9 @@ class S3Store:
         self._credentials = credentials or read_environment_credentials()
         self._user_agent = format_user_agent(run_id)
         self._clients: dict[str, obstore.store.S3Store] = {}
-        self._boto_requests = BotoRequests(config, credentials, LISTING_CONCURRENCY)
+        self._boto_requests = BotoRequests(
+            config, credentials, LISTING_CONCURRENCY, self._user_agent
+        )
         self._intact_buckets: set[str] = set()
         if self._credentials is None and (config.endpoint or config.bucket_endpoints):
             raise errors.InvalidJobError(
@@ -280,6 +282,8 @@ class S3Store:
         with _translate_errors(prefix):
             path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
             listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
+        if not listing and CONFIRMS_LISTING_END.get():
+            await self._boto_requests.confirm_empty_listing(prefix)
         # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
         return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
 
