@@ -12,18 +12,20 @@ ETag, which a restore can change.
 
 - The sweep keeps the copy of a frame, and only `prune` deletes it. That costs the storage of one Parquet file.
 - For a log, `resume` computes the original ETag from the restored bytes: their MD5, or that of their
-  parts' MD5s for each usual part size with the recorded part count. A marker tells the workers and the gate. That
+  parts' MD5s for up to 32 part sizes with the recorded part count, in one pass. A marker tells the workers and the gate. That
   costs one HEAD per log in each `resume`, and a read of each log that has another ETag.
+- The emulator's ETag starts with the XXH3 of the upload, which an extended attribute keeps. That costs a hash per
+  write and a system call per listed or read object.
+- The repair of a run that has succeeded reads any log of the same size if the replayed manifests are intact, because
+  their digests detect another model. A first version [gave a wrong model](repair-on-replaced-log-changes-later-result.md)
+  later, so such a worker stores nothing that those digests do not cover.
 
-A repair that read any log of the same size and relied on the committed digests was tried, and
-[gave a wrong model](repair-on-replaced-log-changes-later-result.md).
-
-**Status:** open for a run whose original ETag is opaque, as with SSE-KMS or the emulator. After one of two
+**Status:** open for an unfinished run, or a lost result or manifest, if the original ETag is opaque, as with SSE-KMS. After one of two
 rounds, the log `AB` that was restored and the log `AC` of the same size have the same listing, and reproduce all
 that the run has stored, since nobody has read `B`. The first must resume, and the second must stall. A digest at
 submission would make the client download every log.
 
 **Test:** `tests/service/runs/test_repair_inputs.py`, `tests/service/preparation/test_restored_logs.py`.
 
-For the open case, `test_cancelled_run_resumes_on_a_restored_log_with_an_opaque_etag` and
-`test_run_is_repaired_from_a_restored_log_with_an_opaque_etag` are expected to fail.
+`tests/service/runs/test_replaced_logs.py` covers repairs. For the open case,
+`test_cancelled_run_resumes_on_a_restored_log` is expected to fail with a hard link.

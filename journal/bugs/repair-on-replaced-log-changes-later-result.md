@@ -9,8 +9,8 @@ restored and the result was lost, `resume` committed another model, and `verify`
 other bytes. They do not cover the rows that a task sets aside. Those stayed under their write-once keys, and the next
 evaluation fitted the intercept to them.
 
-**Fix:** That exception is deleted. Every run reads a log under another ETag only after its bytes have
-[reproduced the original one](repair-lacks-frames-and-rewritten-logs.md). A digest of the rows that are set aside would
-have changed the manifests. The cost is that a run cannot be repaired from a rewritten log whose original ETag is opaque.
+**Fix:** A worker that reads a log whose bytes have not
+[reproduced the original ETag](repair-lacks-frames-and-rewritten-logs.md) stores no set-aside rows and no evaluation, and
+starts only if the replayed manifests are intact. A digest of the rows that are set aside would have changed the manifests.
 
 **Test:** `tests/service/runs/test_replaced_logs.py`

@@ -151,6 +151,13 @@ class StoreFileSource:
         if self._keys is None:
             return None
         info = await self._client.head(Location(file.bucket, file.path))
-        if info and await self._client.head(self._keys.get_log_marker(file.name, info.etag)):
+        if info is None or info.size != file.size:
+            return None
+        marker = self._keys.get_log_marker(file.name, info.etag)
+        if await self._client.head(marker) or await self._admit_unconfirmed_log(file):
             return msgspec.structs.replace(file, etag=info.etag)
         return None
+
+    async def _admit_unconfirmed_log(self, file: InputFile) -> bool:
+        """Return whether `file` may be read under an ETag that has no marker."""
+        return False

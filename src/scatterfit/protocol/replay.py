@@ -8,11 +8,14 @@ not see a replay: to them the latest version stays what it was.
 import msgspec
 from msgspec.structs import replace
 
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.input_files import InputFile
 from scatterfit.errors import CorruptObjectError, ReplayMismatchError
 from scatterfit.protocol.backups import recreate_record, restore_copies
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.run import Run
+from scatterfit.storage.interface import DIGEST_ETAG_PREFIX
 
 
 class Replay(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,6 +71,23 @@ class ReplayRun(Run):
         """The version that the open round needs is damaged if it is gone, whoever deleted it."""
         is_marked = await super().is_pruned(version)
         return is_marked and await self.read_commit(version + 1) is not None
+
+    async def admit_unconfirmed_log(self, file: InputFile) -> bool:
+        """Set `unconfirmed_log_name` and return True if `commit` would detect any other model.
+
+        That needs the manifests of all replayed rounds. A digest in an ETag of the emulator
+        is decisive, and `resume` has compared it already.
+        """
+        if not self._replay.follows_success or file.etag.strip('"').startswith(DIGEST_ETAG_PREFIX):
+            return False
+        manifests = await map_concurrently(
+            lambda copies: restore_copies(self.client, copies, Manifest),
+            list(map(self._original.get_manifest_copies, self._replay.round_indices)),
+        )
+        if None in manifests:
+            return False
+        self.unconfirmed_log_name = file.name
+        return True
 
     async def commit(self, manifest: Manifest) -> Commit:
         """Raises `ReplayMismatchError` if a replayed round has another result than at first."""

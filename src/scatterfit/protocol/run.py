@@ -57,6 +57,8 @@ class Run:
         """Whether searches save the requests that only find a deleted record sooner."""
         self.has_replay_inputs = False
         """Whether local files are expected under the keys of `get_replay_input`."""
+        self.unconfirmed_log_name: str | None = None
+        """A log that this worker reads although its bytes may differ from the original ones."""
         self.polled_copy_indices = cycle((0, 1))
         """Which copy of the next control record each poll requests."""
         self._commits: dict[int, Commit] = {}

@@ -18,6 +18,8 @@ CHECKSUM_SIZE = 16
 
 
 async def write_set_aside(run: Run, round_index: int, shard_index: int, payload: Buffer) -> None:
+    if run.unconfirmed_log_name is not None:
+        return  # No committed digest covers these rows, and a later evaluation would read them.
     location = run.keys.get_set_aside(round_index, shard_index)
     await run.client.create(location, [_compute_checksum(location, payload), payload])
 

@@ -13,6 +13,9 @@ Body = Buffer | list[Buffer]
 INTACT_BODY_ATTRIBUTE = "scatterfit-intact-body"
 """Metadata of a GET response. The emulator sets it to the ETag unless it injects bit errors."""
 
+DIGEST_ETAG_PREFIX = "xxh3"
+"""In an ETag of the emulator, the XXH3-64 of the object follows this in hexadecimal."""
+
 CONFIRMS_LISTING_END = ContextVar("confirms_listing_end", default=False)
 """Whether a listing may spend requests to prove that no malformed page has ended it early."""
 

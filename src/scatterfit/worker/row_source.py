@@ -13,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_holdout_interval
 from scatterfit.data.reader import RowReader
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import RoundKind
 
@@ -27,7 +28,11 @@ class _GatedFileSource(StoreFileSource):
 
     def __init__(self, run: Run, bridge: ThreadBridge, gate: asyncio.Event) -> None:
         super().__init__(run.client, bridge, run.keys, run.has_replay_inputs)
+        self._run = run
         self._gate = gate
+
+    async def _admit_unconfirmed_log(self, file: InputFile) -> bool:
+        return isinstance(self._run, ReplayRun) and await self._run.admit_unconfirmed_log(file)
 
     async def _read_range(self, file: InputFile, start: int, end: int) -> Buffer:
         data = await super()._read_range(file, start, end)

@@ -26,7 +26,7 @@ def test_only_the_original_bytes_reproduce_an_etag(tmp_path):
     content = Random(0).randbytes((16 << 20) + 1)
     with start_minio(tmp_path) as (store, credentials):
         client = create_s3_client(store.endpoint, credentials)
-        for part_size in (5 << 20, 8 << 20, 10 << 20, 16 << 20, 64 << 20):
+        for part_size in (5 << 20, 7 << 20, 8 << 20, 9 * 10**6, 10 << 20, 16 << 20, 64 << 20):
             config = TransferConfig(multipart_threshold=part_size, multipart_chunksize=part_size)
             client.upload_fileobj(BytesIO(content), "scatterfit", "1.csv", Config=config)
             etag = client.head_object(Bucket="scatterfit", Key="1.csv")["ETag"]

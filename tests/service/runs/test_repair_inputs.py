@@ -8,7 +8,7 @@ import pytest
 import scatterfit
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import RepairError
+from scatterfit.emulator.store.seeding import link_file
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.preparation import uploads
 from scatterfit.service.preparation.submission import start_run
@@ -19,6 +19,7 @@ from tests.minio import create_s3_client, start_minio
 from tests.released.sample_store import EMULATOR, create_job
 from tests.service.damage import damage_objects, list_locations
 from tests.service.idle_runs import RecordingLauncher
+from tests.service.runs.test_replaced_logs import require_extended_attributes
 
 
 @pytest.fixture
@@ -33,8 +34,7 @@ def assert_repair(result, platform):
     assert scatterfit.verify(result.run_id, platform=platform).is_valid
 
 
-@pytest.mark.xfail(strict=True, raises=RepairError, reason="an opaque ETag identifies no bytes")
-def test_run_is_repaired_from_a_restored_log_with_an_opaque_etag(tmp_path, platform):
+def test_run_is_repaired_from_a_log_that_was_restored_on_the_emulator(tmp_path, platform):
     job = create_job(tmp_path, 1, registry=None)
     content = job["data"]["train"].read_bytes()
     location = Location("scatterfit-0", "logs/1.csv")
@@ -81,14 +81,25 @@ def test_repair_survives_a_prune_after_its_last_upload(tmp_path, platform, monke
     assert_repair(result, platform)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an opaque ETag identifies no bytes")
-def test_cancelled_run_resumes_on_a_restored_log_with_an_opaque_etag(tmp_path, platform):
+OPAQUE_ETAG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the ETag of a hard link identifies no bytes"
+)
+
+
+@pytest.mark.parametrize("is_linked", [False, pytest.param(True, marks=OPAQUE_ETAG)])
+def test_cancelled_run_resumes_on_a_restored_log(tmp_path, platform, is_linked):
+    require_extended_attributes(tmp_path)
     job = create_job(tmp_path, 1, registry=None)
-    content = job["data"]["train"].read_bytes()
+    source_path = job["data"]["train"]
+    content = source_path.read_bytes()
     location = Location("scatterfit-0", "logs/1.csv")
     job["data"]["train"] = f"s3://{location.bucket}/{location.key}"
     asyncio.run(Connection(platform).client.put(location, content))
+    if is_linked:
+        link_file(tmp_path / "emulator/store", location, source_path)
     run_id = asyncio.run(start_cancelled_run(platform, job))
+    asyncio.run(Connection(platform).client.put(location, content[:-2] + b"9\n"))
+    assert "1.csv: the file changed" in scatterfit.resume(run_id, platform=platform).reason
     asyncio.run(Connection(platform).client.put(location, content))
     result = scatterfit.resume(run_id, platform=platform)
     assert result.state == "succeeded", result.reason

@@ -15,14 +15,18 @@ import threading
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 from urllib.parse import quote, unquote
+
+import xxhash
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.emulator.store.wire import S3Error
+from scatterfit.storage.interface import DIGEST_ETAG_PREFIX
 
 MAX_KEY_BYTES = 1024
 _MAX_FILE_NAME_BYTES = 255
+_ETAG_ATTRIBUTE = "user.etag"
 _BUCKET_NAME = re.compile(r"(?!.*\.\.|(\d+\.){3}\d+\Z)[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")
 
 
@@ -43,14 +47,27 @@ def create_directory(path: Path) -> None:
     sync_directory(path.parent)
 
 
-def get_etag(status: os.stat_result) -> str:
-    """Return the quoted ETag, which changes with every write, also to a hard-linked source."""
-    return f'"{status.st_ino:x}{status.st_mtime_ns:016x}-{status.st_size:x}"'
+def _format_version(status: os.stat_result) -> str:
+    """Return the suffix of an ETag. It changes with every write, also to a hard-linked source."""
+    return f"{status.st_mtime_ns:016x}-{status.st_size:x}"
+
+
+def read_etag(file: int | str, status: os.stat_result) -> str:
+    """Return the quoted ETag of the descriptor or path `file` in the version of `status`.
+
+    It starts with a digest of the content if an extended attribute has one for that version, and
+    otherwise with the inode number.
+    """
+    with contextlib.suppress(OSError, UnicodeDecodeError):
+        etag = os.getxattr(file, _ETAG_ATTRIBUTE).decode()
+        if has_etag(status, etag):
+            return f'"{etag}"'
+    return f'"{status.st_ino:x}{_format_version(status)}"'
 
 
 def has_etag(status: os.stat_result, etag: str) -> bool:
-    """Compare with an unquoted `etag`, except for its inode number, which no restore keeps."""
-    return etag.endswith(get_etag(status).strip('"').removeprefix(f"{status.st_ino:x}"))
+    """Compare with an unquoted `etag`, except for its prefix, which a restore may change."""
+    return etag.endswith(_format_version(status))
 
 
 def is_being_published(descriptor: int) -> bool:
@@ -67,6 +84,11 @@ def get_staging_path(directory: Path) -> Path:
     return directory / "staging" / secrets.token_hex(16)
 
 
+class SyncedFile(NamedTuple):
+    size: int
+    etag: str
+
+
 class StagedFile:
     """A file under construction. Its methods block, and may be called from any thread."""
 
@@ -74,20 +96,27 @@ class StagedFile:
         self._path = get_staging_path(directory)
         self._file: BinaryIO = self._path.open("xb")
         self._lock = threading.Lock()
+        self._digest = xxhash.xxh3_64()
 
     def append(self, chunks: Iterable[Buffer]) -> None:
         with self._lock:
-            self._file.writelines(chunks)
+            for chunk in chunks:
+                self._file.write(chunk)
+                self._digest.update(chunk)
 
-    def sync(self) -> os.stat_result:
-        """Make the content durable, and return the status that the object will have."""
+    def sync(self) -> SyncedFile:
+        """Make the content durable, and return the size and ETag that the object will have."""
         with self._lock:
             self._file.flush()
             descriptor = self._file.fileno()
             # The kernel's coarse timestamps could repeat the part of an ETag that is compared.
             os.utime(descriptor, ns=(time.time_ns(),) * 2)
+            status = os.fstat(descriptor)
+            etag = DIGEST_ETAG_PREFIX + self._digest.hexdigest() + _format_version(status)
+            with contextlib.suppress(OSError):  # Not every file system has extended attributes.
+                os.setxattr(descriptor, _ETAG_ATTRIBUTE, etag.encode())
             os.fsync(descriptor)
-            return os.fstat(descriptor)
+            return SyncedFile(status.st_size, read_etag(descriptor, status))
 
     def read_content(self) -> bytes:
         return self._path.read_bytes()

@@ -12,7 +12,7 @@ from scatterfit.emulator.http import Response
 from scatterfit.emulator.link import Direction
 from scatterfit.emulator.store.call import SLOW_LINK_CHUNK_BYTES, Call, sleep_until
 from scatterfit.emulator.store.counters import Counter
-from scatterfit.emulator.store.disk import get_etag, has_etag, is_being_published, sync_directory
+from scatterfit.emulator.store.disk import has_etag, is_being_published, read_etag, sync_directory
 from scatterfit.emulator.store.wire import S3Error
 from scatterfit.storage.interface import INTACT_BODY_ATTRIBUTE
 
@@ -104,9 +104,8 @@ def _matches_etag(header: str, status: os.stat_result) -> bool:
     return any(etag == "*" or has_etag(status, etag) for etag in etags)
 
 
-def _build_head(call: Call, status: os.stat_result) -> tuple[Response, range]:
+def _build_head(call: Call, status: os.stat_result, etag: str) -> tuple[Response, range]:
     conditions = call.request.headers
-    etag = get_etag(status)
     headers = {"ETag": etag, "Last-Modified": format_date_time(status.st_mtime)}
     if call.is_body_intact:
         headers[f"x-amz-meta-{INTACT_BODY_ATTRIBUTE}"] = etag
@@ -138,7 +137,7 @@ async def get_object(call: Call) -> Response:
         status = os.fstat(descriptor)
         if status.st_mtime >= call.get_hidden_keys().get(call.key, math.inf):
             raise S3Error(404, "NoSuchKey", "the key does not exist")
-        response, selected = _build_head(call, status)
+        response, selected = _build_head(call, status, read_etag(descriptor, status))
         if call.request.method == "HEAD":
             return response
         call.counters[Counter.DOWNLOADED_BYTES] += len(selected)

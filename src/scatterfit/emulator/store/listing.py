@@ -15,7 +15,7 @@ from urllib.parse import quote, unquote
 
 from scatterfit.emulator.http import Response
 from scatterfit.emulator.store.call import Call
-from scatterfit.emulator.store.disk import Bucket, get_etag, sync_directory
+from scatterfit.emulator.store.disk import Bucket, read_etag, sync_directory
 from scatterfit.emulator.store.wire import XmlFields, build_xml_response, parse_integer
 
 MAX_PAGE_SIZE = 1000
@@ -60,8 +60,9 @@ def _iterate_entries(
 
 
 def _describe_object(bucket: Bucket, key: str, hidden_keys: dict[str, float]) -> XmlFields | None:
+    path = f"{bucket.path}/{bucket.get_file_name(key)}"
     try:
-        status = os.stat(f"{bucket.path}/{bucket.get_file_name(key)}")  # noqa: PTH116 (faster)
+        status = os.stat(path)  # noqa: PTH116 (faster)
     except FileNotFoundError:
         return None
     if status.st_mtime >= hidden_keys.get(key, math.inf):
@@ -69,7 +70,7 @@ def _describe_object(bucket: Bucket, key: str, hidden_keys: dict[str, float]) ->
     modified = time.gmtime(status.st_mtime)  # S3 keeps whole seconds.
     return [
         ("LastModified", time.strftime("%Y-%m-%dT%H:%M:%S.000Z", modified)),
-        ("ETag", get_etag(status)),
+        ("ETag", read_etag(path, status)),
         ("Size", status.st_size),
         ("StorageClass", "STANDARD"),
     ]

@@ -16,7 +16,7 @@ from urllib.parse import quote
 
 from scatterfit.emulator.http import Request, Response
 from scatterfit.emulator.store.call import Call
-from scatterfit.emulator.store.disk import StagedFile, create_directory, get_etag
+from scatterfit.emulator.store.disk import StagedFile, create_directory, read_etag
 from scatterfit.emulator.store.upload import publish_object, receive_body, receive_xml, stage_file
 from scatterfit.emulator.store.wire import S3Error, XmlFields, build_xml_response, parse_integer
 
@@ -65,12 +65,12 @@ async def upload_part(call: Call) -> Response:
     number = parse_integer("partNumber", call.request.query["partNumber"], PART_NUMBERS)
     destination = _find_upload(call) / str(number)
     with stage_file(call) as staged:
-        status = await receive_body(call, staged)
+        synced = await receive_body(call, staged)
         try:
             await asyncio.to_thread(staged.publish, destination, is_exclusive=False)
         except FileNotFoundError:
             raise _build_missing_upload_error() from None
-    return Response(headers={"ETag": get_etag(status)})
+    return Response(headers={"ETag": synced.etag})
 
 
 async def complete_upload(call: Call) -> Response:
@@ -81,13 +81,13 @@ async def complete_upload(call: Call) -> Response:
             await asyncio.to_thread(
                 _append_part, staged, upload_path / str(number), etag, min_bytes
             )
-        status = await asyncio.to_thread(staged.sync)
-        size = str(status.st_size)
+        synced = await asyncio.to_thread(staged.sync)
+        size = str(synced.size)
         if call.request.headers.get("x-amz-mp-object-size", size) != size:
             raise S3Error(400, "InvalidRequest", f"x-amz-mp-object-size is not {size}")
-        await publish_object(call, staged, status.st_size)
+        await publish_object(call, staged, synced.size)
     await asyncio.to_thread(shutil.rmtree, upload_path, ignore_errors=True)
-    fields = [*_describe_object(call), ("ETag", get_etag(status))]
+    fields = [*_describe_object(call), ("ETag", synced.etag)]
     return build_xml_response("CompleteMultipartUploadResult", fields)
 
 
@@ -126,7 +126,7 @@ async def _receive_parts(call: Call) -> list[tuple[int, str]]:
 def _append_part(staged: StagedFile, path: Path, etag: str, min_bytes: int) -> None:
     with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
         status = os.fstat(file.fileno())
-        if get_etag(status).strip('"') == etag.strip('"'):
+        if read_etag(file.fileno(), status).strip('"') == etag.strip('"'):
             if status.st_size < min_bytes:
                 raise S3Error(400, "EntityTooSmall", f"part {path.name} is under {min_bytes} bytes")
             staged.append(iter(functools.partial(file.read, 2**20), b""))

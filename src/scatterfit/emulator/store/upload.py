@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import time
 from collections.abc import Iterator
 from xml.etree.ElementTree import Element
@@ -11,7 +10,7 @@ from scatterfit.emulator.http import Response
 from scatterfit.emulator.link import Direction
 from scatterfit.emulator.store.call import SLOW_LINK_CHUNK_BYTES, Call, sleep_until
 from scatterfit.emulator.store.counters import Counter
-from scatterfit.emulator.store.disk import StagedFile, get_etag
+from scatterfit.emulator.store.disk import StagedFile, SyncedFile
 from scatterfit.emulator.store.history import Method
 from scatterfit.emulator.store.payload import Payload
 from scatterfit.emulator.store.wire import S3Error, parse_integer, parse_xml
@@ -29,7 +28,7 @@ def stage_file(call: Call) -> Iterator[StagedFile]:
         asyncio.get_running_loop().run_in_executor(None, staged.discard)
 
 
-async def receive_body(call: Call, staged: StagedFile) -> os.stat_result:
+async def receive_body(call: Call, staged: StagedFile) -> SyncedFile:
     """Write the verified body to `staged` durably. The latency starts when the transfer ends."""
     headers = call.request.headers
     length = headers.get("x-amz-decoded-content-length", headers.get("content-length", ""))
@@ -50,9 +49,9 @@ async def receive_body(call: Call, staged: StagedFile) -> os.stat_result:
                 chunks = [call.alter_upload(b"".join(chunks))]
             await asyncio.to_thread(staged.append, payload.decode(chunks))
         payload.verify()
-        status = await asyncio.to_thread(staged.sync)
+        synced = await asyncio.to_thread(staged.sync)
         await transfer
-        return status
+        return synced
     finally:
         transfer.cancel()
 
@@ -101,6 +100,6 @@ async def publish_object(call: Call, staged: StagedFile, size: int) -> None:
 async def put_object(call: Call) -> Response:
     """Write one object. Of concurrent writes with `If-None-Match: *`, exactly one succeeds."""
     with stage_file(call) as staged:
-        status = await receive_body(call, staged)
-        await publish_object(call, staged, status.st_size)
-    return Response(headers={"ETag": get_etag(status)})
+        synced = await receive_body(call, staged)
+        await publish_object(call, staged, synced.size)
+    return Response(headers={"ETag": synced.etag})

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Replica, Statistics
 from scatterfit.core.rows import RowBatch
+from scatterfit.errors import InputUnavailableError
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import RunComplete
@@ -40,6 +41,8 @@ class EvaluationRound(Round):
 
         set_aside = iterate_set_aside(self._worker, task.shard_index, self._history)
         payload, dropped = await self._operations.consume_rows(task, evaluate_shard, set_aside)
+        if name := self._worker.run.unconfirmed_log_name:  # The result was lost during a repair.
+            raise InputUnavailableError(f"{name}: the file changed during the run")
         await self._operations.write_shard_output(task, [payload], dropped.add_counts(Statistics()))
 
     async def _commit_result(self, task: Task) -> None:
