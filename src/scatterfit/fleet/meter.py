@@ -15,15 +15,16 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, compute_cost
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU, USD_PER_GB_SECOND, USD_PER_PUT, compute_cost
 from scatterfit.core.concurrency import TaskScope, map_concurrently
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.claims import ClaimLog
-from scatterfit.protocol.control import Control
+from scatterfit.protocol.control import FAILED_START_SECONDS, Control
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import (
+    MIN_SNAPSHOT_STEP_USD,
     UsageEntry,
     UsageSnapshot,
     compute_snapshot_step,
@@ -53,6 +54,8 @@ FAR_FROM_LIMIT_SECONDS = 120.0
 It may spend `ALLOWANCE_FRACTION` of the surplus without the store."""
 UNRECORDED_SECONDS = 1.5
 """The function time that an open entry adds, because an outage takes that long to notice."""
+MIN_FREEZE_CPU_SECONDS = 4.0
+"""No call of a started worker holds the GIL for this long."""
 START_DELAY_SECONDS = 0.5
 """A duplicate or stale invocation exits within this time, and needs no listing."""
 MIN_TICK_SECONDS = 0.1
@@ -84,6 +87,7 @@ class UsageMeter:
         self._usd_per_second = memory_mb / 1024 * USD_PER_GB_SECOND
         # What a worker has not recorded by the end of its lifetime is never counted.
         self._max_grace_usd = lifetime_seconds / 4 * self._usd_per_second
+        self._memory_mb = memory_mb
         self._client = client
         self._keys = keys
         self._agent_id = launcher_id
@@ -101,7 +105,7 @@ class UsageMeter:
         self._share_count = share_count
         self._max_allowance_usd = ALLOWANCE_FRACTION * budget_usd / share_count
         self._allowance_usd = self._max_allowance_usd
-        self._unrecorded_seconds = UNRECORDED_SECONDS
+        self._scale = 1.0
         self._grace_usd = self._compute_grace(budget_usd, scale=1.0)
         # The next write and the next listing are due when the metered cost reaches these values.
         self._write_due_usd = FIRST_ENTRY_FRACTION * budget_usd / share_count
@@ -155,8 +159,10 @@ class UsageMeter:
                     estimate_final_cost(cost_usd), is_final=False
                 )
             if (entry := self._stored_entry) is not None:
-                with suppress(StoreError):
+                try:
                     await client.put(entry.get_location(self._keys), self._take_snapshot())
+                except StoreError:  # A refusal is billed, so the next attempt waits too.
+                    self._snapshot_due_usd = cost_usd + MIN_SNAPSHOT_STEP_USD
 
     async def raise_on_unrecorded_usage(self) -> NoReturn:
         """Raise `StoreUnavailableError` once an overdue entry or listing endangers the limit.
@@ -176,10 +182,28 @@ class UsageMeter:
                 cause = self._client.get_retried_error() or "the store does not respond"
                 raise StoreUnavailableError(f"cannot record usage for limits.max_cost_usd: {cause}")
 
+    def compute_freeze_timeout(self, is_starting: bool) -> float:
+        """Return the seconds for which a worker may be billed while its event loop does not run.
+
+        Imports hold the GIL for an unknown time, so one that `is_starting` may use its whole share.
+        """
+        fraction = 1.0 if is_starting else self._scale * ALLOWANCE_FRACTION
+        seconds = fraction * self._budget_usd / self._share_count / self._usd_per_second
+        vcpu_fraction = min(1.0, self._memory_mb / MEMORY_MB_PER_VCPU)
+        return max(seconds, MIN_FREEZE_CPU_SECONDS / vcpu_fraction)
+
     def is_client_blocked(self) -> bool:
         """Return whether a client must save requests, because it cannot record their cost."""
         is_overdue = self._get_overdue_usd() > CLIENT_GRACE_FRACTION * self._budget_usd
         return is_overdue and self._client.get_retried_error() is not None
+
+    async def record_before_handover(self) -> None:
+        """Near the limit, store an entry that covers a successor whose start meets an outage.
+
+        This blocks during an outage, in which the successor could record nothing.
+        """
+        if self._grace_usd < FAILED_START_SECONDS * self._usd_per_second:
+            await self._write_open_entry(self._get_cost_usd(), invocation_count=2)
 
     async def write_final_entry(self, cost_usd: float) -> None:
         await self._write_entry(cost_usd + USD_PER_PUT, is_final=True)
@@ -210,11 +234,15 @@ class UsageMeter:
             # In an outage, exit near the cost that the last entry states.
             self._write_due_usd = min(self._write_due_usd, self._early_write_due_usd)
         if cost_usd >= self._write_due_usd:
-            # If this process is killed, it has on average spent half of its next allowance.
-            margin_usd = self._allowance_usd / 2 + self._unrecorded_seconds * self._usd_per_second
-            await self._write_entry(cost_usd + margin_usd, is_final=False)
+            await self._write_open_entry(cost_usd)
             self._write_due_usd = cost_usd + self._allowance_usd
             self._early_write_due_usd = cost_usd + self._allowance_usd / 4
+
+    async def _write_open_entry(self, cost_usd: float, invocation_count: int = 1) -> None:
+        # If this process is killed, it has on average spent half of its next allowance.
+        unrecorded_seconds = invocation_count * math.sqrt(self._scale) * UNRECORDED_SECONDS
+        margin_usd = self._allowance_usd / 2 + unrecorded_seconds * self._usd_per_second
+        await self._write_entry(cost_usd + margin_usd, is_final=False)
 
     async def _check_limit(self) -> bool:
         """Return whether the budget is spent. Otherwise adapt the allowance to what remains."""
@@ -234,7 +262,7 @@ class UsageMeter:
         unread_usd = max(unread_usd, self._max_allowance_usd / 4, MIN_ALLOWANCE_USD)
         allowance_usd = min(scale * self._max_allowance_usd, unread_usd)
         self._allowance_usd = max(allowance_usd, MIN_ALLOWANCE_USD)
-        self._unrecorded_seconds = math.sqrt(scale) * UNRECORDED_SECONDS
+        self._scale = scale
         self._grace_usd = self._compute_grace(remaining_usd, scale)
         self._read_due_usd = cost_usd + unread_usd
         return remaining_usd <= 0
