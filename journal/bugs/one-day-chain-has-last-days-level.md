@@ -7,11 +7,18 @@
 **Cause:** The fit sees only the rows of its own run.
 
 **Status:** open. Five weekdays and a weekend that is 25% higher give the same seven nights as a lasting rise
-on Saturday. The week's mean would give the second a calibration of 0.86. A chain of several weeks could tell
-them apart if each run carried the levels of earlier nights. That was not built. Serving the mean level of the last seven
-nights would narrow the weekly range of 0.80 to 1.25 only to 0.86 to 1.07, and would turn 1.03 into 1.13 under a
-daily fall of 3% (computed from the levels). A date range of seven days
-avoids it.
+on Saturday. The week's mean would give the second a calibration of 0.86. A date range of seven days avoids it.
+
+**Attempts:** A prototype shifted the logits of each night's export by the click rates of earlier nights. The table has the
+range of the next day's calibration over nights 7 to 14, with 20,000 rows a night, one seed and no warm start. Each rule
+harms logs that are calibrated today. The second needs eight nights, and so leaves the first Monday as it is.
+
+| Click rate | Today | Mean of seven nights | Repeat the change of a week earlier |
+| --- | --- | --- | --- |
+| Weekends are 25% higher | 0.79 to 1.25 | 0.85 to 1.08 | 0.97 to 1.23 |
+| A lasting rise of 25% | 0.98 to 1.03 | 0.87 to 1.01 | 0.97 to 1.28 |
+| A daily fall of 3% | 1.01 to 1.05 | 1.12 to 1.15 | 0.96 to 1.05 |
+| A sale on one day | 0.98 to 1.02 | 0.99 to 1.04 | 0.81 to 1.20 |
 
 **Test:**
 `tests/service/test_calibration.py::test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday`.
