@@ -224,6 +224,17 @@ def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
     assert len(offsets) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only days and weeks are periods")
+def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path):
+    days = np.linspace(0, 90, 200_000, endpoint=False)
+    rates = 0.2 + 0.1 * (days % 30 > 27)
+    labels = np.random.default_rng(0).random(len(days)) < rates
+    rows = pd.DataFrame({"label": labels, "time": 1.77e9 + 86_400 * days})
+    scatterfit.train_reference({"data": {"train": rows, "numeric": ["time"]}}, tmp_path)
+    prediction = scatterfit.load_model(tmp_path).predict({"time": [1.77e9 + 86_400 * 95]})
+    assert prediction == pytest.approx(rates.mean(), rel=0.12)
+
+
 WEEKLY_SALE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="two weekends give the same logs"
 )

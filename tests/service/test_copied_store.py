@@ -110,6 +110,17 @@ def test_resume_restores_the_entry_of_a_run_promoted_during_the_copy(
     assert read_digest(tmp_path / "promoted") == digest
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the run records its number")
+def test_next_night_does_not_reuse_a_number_promoted_during_the_copy(tmp_path, current_store):
+    with open_copy(current_store, tmp_path) as platform:
+        run_id = scatterfit.train(create_job(tmp_path, 2), platform=platform).run_id
+        for directory in ("registry", "backups/registry", "backups/numbers"):
+            delete_objects_of_number(platform, f"{directory}/clicks/", 2)
+        damage_objects(platform, f"models/{run_id}/", "delete")
+        night = scatterfit.train(create_job(tmp_path, 3), platform=platform)
+        assert night.promotion.model_number == 3
+
+
 def delete_objects_of_number(platform, prefix, number):
     locations = [item for item in list_locations(platform, prefix) if f"/{number:06}" in item.key]
     assert locations

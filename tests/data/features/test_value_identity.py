@@ -28,6 +28,13 @@ def test_unseen_number_with_13_digits_is_distinct_from_a_trained_one(tmp_path):
     assert first != second
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the double is an exact decimal too")
+def test_float32_equals_its_cast_to_a_double(tmp_path):
+    config = inspect_night(tmp_path / "logs.csv", ["54321.1"])
+    frame = pd.DataFrame({"value": [54321.1]}, dtype="float32")
+    assert list_hashes(config, frame) == list_hashes(config, frame.astype("float64"))
+
+
 def test_binary_uuid_of_printable_bytes_equals_its_text(tmp_path):
     values = [bytes(range(16)), b"0123456789abcdef"]
     texts = [str(uuid.UUID(bytes=value)) for value in values]

@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 from scatterfit.data.files.listing import list_local_files
@@ -24,6 +26,18 @@ def test_file_that_was_replaced_by_one_of_the_same_size_is_rejected(tmp_path):
         (tmp_path / "next").write_bytes(b"dcba")
         (tmp_path / "next").replace(path)
     with pytest.raises(InvalidInputError, match="day_0: the file changed"):
+        LocalStorage().read_file(file, 1, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="chmod changes the same times")
+def test_overwrite_that_restores_the_modification_time_is_an_error(tmp_path):
+    path = tmp_path / "day_0"
+    path.write_bytes(b"abcd")
+    (file,) = list_local_files(str(path))
+    status = path.stat()
+    path.write_bytes(b"wxyz")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    with pytest.raises(InvalidInputError, match="changed"):
         LocalStorage().read_file(file, 1, 3)
 
 

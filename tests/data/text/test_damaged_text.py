@@ -31,6 +31,12 @@ def test_zero_filled_text_is_refused(suffix, encode):
         read_text(encode(b"label,a,b\n1,2,x" + suffix), SKIPPING_CONFIG)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a padded value")
+def test_zero_filled_sector_of_512_bytes_is_refused():
+    with pytest.raises(InvalidInputError, match="filled with NUL bytes"):
+        read_text(b"label,a,b\n1,2,x" + bytes(512) + b"\n0,2,z\n")
+
+
 def test_value_may_be_padded_with_nul_bytes():
     assert len(read_text(b"label,a,b\n" + (b"1,2,x" + bytes(250) + b"\n") * 100)[0]) == 100
 

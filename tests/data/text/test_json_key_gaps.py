@@ -179,6 +179,18 @@ def test_gap_is_measured_across_short_ranges(data):
         count_rows(first, [{}] * 1001 + first, 5000, **data)
 
 
+NO_LOOKBEHIND = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a cursor does not read backwards"
+)
+
+
+@pytest.mark.parametrize("range_size", [1 << 20, pytest.param(5000, marks=NO_LOOKBEHIND)])
+def test_lost_key_is_refused_if_only_the_end_of_its_gap_is_dropped(range_size):
+    first, later = [{"kind": 1, "bot": False}] * 300, [{"kind": 2}] * 1500 + [{"kind": 1}] * 500
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        count_rows(first, later, range_size, filter="bot IS FALSE OR kind = 2")
+
+
 def test_lost_key_is_refused_although_the_filter_keeps_some_rows_of_the_gap():
     first, later = [{"kind": 1, "bot": False}] * 300, [{"kind": 1}, {"kind": 2}] * 600
     with pytest.raises(InvalidInputError, match="key 'bot'"):

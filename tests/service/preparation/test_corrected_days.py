@@ -126,6 +126,14 @@ def test_second_append_is_a_year_ahead(row_ids):
     assert_training_order("table", 10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new rows of old orders look alike")
+def test_backfill_with_an_update_time_is_read_by_its_event_time():
+    table = DailyTable("delta", has_update_time=True)
+    for row_id in (3, 4, 0, 1, 2):
+        table.append_day(row_id)
+    assert_training_order("table", 5)
+
+
 def append_days_across_new_year(name):
     for row_id, (month, day) in enumerate([(12, 30), (12, 31), (1, 1)]):
         append_delta_row(name, row_id, month=month, day=day)

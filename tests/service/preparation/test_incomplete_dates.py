@@ -43,6 +43,13 @@ def test_table_whose_hours_wrap_around_is_read_in_time_order():
     assert_training_order("table", 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backfill gives the same table")
+def test_table_whose_weekdays_wrap_around_is_read_in_time_order():
+    for row_id, weekday in enumerate([7, 1]):
+        append_delta_row("table", row_id, day_of_week=weekday)
+    assert_training_order("table", 2)
+
+
 @pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
 @pytest.mark.parametrize(
     "months",
@@ -62,6 +69,11 @@ def test_table_whose_hours_wrap_around_is_read_in_time_order():
 )
 def test_months_without_a_year_may_span_the_new_year(months, append_row):
     assert_days_keep_order("logs", list_month_bounds(months), append_row)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one year has the same paths")
+def test_whole_months_under_a_name_with_a_year_may_continue_in_the_next_year():
+    assert_days_keep_order("clicks_2026", list_month_bounds([12, 1]), append_plain_row)
 
 
 def list_month_bounds(months):

@@ -116,10 +116,32 @@ def test_rows_of_a_compacted_file_keep_the_order_of_their_commits():
     assert read_row_ids("table") == list(range(48))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file is read in its own order")
+def test_rows_of_a_clustered_file_keep_the_order_of_their_commits():
+    create_table("delta", 12)
+    DeltaTable("table").optimize.z_order(["label"])
+    commit_indices = [row_id // 4 for row_id in read_row_ids("table")]
+    assert commit_indices == sorted(commit_indices)
+
+
 def merge_rows(row_ids, has_time=False):
     rows = create_rows(row_ids, has_time)
     merger = DeltaTable("table").merge(rows, "s.row_id = t.row_id", "s", "t")
     return merger.when_matched_update_all().when_not_matched_insert_all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merged file has one position")
+@pytest.mark.parametrize("operation", ["delete", "update", "merge"])
+def test_delta_rewrite_of_the_first_and_last_file_keeps_the_order_of_the_commits(operation):
+    table = create_table("delta", 12, has_time=True)
+    if operation == "delete":
+        table.delete_rows([1, 9])
+    elif operation == "update":
+        DeltaTable("table").update({"label": "0"}, predicate="row_id IN (1, 9)")
+    else:
+        merge_rows([1, 9], has_time=True).execute()
+    commit_indices = [row_id // 4 for row_id in read_row_ids("table")]
+    assert commit_indices == sorted(commit_indices)
 
 
 def test_new_rows_of_an_upsert_are_last():

@@ -181,6 +181,16 @@ def test_iceberg_directory_whose_metadata_is_elsewhere_is_refused(is_hashed):
     assert sorted(read_row_ids(Path("table/data").rename("data/copy"))) == [0, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copy has the same files")
+def test_iceberg_data_directory_outside_its_table_is_refused():
+    properties = {"write.data.path": Path("clicks").absolute().as_uri()}
+    table = create_iceberg_table("table", create_row(0).schema, **properties)
+    table.append(create_row(0))
+    table.overwrite(create_row(1))
+    with pytest.raises(InvalidInputError, match="Iceberg"):
+        read_row_ids("clicks")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an uncommitted write")
 def test_iceberg_directory_is_current_after_its_metadata_path_changes():
     table = create_iceberg_table("table", create_row(0).schema)
