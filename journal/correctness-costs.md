@@ -19,6 +19,7 @@ computed at list prices.
 | Parquet | e7ea463 | 47.2, 44.2, 43.0 | 23.1, 21.3, 21.3 | 2.53, 2.40, 2.39 | 0.135357 |
 
 The median of the total bill rose by 11%, and that of the total time by 27%. The quality is unchanged.
+These runs predate the [usage snapshots](bugs/lowered-cost-limit-omits-requests.md), which add up to 7% to a bill.
 
 ## Quality on real data
 

@@ -13,7 +13,9 @@ partition or hash directories. Their footers are not read, because a copy has th
 
 **Status:** open if the property is set on an existing table, whose old `metadata/` is then read. The newer data files
 equal those of an uncommitted write. The directory of `write.data.path` is still plain input unless it is named `data`.
+An append and an overwrite leave the same files there, but only the append's are all current. Refusing Iceberg's names in
+every directory would also refuse every copy of current files, and was not tried.
 `iceberg://` is exact.
 
 **Test:** `test_iceberg_directory_whose_metadata_is_elsewhere_is_refused` in
-`tests/service/preparation/test_table_selection.py`, and the expected failure after it.
+`tests/service/preparation/test_table_selection.py`, and the two expected failures after it.

@@ -38,9 +38,14 @@ both times, for deletion vectors, unsupported or invalid protocols, or a lack of
 Spark was checked.
 
 **Status:** open if the rewrite has expired and no time column has statistics. Nothing then tells the copy from an
-append. A file into which a writer has merged several files has only one position.
+append. A file into which a writer has merged several files has only one position. Besides a compaction, delta-rs
+writes such a file for a `DELETE`, `UPDATE` or `MERGE` that affects several files. No order of whole files is then right.
+Sorting a file's rows by a time column was not tried.
 
 **Test:** `tests/service/preparation/test_table_order.py`.
 
 For the open cases, `test_copy_whose_commit_has_expired_keeps_its_position` and
 `test_rows_of_a_compacted_file_keep_the_order_of_their_commits` have expected failures.
+The second is not strict, because the writer's order varies. Its strict counterparts are
+`test_rows_of_a_clustered_file_keep_the_order_of_their_commits` and
+`test_delta_rewrite_of_the_first_and_last_file_keeps_the_order_of_the_commits`.
