@@ -1,0 +1,13 @@
+# A chain's holdout misses a deleted ancestor, and a filter with another number
+
+**Found by:** a model that fixed a related bug.
+
+**Symptom:** On random labels, a warm start reports an AUC of 0.87 after its base's base was deleted. It reports 0.64 after
+its filter changed from `site < 2` to `site < 1` (measured).
+
+**Cause:** The [check](warm-start-evaluates-trained-rows.md) reads the spec of each ancestor, and stops at a missing one. It
+also ignores the digits of a filter, so that a window of other dates keeps the split.
+
+**Status:** open, and no fix was tried. Each spec could carry the files of its ancestors, and the check could ignore only dates.
+
+**Test:** Both tests of `tests/service/preparation/test_chain_holdout_leaks.py` are expected to fail.
