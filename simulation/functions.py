@@ -111,9 +111,7 @@ class FunctionPlatform:
             await asyncio.sleep(runtime.handler_start_time - self._loop.now)
             if runtime.invocation:
                 start_seconds = runtime.handler_start_time - runtime.start_time
-                result = await worker.run_worker(
-                    runtime, runtime.invocation, start_seconds, runtime.set_kill_timeout
-                )
+                result = await worker.run_worker(runtime, runtime.invocation, start_seconds)
                 runtime.report = result.report
             else:
                 await watchdog.check_active_runs(runtime, runtime.create_client(), runtime.buckets)

@@ -22,7 +22,7 @@ from scatterfit.storage.interface import Store
 from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.runtime import Item, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
-from simulation.loop import Handle, Process
+from simulation.loop import Process
 from simulation.models import MODEL_TYPES
 from simulation.real_job import RealRowSource
 from simulation.resources import Link, SharedResource
@@ -87,7 +87,6 @@ class SimulatedRuntime(Process):
         self._invoker_lock = asyncio.Lock()
         self._has_invoker = not is_function
         self.has_kernels = asyncio.Event()
-        self._kill_timer: Handle | None = None
 
     def create_client(self) -> StoreClient:
         return StoreClient(self.store, self.random)
@@ -97,11 +96,6 @@ class SimulatedRuntime(Process):
 
     def get_remaining_seconds(self) -> float:
         return self.handler_start_time + self.lifetime_seconds - self.loop.now
-
-    def set_kill_timeout(self, seconds: float) -> None:
-        if self._kill_timer is not None:
-            self._kill_timer.cancel()
-        self._kill_timer = self.loop.schedule(seconds, self.kill)
 
     def get_peak_memory_mb(self) -> float:
         return 0.0

@@ -148,19 +148,15 @@ def test_an_attached_client_saves_requests_while_it_cannot_record_them(seconds):
     assert 0.8 <= compute_cost_ratio(replace(scenario, faults=faults, limits=limits)) <= 1.2
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the store cannot tell a frozen worker from a dead one",
+)
 def test_the_cost_limit_holds_with_a_frozen_worker():
     pause = Fault("pause", "manifests/0002.json", seconds=90)
     limits = LimitsConfig(max_cost_usd=0.002)
     assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
-
-
-@pytest.mark.parametrize("max_cost_usd", [0.01, 0.04])
-@pytest.mark.parametrize("pause_count", [1, 4, 8])
-def test_the_cost_limit_holds_with_several_frozen_workers(pause_count, max_cost_usd):
-    pause = Fault("pause", "0003/*/contribution-*", ("create",), seconds=900, max_count=pause_count)
-    limits = LimitsConfig(max_cost_usd=max_cost_usd)
-    scenario = replace(ONE_WORKER, shard_count=4, faults=(pause,), limits=limits)
-    assert 0.8 <= compute_cost_ratio(scenario) <= 1.2
 
 
 def test_a_pause_far_from_the_cost_limit_ends_no_worker():
@@ -169,11 +165,15 @@ def test_a_pause_far_from_the_cost_limit_ends_no_worker():
     assert all(worker.report for worker in world.functions.started if worker.invocation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow import looks the same")
-def test_the_cost_limit_holds_with_a_worker_that_is_frozen_while_it_starts():
-    pause = Fault("pause", "claim-0.json", seconds=90)
-    limits = LimitsConfig(max_cost_usd=0.002)
-    assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
+@pytest.mark.parametrize(("kill_count", "max_cost_usd"), [(0, 0.002), (4, 0.05)])
+def test_a_worker_survives_a_blocked_event_loop(kill_count, max_cost_usd):
+    """The pause stands for a call that holds the GIL, such as one in a PyTorch builder."""
+    kills = [Fault("kill", f"{2 * i + 2:04}/*/contribution-*") for i in range(kill_count)]
+    pause = Fault("pause", f"{2 * kill_count + 2:04}/*/contribution-*", seconds=7)
+    scenario = replace(ONE_WORKER, round_count=2 * kill_count + 3, faults=(*kills, pause))
+    world = simulate(replace(scenario, limits=LimitsConfig(max_cost_usd=max_cost_usd)))
+    workers = [worker for worker in world.functions.started if worker.invocation]
+    assert sum(worker.report is None for worker in workers) == kill_count
 
 
 @pytest.mark.xfail(

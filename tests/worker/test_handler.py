@@ -34,7 +34,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     job = Mock(warm_start_run="base", training=Mock(shard_count=300))
     run = SimpleNamespace(client=None, spec=SimpleNamespace(job=job, round_count=1))
 
-    async def exit_during_load(runtime, invocation, _, set_kill_timeout):
+    async def exit_during_load(runtime, invocation, _):
         model = await runtime.load_model(run)
         threads.append(threading.Thread(target=lambda: create_replica(model), daemon=True))
         threads[0].start()
@@ -60,7 +60,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
 def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monkeypatch):
     references = []
 
-    async def exit_during_merge(runtime, invocation, _, set_kill_timeout):
+    async def exit_during_merge(runtime, invocation, _):
         replica = Mock()
         has_started = threading.Event()
         replica.cycle = replica

@@ -15,7 +15,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.core.billing import MEMORY_MB_PER_VCPU, USD_PER_GB_SECOND, USD_PER_PUT, compute_cost
+from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, compute_cost
 from scatterfit.core.concurrency import TaskScope, map_concurrently
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.claims import ClaimLog
@@ -54,8 +54,6 @@ FAR_FROM_LIMIT_SECONDS = 120.0
 It may spend `ALLOWANCE_FRACTION` of the surplus without the store."""
 UNRECORDED_SECONDS = 1.5
 """The function time that an open entry adds, because an outage takes that long to notice."""
-MIN_FREEZE_CPU_SECONDS = 4.0
-"""No call of a started worker holds the GIL for this long."""
 START_DELAY_SECONDS = 0.5
 """A duplicate or stale invocation exits within this time, and needs no listing."""
 MIN_TICK_SECONDS = 0.1
@@ -87,7 +85,6 @@ class UsageMeter:
         self._usd_per_second = memory_mb / 1024 * USD_PER_GB_SECOND
         # What a worker has not recorded by the end of its lifetime is never counted.
         self._max_grace_usd = lifetime_seconds / 4 * self._usd_per_second
-        self._memory_mb = memory_mb
         self._client = client
         self._keys = keys
         self._agent_id = launcher_id
@@ -105,7 +102,7 @@ class UsageMeter:
         self._share_count = share_count
         self._max_allowance_usd = ALLOWANCE_FRACTION * budget_usd / share_count
         self._allowance_usd = self._max_allowance_usd
-        self._scale = 1.0
+        self._unrecorded_seconds = UNRECORDED_SECONDS
         self._grace_usd = self._compute_grace(budget_usd, scale=1.0)
         # The next write and the next listing are due when the metered cost reaches these values.
         self._write_due_usd = FIRST_ENTRY_FRACTION * budget_usd / share_count
@@ -182,16 +179,6 @@ class UsageMeter:
                 cause = self._client.get_retried_error() or "the store does not respond"
                 raise StoreUnavailableError(f"cannot record usage for limits.max_cost_usd: {cause}")
 
-    def compute_freeze_timeout(self, is_starting: bool) -> float:
-        """Return the seconds for which a worker may be billed while its event loop does not run.
-
-        Imports hold the GIL for an unknown time, so one that `is_starting` may use its whole share.
-        """
-        fraction = 1.0 if is_starting else self._scale * ALLOWANCE_FRACTION
-        seconds = fraction * self._budget_usd / self._share_count / self._usd_per_second
-        vcpu_fraction = min(1.0, self._memory_mb / MEMORY_MB_PER_VCPU)
-        return max(seconds, MIN_FREEZE_CPU_SECONDS / vcpu_fraction)
-
     def is_client_blocked(self) -> bool:
         """Return whether a client must save requests, because it cannot record their cost."""
         is_overdue = self._get_overdue_usd() > CLIENT_GRACE_FRACTION * self._budget_usd
@@ -240,7 +227,7 @@ class UsageMeter:
 
     async def _write_open_entry(self, cost_usd: float, invocation_count: int = 1) -> None:
         # If this process is killed, it has on average spent half of its next allowance.
-        unrecorded_seconds = invocation_count * math.sqrt(self._scale) * UNRECORDED_SECONDS
+        unrecorded_seconds = invocation_count * self._unrecorded_seconds
         margin_usd = self._allowance_usd / 2 + unrecorded_seconds * self._usd_per_second
         await self._write_entry(cost_usd + margin_usd, is_final=False)
 
@@ -262,7 +249,7 @@ class UsageMeter:
         unread_usd = max(unread_usd, self._max_allowance_usd / 4, MIN_ALLOWANCE_USD)
         allowance_usd = min(scale * self._max_allowance_usd, unread_usd)
         self._allowance_usd = max(allowance_usd, MIN_ALLOWANCE_USD)
-        self._scale = scale
+        self._unrecorded_seconds = math.sqrt(scale) * UNRECORDED_SECONDS
         self._grace_usd = self._compute_grace(remaining_usd, scale)
         self._read_due_usd = cost_usd + unread_usd
         return remaining_usd <= 0

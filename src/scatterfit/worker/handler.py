@@ -31,7 +31,6 @@ from scatterfit.worker.allocator import (
     release_previous_invocation,
     retain_freed_memory,
 )
-from scatterfit.worker.kill_timer import open_kill_timer
 from scatterfit.worker.row_source import StoreRowSource
 from scatterfit.worker.runtime import Item, RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
@@ -62,11 +61,11 @@ def handle_event(payload: dict[str, Any], context: Any, start_seconds: float = 0
 async def serve_event(event: Event, context: Any, start_seconds: float = 0.0) -> WorkerResult:
     """Run a worker. Afterwards no thread waits for this event loop, so none keeps a replica."""
     assert event.invocation is not None
-    with ThreadBridge() as bridge, open_kill_timer() as set_kill_timeout:
+    with ThreadBridge() as bridge:
         runtime = LambdaRuntime(event, context, bridge)
         runtime.start_imports(has_descendants=bool(event.invocation.descendant_count))
         try:
-            return await run_worker(runtime, event.invocation, start_seconds, set_kill_timeout)
+            return await run_worker(runtime, event.invocation, start_seconds)
         finally:
             runtime.stop_threads()
 

@@ -26,7 +26,6 @@ from scatterfit.protocol.run import Run, open_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.accounting import InvocationAccount
 from scatterfit.worker.exceptions import BudgetSpent, RunComplete, WorkerExit
-from scatterfit.worker.kill_timer import SetKillTimeout
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.rounds.loop import serve_rounds
@@ -35,7 +34,6 @@ from scatterfit.worker.startup import Startup
 from scatterfit.worker.timing import Progress, Timeline
 
 STOP_TIMEOUT_SECONDS = 2.0
-KILL_TIMER_TICK_SECONDS = 0.5
 REPAIRABLE_ERRORS = (
     CorruptObjectError,
     ImportError,
@@ -56,21 +54,13 @@ class WorkerResult(NamedTuple):
 
 
 async def run_worker(
-    runtime: Runtime,
-    invocation: Invocation,
-    start_seconds: float = 0.0,
-    set_kill_timeout: SetKillTimeout | None = None,
+    runtime: Runtime, invocation: Invocation, start_seconds: float = 0.0
 ) -> WorkerResult:
     """Serve `invocation` until it has nothing left to do, and store its report.
 
-    `start_seconds` is the billed time before this call, that of a cold start. Without
-    `set_kill_timeout`, a frozen worker is billed until its lifetime ends, whatever the cost limit.
+    `start_seconds` is the billed time before this call, that of a cold start.
     """
-    worker = _Worker(runtime, invocation, start_seconds)
-    async with TaskScope() as scope:
-        if set_kill_timeout is not None:
-            scope.start(worker.renew_kill_timer(set_kill_timeout))
-        return await worker.run_and_report()
+    return await _Worker(runtime, invocation, start_seconds).run_and_report()
 
 
 class _Worker:
@@ -81,7 +71,6 @@ class _Worker:
         self._timeline = Timeline(self._client.usage)
         self._progress = Progress()
         self._scope = TaskScope()
-        self._is_starting = True
         children = Children(runtime, self._scope)
         self._account = InvocationAccount(
             runtime, invocation, self._client, self._timeline, children, start_seconds
@@ -89,13 +78,6 @@ class _Worker:
         self._startup = Startup(
             runtime, invocation, self._client, self._scope, self._timeline, self._progress, children
         )
-
-    async def renew_kill_timer(self, set_kill_timeout: SetKillTimeout) -> NoReturn:
-        while True:
-            seconds = self._account.meter.compute_freeze_timeout(self._is_starting)
-            seconds = min(seconds, self._invocation.fleet.lifetime_seconds)
-            set_kill_timeout(seconds + KILL_TIMER_TICK_SECONDS)
-            await asyncio.sleep(KILL_TIMER_TICK_SECONDS)
 
     async def run_and_report(self) -> WorkerResult:
         start_time = self._runtime.get_wall_time()
@@ -143,7 +125,6 @@ class _Worker:
 
     async def _start_and_serve(self) -> NoReturn:
         worker = await self._startup.create_context()
-        self._is_starting = False
         self._scope.start(hand_over_in_time(worker, self._account.meter))
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
