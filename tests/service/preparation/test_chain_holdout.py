@@ -107,6 +107,38 @@ def test_separate_holdout_that_an_ancestor_has_trained_on_is_refused(train_run):
         train_run("day3", None, base, holdout="day1")
 
 
+def train_night(platform, name, day, **data):
+    job = {
+        "name": name,
+        "date": f"2026-03-0{day}",
+        "data": {"categorical": ["user"]} | data,
+        "model": {"type": "linear", "parameter_count": 2**20},
+        "training": {"shard_count": 1, "round_count": 1, "tune": False},
+        "registry": {"max_normalized_entropy": 2},
+    }
+    return scatterfit.train(job, platform=platform)
+
+
+def test_night_whose_added_bins_leave_no_holdout_starts_from_scratch(platform, caplog):
+    data = {"train": "log", "numeric": ["spend"], "holdout_fraction": 0.3}
+    write_day(1)[:2000].eval("spend = 1000 + user % 100").to_csv("log", index=False)
+    assert train_night(platform, "appended", 1, **data).promotion.is_promoted
+    write_day(2).eval("spend = 1100 + user % 100").to_csv(
+        "log", mode="a", header=False, index=False
+    )
+    result = train_night(platform, "appended", 2, **data)
+    assert result.warm_start_run is None and result.metrics.auc == CHANCE
+    assert "has trained on rows that data.holdout_fraction selects" in caplog.text
+
+
+def test_night_whose_chain_has_trained_on_its_holdout_starts_from_scratch(platform):
+    for day in (1, 2, 3):
+        write_day(day)
+    assert train_night(platform, "separate", 2, train="day2", holdout="day1").promotion.is_promoted
+    result = train_night(platform, "separate", 3, train="day3", holdout="day2")
+    assert result.warm_start_run is None and result.metrics.auc == CHANCE
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run records files, and not rows")
 def test_compacted_rows_are_not_held_out_by_a_larger_fraction(train_run):
     base = train_run("day1", 0.2)

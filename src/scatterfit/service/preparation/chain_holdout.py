@@ -28,10 +28,11 @@ from scatterfit.service.preparation.repeated_rows import sample_marked_rows
 _logger = logging.getLogger(__name__)
 
 
-async def exclude_trained_rows(job: Job, inputs: Inputs, base: Run) -> Inputs:
+async def exclude_trained_rows(job: Job, inputs: Inputs, base: Run) -> Inputs | None:
     """Limit what `data.holdout_fraction` selects from the files of `base` and its ancestors.
 
-    Raises `InvalidJobError` if no file remains, or if they have trained on `data.holdout`.
+    If no file remains, or if they have trained on `data.holdout`, the job cannot use `base`.
+    The result is then None, or `InvalidJobError` is raised if `job.warm_start_run` names `base`.
     """
     if not (job.data.holdout_fraction or inputs.holdout):
         return inputs
@@ -48,8 +49,9 @@ async def exclude_trained_rows(job: Job, inputs: Inputs, base: Run) -> Inputs:
         return inputs
     names = describe_files([dataset.files[index] for index in sorted(limits)])
     if inputs.holdout:
-        cause = f"its chain has trained on rows of data.holdout ({names}): select newer rows"
-        raise create_warm_start_error(job, base, cause)
+        cause = f"chain has trained on rows of data.holdout ({names})"
+        _reject_base(job, base, cause, "select newer rows")
+        return None
     files = tuple(
         replace(file, max_holdout_fraction=limits[index]) if index in limits else file
         for index, file in enumerate(dataset.files)
@@ -57,9 +59,17 @@ async def exclude_trained_rows(job: Job, inputs: Inputs, base: Run) -> Inputs:
     cause = f"chain has trained on rows that data.holdout_fraction selects from {names}"
     if not any(file.size and file.max_holdout_fraction for file in files):
         remedy = "add newer files to data.train, or remove data.holdout_fraction"
-        raise create_warm_start_error(job, base, f"its {cause}: {remedy}")
+        _reject_base(job, base, cause, remedy)
+        return None
     _logger.warning(f"note: the warm-start {cause}, so those are not held out")
     return replace(inputs, train=replace(dataset, files=files))
+
+
+def _reject_base(job: Job, base: Run, cause: str, remedy: str) -> None:
+    """An error for the registry's model would recur every night, since that model stays."""
+    if job.warm_start_run is not None:
+        raise create_warm_start_error(job, base, f"its {cause}: {remedy}")
+    _logger.warning(f"note: this run starts from scratch, because the warm-start {cause}")
 
 
 async def _read_base(run: Run, buckets: Sequence[str]) -> Run | None:

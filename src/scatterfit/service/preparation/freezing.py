@@ -19,6 +19,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.preparation.chain_holdout import exclude_trained_rows
 from scatterfit.service.preparation.inputs import Selection, inspect_inputs, select_inputs
 from scatterfit.service.preparation.repeated_rows import compute_repeated_share
+from scatterfit.storage.client import StoreClient
 
 _logger = logging.getLogger(__name__)
 
@@ -32,15 +33,21 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
     selection = await select_inputs(job, client)
     base = await _choose_base(job, selection, connection) if connection else None
     if base is not None:
+        frozen_job, inputs = await _inspect_job(job, client, selection, base)
+        warm_job, inputs = adopt_base(frozen_job, inputs, base)
+        if warm_inputs := await exclude_trained_rows(frozen_job, inputs, base):
+            return await pin_unnamed_base(warm_job, base), warm_inputs
+    return await _inspect_job(job, client, selection, None)
+
+
+async def _inspect_job(
+    job: Job, client: StoreClient | None, selection: Selection, base: Run | None
+) -> tuple[Job, Inputs]:
+    if base is not None:
         job = inherit_tuned_settings(order_fields_like_base(job, base.spec.job), base.spec.job)
     inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
     job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
-    job = replace(job, data=replace(job.data, features=inputs.train.config.features))
-    if base is None:
-        return job, inputs
-    warm_job, inputs = adopt_base(job, inputs, base)
-    inputs = await exclude_trained_rows(job, inputs, base)
-    return await pin_unnamed_base(warm_job, base), inputs
+    return replace(job, data=replace(job.data, features=inputs.train.config.features)), inputs
 
 
 async def _choose_base(job: Job, selection: Selection, connection: Connection) -> Run | None:
