@@ -25,6 +25,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.service.preparation.inputs import ClientStorage
 from scatterfit.service.preparation.repeated_rows import sample_marked_rows
 
+_DATE = re.compile(r"\b(\d{4}[-/]\d\d[-/]\d\d|20\d\d(0[1-9]|1[0-2])[0-3]\d)(?!\d)")
 _logger = logging.getLogger(__name__)
 
 
@@ -148,4 +149,4 @@ def _describe_split(config: DataConfig) -> Hashable:
         if field.hash_key in key.hash_keys
     )
     # Another filter gives a row other predecessors, but a window of other dates does not.
-    return key, fields, key.has_context and re.sub(r"\d+", "", describe_filter(config))
+    return key, fields, key.has_context and _DATE.sub("", describe_filter(config))
