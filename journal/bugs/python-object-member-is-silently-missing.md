@@ -11,7 +11,7 @@ letter case, and accepted unparsed JSON text and a renamed key.
 the exact member, and a column of JSON text is refused.
 
 `{"system": "a"}` is both a record with a renamed `os` and a [valid one](sparse-json-member-fails-single-row.md)
-without it, from a producer that has added a key. So the export records the keys in the heads of 16 training files. A
+without it, from a producer that has added a key. So the export records the keys in [parts](added-json-key-counts-as-renamed.md) of 16 training files. A
 call is refused if no row has the member, and some row has an unseen key in its position or with its name. The record
 also stops a key in another letter case that training saw from being read in a small call, where the file has a missing
 value.

@@ -1,6 +1,8 @@
 """A row has the same derived and nested features in a file, in a frame and alone."""
 
 import datetime
+import gzip
+import json
 
 import duckdb
 import numpy as np
@@ -121,7 +123,7 @@ def test_only_a_new_key_that_can_replace_the_member_is_refused(tmp_path):
     path = write_values(tmp_path, "jsonl", [{"a": {"b": "c"}}, {"tags": {"old": 1}}])
     config = inspect_path(path, ["x.a.b"])
     for value in ({"a": {"new": "c"}}, {"new": {"b": "c"}}, {"tags": {"b": "c"}}):
-        with pytest.raises(InvalidInputError, match="which training did not see"):
+        with pytest.raises(InvalidInputError, match="which the sampled training rows lack"):
             read_hashes({"x": [value]}, config)
     for value in ({"a": None, "new": 1}, {"tags": {"new": 1}}):
         assert read_hashes({"x": [value]}, config) == read_hashes({"x": [None]}, config)
@@ -134,6 +136,31 @@ def test_sparse_member_that_only_some_records_have_renamed_is_refused(tmp_path):
     config = inspect_path(write_values(tmp_path, "jsonl", [{"a": "b"}, {}]), ["x.a"])
     with pytest.raises(InvalidInputError):
         read_hashes({"x": [{"a": "b"}, {"renamed": "b"}]}, config)
+
+
+def inspect_added_key(path, indices, encode=bytes):
+    """Inspect 6 MB of rows, of which those at `indices` have a sibling of the sparse `x.a`."""
+    values = [{"a": "b"} if index % 2 else {} for index in range(6000)]
+    for index in indices:
+        values[index]["added"] = 1
+    rows = ({"label": i % 2, "x": value, "text": "c" * 1000} for i, value in enumerate(values))
+    path.write_bytes(encode("".join(f"{json.dumps(row)}\n" for row in rows).encode()))
+    return inspect_path(path, ["x.a"])
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress])
+@pytest.mark.parametrize("indices", [range(3000, 5500), [5998]])
+def test_key_that_was_added_within_a_training_file_is_known(indices, encode, tmp_path):
+    config = inspect_added_key(tmp_path / "logs", indices, encode)
+    assert read_hashes({"x": [{"added": 1}]}, config) == read_hashes({"x": [None]}, config)
+    with pytest.raises(InvalidInputError, match="'renamed'"):
+        read_hashes({"x": [{"renamed": "b"}]}, config)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the keys come from a sample")
+def test_key_of_one_training_row_is_known(tmp_path):
+    config = inspect_added_key(tmp_path / "logs", [2000], gzip.compress)
+    assert read_hashes({"x": [{"added": 1}]}, config) == read_hashes({"x": [None]}, config)
 
 
 @pytest.mark.parametrize("value", ['{"a": "b"}', {"renamed": "b"}])

@@ -40,7 +40,7 @@ def inspect_features(
     features = choose_bins(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
-    features = replace(features, json_keys=list_json_keys(sampler.files, sampler.source, config))
+    features = replace(features, json_keys=list_json_keys(sampler, config))
     if config.quoting != "standard":
         features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)
