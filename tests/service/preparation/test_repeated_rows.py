@@ -129,3 +129,26 @@ def test_window_in_one_overwritten_file_starts_from_scratch(train_night):
         pd.concat(map(generate_day, (day - 1, day))).to_parquet("latest")
         result = train_night(day, train=Path("latest").absolute())
     assert result.warm_start_run is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run records files, and not rows")
+@pytest.mark.parametrize("layout", ["appended", "retention", "emptied"])
+def test_new_rows_in_changed_files_continue_the_chain(train_night, layout):
+    path = Path("logs").absolute()
+    for day in (4, 5):
+        rows = generate_day(day)
+        condition = None if day == 4 else "day = '{date}'"
+        if layout == "appended":
+            rows.assign(user=0).to_csv(path, mode="a", header=day == 4, index=False)
+        elif layout == "retention":
+            rows = pd.concat(map(generate_day, range(1 if day == 4 else 5, day + 1)))
+            deltalake.write_deltalake(path, rows.reset_index(drop=True), mode="append")
+            deltalake.DeltaTable(path).optimize.compact()
+            deltalake.DeltaTable(path).delete(f"day < '2026-01-0{day - 3}'")
+        else:
+            path.mkdir(exist_ok=True)
+            rows[3:].to_csv(path / "2026-01-04.csv", index=False)
+            rows[:3].to_csv(path / "2026-01-05.csv", index=False)
+            condition = None
+        result = train_night(day, train=path, filter=condition)
+    assert result.warm_start_run

@@ -211,3 +211,12 @@ def test_date_stays_rolled_back_after_its_run_is_deleted(nights):
     asyncio.run(roll_back(run))
     asyncio.run(nights.connection.client.delete([run.keys.index_marker, *run.keys.spec_copies]))
     assert nights.list_outcomes() == ["rolled_back"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restore resets the times")
+def test_early_run_with_a_later_marker_does_not_replace_the_submission(nights, monkeypatch):
+    monkeypatch.setattr(
+        "scatterfit.service.scheduling.history.list_run_ids",
+        lambda connection, _: scatterfit.service.operations.list_run_ids(connection),
+    )
+    test_run_before_the_schedules_time_does_not_replace_the_submission(nights)
