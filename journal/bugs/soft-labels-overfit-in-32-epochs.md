@@ -8,8 +8,8 @@ epochs, and a log loss of 0.539 instead of 0.467.
 **Cause:** Any weights on pairs of rows with equal features counted as counts.
 
 **Fix:** Counts must be whole multiples of the smallest weight, which keeps the scale of weights irrelevant, and
-the pairs must have at least 8 different totals. Counts whose smallest does not divide the others get no further
-epochs.
+the pairs must have at least 8 different totals. [Any integers](counts-above-one-get-one-epoch.md) are
+accepted too.
 
 **Test:**
 `tests/service/preparation/test_repeated_features.py::test_soft_labels_are_not_taken_for_counts`.

@@ -23,7 +23,8 @@ of the true probabilities, for 200,000 impressions (measured, one seed each).
 
 None of 132 such jobs is more than 0.0003 above 64e03f7. A first version took the reduced count from the mean
 dispersion, and stayed 0.005 above it if 1% of the rows had the weight 100. The cost is the time of two trials, and up to
-0.0006 of the log loss where they choose too few epochs.
+0.0006 of the log loss where they choose too few epochs in those jobs, and
+[more in others](sums-by-identifier-are-overfitted.md).
 
 **Test:** `test_sums_of_unequal_weights_are_not_overfitted` and
 `test_dispersion_from_an_interaction_keeps_the_epochs_of_counts` in `tests/service/preparation/test_repeated_features.py`.

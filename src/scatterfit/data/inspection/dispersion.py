@@ -11,6 +11,8 @@ from scatterfit.data.batches import compute_field_hashes, select_rows
 from scatterfit.data.fingerprints import compute_fingerprints
 
 ITERATION_COUNT = 8
+MIN_COMBINATIONS_PER_VALUE = 4
+"""The main effect of a field with fewer, such as an identifier, would fit the noise too."""
 
 
 class Dispersion(NamedTuple):
@@ -44,6 +46,8 @@ def measure_dispersion(rows: RowBatch, features: FeatureSpec) -> Dispersion:
         )
         if not field.members
     ]
+    max_value_count = len(totals) // MIN_COMBINATIONS_PER_VALUE
+    columns = [values for values in columns if values.max() < max_value_count]
     prior = weights.min() / 2
     odds = np.full(len(totals), math.fsum(positives) / math.fsum(negatives))
     for values in columns * ITERATION_COUNT:  # Iterative proportional fitting.

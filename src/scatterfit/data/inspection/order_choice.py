@@ -16,12 +16,14 @@ from numpy.typing import NDArray
 
 from scatterfit.config.job import list_patterns
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.inspection.grouping import detect_grouping
+from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
 from scatterfit.data.inspection.label_alignment import align_labels
 from scatterfit.data.inspection.label_runs import RunSeparator
 from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_files
 from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
+from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
 from scatterfit.data.inspection.sortedness import (
     BLOCK_ROW_COUNT,
@@ -104,6 +106,8 @@ def _choose_order(
         label_groups if is_shuffled else groups,
         is_label_sorted,
     )
+    if not grouping.is_grouped and _is_sorted_by_count(dataset, samples):
+        grouping = GroupingResult(True, f"rows are sorted by {config.weight!r}")
     is_shuffled |= grouping.is_grouped
     time_indices = grouping.time_indices if is_label_sorted else ()
     if (is_shuffled or is_label_sorted) and _fits_in_memory(dataset):
@@ -144,6 +148,18 @@ def _choose_order(
     if is_shuffled or not time_indices:
         return dataset
     return align_labels(dataset, number_partitions(other_keys).tolist(), time_indices, source)
+
+
+def _is_sorted_by_count(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
+    """Monotonic weights of rows that are not aggregated can be a decay, which is time order."""
+    if not dataset.is_exact or not dataset.config.weight:
+        return False
+    rows = concatenate_batches([sample.rows for sample in samples])
+    if rows.weights is None:
+        return False
+    steps = np.diff(rows.weights)
+    is_monotonic = bool((steps >= 0).all() or (steps <= 0).all())
+    return is_monotonic and is_aggregated(rows, dataset.columns.features)
 
 
 def _merge_ordered_periods(

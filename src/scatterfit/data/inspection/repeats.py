@@ -62,7 +62,9 @@ def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
     """Return whether the weights are counts, mostly of features with one row for each label."""
     if rows.weights is None or not rows.weights.any():
         return False
-    multiples = rows.weights.astype(np.float64) / rows.weights[rows.weights > 0].min()
+    multiples = rows.weights.astype(np.float64)
+    if (multiples % 1).any():
+        multiples /= multiples[multiples > 0].min()
     weights = multiples.round()
     if not np.allclose(multiples, weights):
         return False

@@ -86,7 +86,7 @@ def _count_aggregated_epochs(job: Job, train: Dataset, inspection: Inspection) -
 
 
 def _compare_epoch_counts(job: Job, train: Dataset, rows: RowBatch, counts: tuple[int, int]) -> int:
-    """Return the count with the lower loss on unseen combinations, or else the first."""
+    """Return the first count, unless the second is significantly better on unseen combinations."""
     if rows.row_count < BLOCK_COUNT:
         return counts[0]
     fingerprints = compute_fingerprints(rows, get_features(train.config))
@@ -99,7 +99,8 @@ def _compare_epoch_counts(job: Job, train: Dataset, rows: RowBatch, counts: tupl
     first, second = (trials.compute_logits(Candidate(epoch_count=count)) for count in counts)
     if first is None or second is None:
         return counts[0]
-    return counts[trials.measure_gain(first, second, BLOCK_COUNT - 1).total > 0]
+    gain = trials.measure_gain(first, second, BLOCK_COUNT - 1)
+    return counts[gain.total > 2 * gain.standard_error]
 
 
 def _fixes_epochs(job: Job) -> bool:

@@ -1,0 +1,88 @@
+"""The loss on independent rows of models that train on counts or sums of weights."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+
+
+def create_grid(random, interaction_scale=0):
+    """Return the true logits of 100 ads on 20 sites."""
+    ads, sites = np.divmod(np.arange(2000), 20)
+    logits = random.normal(-2.5, 0.4, 100)[ads] + random.normal(0, 0.4, 20)[sites]
+    logits += random.normal(0, interaction_scale, 2000)
+    return pd.DataFrame({"ad": ads, "site": sites, "logit": logits})
+
+
+def create_hierarchy(random):
+    """Return the true logits of 1,000 ads in 50 campaigns."""
+    ads = np.arange(1000)
+    logits = random.normal(-2, 0.4, 1000) + random.normal(0, 0.4, 50)[ads // 20]
+    return pd.DataFrame({"ad": ads, "campaign": ads // 20, "logit": logits})
+
+
+def sample_sums(population, row_count, random, weights=(1,)):
+    rows = population.sample(row_count, replace=True, random_state=random, ignore_index=True)
+    rows["label"] = random.random(row_count) < 1 / (1 + np.exp(-rows.pop("logit")))
+    groups = rows.assign(weight=random.choice(weights, row_count)).groupby(list(rows.columns))
+    return groups.sum().reset_index().sample(frac=1, random_state=0, ignore_index=True)
+
+
+def measure_loss(rows, population, directory, **training):
+    data = {"train": rows, "categorical": list(rows.columns[:-2]), "weight": "weight"}
+    scatterfit.train_reference({"data": data, "training": training}, directory)
+    predictions = scatterfit.load_model(directory).predict(population)
+    rates = 1 / (1 + np.exp(-population.logit))
+    return -np.mean(rates * np.log(predictions) + (1 - rates) * np.log1p(-predictions))
+
+
+@pytest.mark.parametrize("ascending", [False, True])
+def test_rows_sorted_by_count_give_the_loss_of_shuffled_rows(ascending, tmp_path):
+    random = np.random.default_rng(1)
+    population = create_grid(random)
+    rows = sample_sums(population, 200_000, random)
+    sorted_rows = rows.sort_values("weight", ascending=ascending, kind="stable", ignore_index=True)
+    expected = measure_loss(rows, population, tmp_path / "shuffled")
+    assert measure_loss(sorted_rows, population, tmp_path / "sorted") < expected + 0.001
+
+
+def test_sums_of_weights_by_identifier_are_not_overfitted(tmp_path):
+    random = np.random.default_rng(2)
+    population = create_hierarchy(random)
+    rows = sample_sums(population, 50_000, random, [1] * 90 + [10] * 9 + [100])
+    expected = measure_loss(rows, population, tmp_path / "explicit", epoch_count=1)
+    assert measure_loss(rows, population, tmp_path / "default") < expected + 0.002
+
+
+def test_counts_with_a_minimum_above_one_get_further_epochs(tmp_path):
+    random = np.random.default_rng(3)
+    population = create_hierarchy(random)
+    rows = sample_sums(population, 1_000_000, random)
+    expected = measure_loss(rows, population, tmp_path / "explicit", epoch_count=32)
+    assert measure_loss(rows, population, tmp_path / "default") < expected + 0.002
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial scores unseen combinations")
+def test_counts_with_an_effect_of_each_combination_keep_their_epochs(tmp_path):
+    random = np.random.default_rng(4)
+    population = create_grid(random, interaction_scale=1)
+    rows = sample_sums(population, 400_000, random)
+    expected = measure_loss(rows, population, tmp_path / "explicit", epoch_count=32)
+    assert measure_loss(rows, population, tmp_path / "default") < expected + 0.003
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these sums keep 32 epochs")
+def test_sparse_sums_of_weights_with_skewed_traffic_are_not_overfitted(tmp_path):
+    random = np.random.default_rng(937)
+    logits = random.normal(-2, 0.15, 1000) + random.normal(0, 0.4, 50).repeat(20)
+    shares = random.permutation(1 / np.arange(1, 1001))
+    ads = random.choice(1000, 15_000, p=shares / shares.sum())
+    rows = pd.DataFrame({"ad": ads, "campaign": ads // 20, "site": random.integers(0, 2, len(ads))})
+    population = rows.assign(logit=logits[ads])
+    rows["label"] = random.random(len(ads)) < 1 / (1 + np.exp(-logits[ads]))
+    weights = random.choice([1, 10, 100], len(ads), p=[0.9, 0.09, 0.01])
+    sums = rows.assign(weight=weights).groupby(list(rows.columns), as_index=False).sum()
+    sums = sums.sample(frac=1, random_state=0, ignore_index=True)
+    expected = measure_loss(sums, population, tmp_path / "explicit", epoch_count=1)
+    assert measure_loss(sums, population, tmp_path / "default") < expected + 0.002
