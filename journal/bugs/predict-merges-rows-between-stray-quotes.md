@@ -4,8 +4,11 @@
 
 **Symptom:** Of 3,000 rows of CSV, 900 got no prediction, so all later ones were misaligned.
 
-**Cause:** The [check for such rows](stray-quotes-merge-tsv-rows.md) needed the label column, which `predict` ignored.
+**Cause:** The [check for such rows](stray-quotes-merge-tsv-rows.md) needs the label column, which `predict` ignored.
 
-**Fix:** The check uses that column if the file has it, and otherwise the number of enclosed delimiters.
+**Fix:** The check uses that column if the file has it.
 
-**Test:** `test_prediction_does_not_merge_rows_between_stray_quotes` in `tests/data/text/test_ambiguous_quotes.py`.
+**Status:** open without it, since lines of text with commas then look like rows.
+
+**Test:** `test_prediction_does_not_merge_rows_between_stray_quotes` in `tests/data/text/test_ambiguous_quotes.py`, whose
+second case is expected to fail.

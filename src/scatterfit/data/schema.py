@@ -35,8 +35,6 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the lines of delimited text end with CR alone."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
-    is_quoting_certain: bool = False
-    """Whether the start of the file is valid only if quotes enclose values."""
     header_size: int = 0
     column_count: int = 0
     label: Source | None = None

@@ -18,6 +18,10 @@ from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 from tests.data.inspection.test_sample_coverage import inspect_contents
 from tests.data.text.test_damaged_text import CONFIG, SKIPPING_CONFIG, read_text
 
+AMBIGUOUS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an address or free text has the same form"
+)
+
 
 def test_rows_between_stray_quotes_of_csv_are_read_or_counted():
     rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,3,y\n0,4,55"\n', SKIPPING_CONFIG)
@@ -41,6 +45,7 @@ def test_quoted_lines_that_only_resemble_rows_are_one_value(value):
     assert (len(rows), skipped_count) == (1, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an address has the same form")
 def test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted():
     rows, skipped_count = read_text(b'label,a,b\n1,2,"large\n0,4,55"\n', SKIPPING_CONFIG)
     assert len(rows) + skipped_count == 2
@@ -54,7 +59,7 @@ def test_values_with_line_breaks_at_both_ends_are_read_with_a_large_skip_limit()
     assert list_rows(batches) == read_text(b"label,a,b\n" + row)[0]
 
 
-@pytest.mark.parametrize("first_name", [b"label", b"id"])
+@pytest.mark.parametrize("first_name", [b"label", pytest.param(b"id", marks=AMBIGUOUS)])
 def test_prediction_does_not_merge_rows_between_stray_quotes(first_name):
     text = first_name + b',a,b\n1,2,"large\n0,3,y\n0,4,55"\n'
     with pytest.raises(InvalidInputError, match=r"data\.quoting"):
@@ -78,6 +83,7 @@ def count_scored_rows(text):
         b'a,b,c,d,e\n1,2,"exact phrase",4,5\n1,2,"large,4,5\n1,2,55",4,5\n',
     ],
 )
+@AMBIGUOUS
 def test_stray_quotes_are_an_error_with_any_form_of_label(text):
     with pytest.raises(InvalidInputError, match=r"data\.quoting"):
         count_scored_rows(text)
@@ -88,13 +94,22 @@ def test_file_that_certainly_has_quoting_may_have_lines_with_all_columns(head):
     assert count_scored_rows(head + b'1,2,"large\n0,3,y\n0,4,55"\n') == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an address or free text has the same form"
-)
+@AMBIGUOUS
 @pytest.mark.parametrize("head", [b"id,a,b\n", b'label,a,b\n1,2,"x, y"\n'])
 def test_stray_quotes_that_resemble_a_value_are_an_error(head):
     with pytest.raises(InvalidInputError, match=r"data\.quoting"):
         count_scored_rows(head + b'1,2,"large\n0,4,55"\n')
+
+
+@pytest.mark.parametrize("row_count", [1, 99])
+@pytest.mark.parametrize("street", ["rue de Rivoli, Paris", "MG Road, Pune, MH, 411001"])
+def test_address_whose_second_line_has_all_columns_is_a_value(street, row_count):
+    names = ["label", "a", "b", "c", "d"][: street.count(",") + 2]
+    stream = io.StringIO()
+    writer = csv.DictWriter(stream, names, restval=1)
+    writer.writeheader()
+    writer.writerows({names[-1]: f"Shop\n{index + 1}, {street}"} for index in range(row_count))
+    assert count_scored_rows(stream.getvalue().encode()) == row_count
 
 
 def test_addresses_of_one_form_are_values():

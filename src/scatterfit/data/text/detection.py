@@ -22,7 +22,6 @@ from scatterfit.data.schema import (
 from scatterfit.data.text.headers import (
     Header,
     apply_column_names,
-    is_quoting_certain,
     select_header,
     split_first_row,
 )
@@ -85,10 +84,8 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     candidates = split_first_row(text, start, config, is_prediction)
     if config.column_names:
         header = apply_column_names(candidates, name, config, is_prediction)
-        schema = _create_delimited_schema(header, name, config, is_prediction)
-    else:
-        schema = _detect_header(candidates, first_line, name, config, is_prediction)
-    return replace(schema, is_quoting_certain=is_quoting_certain(text[:FIRST_READ_SIZE], schema))
+        return _create_delimited_schema(header, name, config, is_prediction)
+    return _detect_header(candidates, first_line, name, config, is_prediction)
 
 
 def _detect_header(

@@ -3,11 +3,10 @@
 import csv
 import io
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from typing import NamedTuple
 
 from scatterfit.config.data import DataConfig, Quoting
-from scatterfit.data.schema import MAX_ROW_SIZE, Schema, fold_name, list_source_names
+from scatterfit.data.schema import MAX_ROW_SIZE, fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 
@@ -85,39 +84,18 @@ def apply_column_names(
     return header._replace(names=names, size=0)  # The parser reports the malformed row.
 
 
-def is_quoting_certain(text: bytes, schema: Schema) -> bool:
-    """Return whether the header has quotes, or a row of `text` has all columns only by quoting."""
-    if schema.quoting == "none" or b'"' not in text:
-        return False
-    if text.count(b'"', 0, schema.header_size) > "".join(schema.column_names).count('"'):
-        return True
-    stream = io.BytesIO(text)
-    start = stream.seek(schema.header_size)
-    delimiter = schema.delimiter.encode()
-    with suppress(csv.Error):
-        for row in _iterate_rows(stream, schema.delimiter, schema.quoting, is_strict=True):
-            lines = filter(None, text[start : stream.tell()].replace(b"\r", b"").split(b"\n"))
-            counts = {line.count(delimiter) + 1 for line in lines}
-            if len(row) == schema.column_count and counts != {len(row)}:
-                return True
-            start = stream.tell()
-    return False
-
-
 def _parse_header(text: bytes, start: int, delimiter: str, quoting: Quoting) -> Header:
     stream = io.BytesIO(text[start : start + MAX_ROW_SIZE + 1])
-    names = next(_iterate_rows(stream, delimiter, quoting, is_strict=False))
-    return Header(delimiter, names, start + stream.tell(), quoting)
 
+    def iterate_lines() -> Iterator[str]:
+        for line in stream:
+            yield line.decode(errors="surrogateescape").replace("\r", "")
 
-def _iterate_rows(
-    stream: io.BytesIO, delimiter: str, quoting: Quoting, is_strict: bool
-) -> Iterator[list[str]]:
-    return csv.reader(
-        (line.decode(errors="surrogateescape").replace("\r", "") for line in stream),
+    rows = csv.reader(
+        iterate_lines(),
         delimiter=delimiter,
         quoting=csv.QUOTE_NONE if quoting == "none" else csv.QUOTE_MINIMAL,
         escapechar="\\" if quoting == "backslash" else None,
         skipinitialspace=True,
-        strict=is_strict,
     )
+    return Header(delimiter, next(rows), start + stream.tell(), quoting)

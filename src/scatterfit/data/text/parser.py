@@ -120,7 +120,6 @@ class TextParser(Parser):
             column_count=schema.column_count,
             skips_empty_rows=isinstance(schema.label, int),
             label_index=schema.label if isinstance(schema.label, int) else schema.label_index,
-            is_quoting_certain=schema.is_quoting_certain,
         )
         label = None if is_partial else schema.label
         constants = [source for source in (label, *schema.fields) if isinstance(source, str)]

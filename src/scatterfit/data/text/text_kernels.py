@@ -13,8 +13,7 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
-from scatterfit.data.features.canonical_kernels import parse_value
-from scatterfit.data.features.value_kernels import convert_label, truncate_word
+from scatterfit.data.features.value_kernels import truncate_word
 from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.intrinsics import (
@@ -53,9 +52,7 @@ A vector has up to 64 delimiters, which are stored in whole groups.
 _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED, _LITERAL = range(7)
 
 _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
-_TAB, _COMMA, _NINE = b"\t,9"
-_MIN_ENCLOSED_DELIMITER_COUNT = 4
-"""Fewer are usual in values of a fixed form, such as addresses."""
+_TAB = ord("\t")
 _PREFETCH_SIZE = 4096
 BYTE_ORDER_MARK = uint64(0xBFBBEF)
 
@@ -71,7 +68,6 @@ class Dialect(NamedTuple):
     """Whether a row of only delimiters is a blank line, as it is if it lacks the label."""
     label_index: int
     """The column of the label, or -1."""
-    is_quoting_certain: bool
 
 
 class Separators(NamedTuple):
@@ -209,25 +205,17 @@ def _unquote_row(
 
 
 @kernel
-def _has_only_thousands_separators(start: int, end: int) -> bool:
-    """Return whether exactly three digits follow each comma between the addresses."""
-    for address in range(start, end):
-        for offset in range(1, 5 if load_byte(address) == _COMMA else 1):
-            if (_ZERO <= load_byte(address + offset) <= _NINE) != (offset < 4):
-                return False
-    return True
+def _are_lines_rows(start: int, end: int, dialect: Dialect) -> bool:
+    """Return whether each line up to the line feed at `end` is blank or a whole row.
 
-
-@kernel
-def _are_lines_rows(start: int, second_start: int, end: int, dialect: Dialect) -> bool:
-    """Return whether the lines up to the line feed at `end` may as well be separate rows.
-
-    If a writer does not quote, two stray quotes enclose the rows between them. Each line then has
-    all columns. Unlike tabs, other delimiters are common in text, so they need more evidence.
+    If a writer does not quote, two stray quotes enclose the rows between them. Unlike tabs, other
+    delimiters are common in text, so their rows also need a label of 0 or 1, and one of them must
+    be wholly between the quotes.
     """
-    if dialect.column_count == 1:
+    is_tsv = dialect.delimiter == _TAB
+    if dialect.column_count == 1 or not (is_tsv or dialect.label_index >= 0):
         return False
-    column_count = row_count = number_count = binary_count = 0
+    column_count = row_count = 0
     token_start = start
     for address in range(start, end + 1):
         byte = load_byte(address)
@@ -236,11 +224,9 @@ def _are_lines_rows(start: int, second_start: int, end: int, dialect: Dialect) -
         size = address - token_start
         size -= int(size > 0 and load_byte(address - 1) == _CARRIAGE_RETURN)
         if size or column_count or byte != _LINE_FEED:
-            if column_count == dialect.label_index:
-                label, is_number = parse_value(token_start, token_start + size, True)
-                number_count += is_number
-                is_binary = is_number and not np.isnan(convert_label(label, False))
-                binary_count += is_binary and (size == 1 or not dialect.is_quoting_certain)
+            is_label = size == 1 and (load_byte(token_start) - _ZERO) >> 1 == 0
+            if column_count == dialect.label_index and not (is_tsv or is_label):
+                return False
             column_count += 1
         if byte == _LINE_FEED and column_count:
             if column_count != dialect.column_count:
@@ -248,17 +234,7 @@ def _are_lines_rows(start: int, second_start: int, end: int, dialect: Dialect) -
             column_count = 0
             row_count += 1
         token_start = address + 1
-    has_labels = binary_count == row_count
-    if dialect.delimiter == _TAB or (has_labels and row_count > 2):
-        return True
-    if dialect.is_quoting_certain or 0 < number_count < row_count:
-        return False
-    if (row_count - 1) * (dialect.column_count - 1) >= _MIN_ENCLOSED_DELIMITER_COUNT:
-        return True
-    is_amount = dialect.delimiter == _COMMA and _has_only_thousands_separators(second_start, end)
-    first_end = second_start - 1 - int(load_byte(second_start - 2) == _CARRIAGE_RETURN)
-    starts_with_line_break = load_byte(first_end - 1) == _QUOTE
-    return has_labels and not (is_amount or starts_with_line_break)
+    return is_tsv or row_count > 2
 
 
 @inline_kernel
@@ -300,11 +276,7 @@ def split_row(
                 break
         if status == UNCLOSED_QUOTE and limit < last and not is_final:
             status = STOPPED
-        if (
-            status == VALID
-            and end >= next_start
-            and _are_lines_rows(start, next_start, end, dialect)
-        ):
+        if status == VALID and end >= next_start and _are_lines_rows(start, end, dialect):
             status = QUOTED_ROWS
         return status, (end + 1 if status == VALID else next_start), column_count
     while end > start and load_byte(end - 1) in (_CARRIAGE_RETURN, _SPACE):
