@@ -27,7 +27,7 @@ from scatterfit.data.files.snapshots import (
     resolve_location,
 )
 from scatterfit.data.files.table_history import apply_history
-from scatterfit.data.files.table_order import has_day_partition
+from scatterfit.data.files.table_order import needs_history
 from scatterfit.errors import InvalidInputError
 
 MAX_READER_VERSION = 3
@@ -76,7 +76,7 @@ def _list_files(table: DeltaTable, commits: Iterator[bytes]) -> list[LiveFile]:
     actions = pa.table(table.get_add_actions())
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
     files = [_convert_action(row) for row in actions.drop_columns(statistics).to_pylist()]
-    if has_day_partition(files):
+    if not needs_history(files):
         return files
     files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
     return apply_history(files, parse_commits(commits))

@@ -46,7 +46,7 @@ from scatterfit.data.files.snapshots import (
 )
 from scatterfit.data.files.table_formats import ICEBERG_METADATA_NAME
 from scatterfit.data.files.table_history import Commit, LoggedFile, apply_history
-from scatterfit.data.files.table_order import has_day_partition
+from scatterfit.data.files.table_order import needs_history
 from scatterfit.errors import InvalidInputError
 
 _METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
@@ -108,7 +108,7 @@ def _list_files(
         converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
         for entry in entries
     ]
-    if has_day_partition(files):
+    if not needs_history(files):
         return files
     snapshots = list(ancestors_of(metadata.current_snapshot(), metadata))
     files = [

@@ -27,16 +27,29 @@ def sort_across_new_year(files: list[File]) -> list[File]:
         return files
     _, last_day = max(map(_parse_date, old_files))
     _, first_day = min(map(_parse_date, new_files))
-    return old_files + new_files if 31 - last_day + first_day <= MAX_DAY_STEP else files
+    is_monthly = all(day <= 1 for _, day in map(_parse_date, files))
+    is_continuous = is_monthly or 31 - last_day + first_day <= MAX_DAY_STEP
+    return old_files + new_files if is_continuous else files
 
 
 def sort_table_across_new_year(files: list[LiveFile]) -> list[LiveFile]:
-    """Like `sort_across_new_year`, unless all files of one side were committed before the other."""
+    """Like `sort_across_new_year`, unless all rows of one side were committed before the other."""
     old_files, new_files = _split_at_new_year(files)
     for first, second in ((old_files, new_files), (new_files, old_files)):
-        if old_files and max(f.commit_order for f in first) < min(f.commit_order for f in second):
+        if old_files and max(map(_get_origin_order, first)) < min(map(_get_origin_order, second)):
             return first + second
     return sort_across_new_year(files)
+
+
+def may_span_new_year(files: list[LiveFile]) -> bool:
+    """Return whether `sort_table_across_new_year` reads `origin_order` of `files`."""
+    # The names may be relative to the table.
+    old_files, _ = _split_at_new_year([file._replace(name=f"/{file.name}") for file in files])
+    return bool(old_files)
+
+
+def _get_origin_order(file: LiveFile) -> tuple[int, ...]:
+    return file.origin_order or file.commit_order
 
 
 def _split_at_new_year(files: list[File]) -> tuple[list[File], list[File]]:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import cache
 from itertools import groupby
 
-from scatterfit.data.files.new_year import sort_table_across_new_year
+from scatterfit.data.files.new_year import may_span_new_year, sort_table_across_new_year
 from scatterfit.data.files.patterns import get_natural_sort_key
 from scatterfit.data.files.snapshots import MICROSECONDS_PER_DAY, LiveFile, ValueRange
 from scatterfit.data.files.table_times import is_advancing, list_time_columns, sort_backfilled_files
@@ -80,6 +80,11 @@ def _matches_cycle(ranges: Sequence[ValueRange], clock_times: Sequence[str]) -> 
         len({(center // unit - value) % count for center, value in pairs}) == 1
         for unit, count in ((MICROSECONDS_PER_DAY // 24, 24), (MICROSECONDS_PER_DAY, 7))
     )
+
+
+def needs_history(files: list[LiveFile]) -> bool:
+    """Return whether the partitions of `files` leave the order of their days open."""
+    return not has_day_partition(files) or may_span_new_year(files)
 
 
 def has_day_partition(files: Sequence[LiveFile]) -> bool:
