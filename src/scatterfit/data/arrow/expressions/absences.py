@@ -102,15 +102,20 @@ class AbsenceTracer:
         false_test = "IS NOT TRUE" if usage == "is_true" else "IS FALSE"
         deciding_test = false_test if node["type"] == "CONJUNCTION_AND" else "IS TRUE"
         trace = np.zeros_like(self._absences)
+        deciding_trace = np.zeros_like(trace)
         is_decided = np.zeros(trace.shape[1], np.bool_)
         for child in list_children(node):
             child_trace = self._trace_node(bound, child, usage)
             trace |= child_trace
             is_known = np.logical_not(child_trace.any(axis=0))
-            is_decided |= _test_node(bound, child, deciding_test, is_known)
+            is_deciding = _test_node(bound, child, deciding_test, ~is_decided)
+            deciding_trace |= child_trace & is_deciding
+            is_decided |= is_deciding & is_known
             if node["type"] == "CONJUNCTION_OR":
                 for name in self._substitutes.keys() & self._find_input_names(bound.step, child):
                     is_decided |= is_known & self._substitutes[name]
+        # The result cannot change unless the operands that decide it do.
+        trace = np.where(deciding_trace.any(axis=0), deciding_trace, trace)
         trace[:, is_decided] = False
         return trace
 
@@ -127,13 +132,24 @@ class AbsenceTracer:
         """`children` has each condition and its result, and then the default."""
         trace = np.zeros_like(self._absences)
         is_pending = np.ones(trace.shape[1], np.bool_)
+        has_unknown_condition = np.zeros_like(is_pending)
         for condition, result in zip(children[::2], children[1::2], strict=False):
-            trace |= self._trace_node(bound, condition, "is_true") & is_pending
+            condition_trace = self._trace_node(bound, condition, "is_true") & is_pending
+            has_unknown_condition |= condition_trace.any(axis=0)
+            trace |= condition_trace
             is_taken = _test_node(bound, condition, "IS TRUE", is_pending)
             trace |= self._trace_node(bound, result, usage) & is_taken
             is_pending &= ~is_taken
         trace |= self._trace_node(bound, children[-1], usage) & is_pending
-        return trace
+        if usage != "is_true" or not has_unknown_condition.any():
+            return trace
+        # The conditions do not matter as long as all branches agree.
+        results = [*children[1::2], children[-1]]
+        outcomes = np.array(
+            [_test_node(bound, node, "IS TRUE", has_unknown_condition) for node in results]
+        )
+        is_uniform = has_unknown_condition & (outcomes == outcomes[0]).all(axis=0)
+        return np.where(is_uniform, self._trace_nodes(bound, results, usage), trace)
 
     def _trace_coalesce(self, bound: BoundStep, children: Sequence[Node], usage: _Usage) -> Mask:
         """A constant default does not handle an absence: it also hides a renamed column."""

@@ -1,0 +1,23 @@
+"""Rows in the gap of one JSON key that the filter drops because of another key."""
+
+import pytest
+
+from scatterfit.errors import InvalidInputError
+from tests.data.text.test_json_key_gaps import count_rows
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "bot IS NOT TRUE AND country = 'US'",
+        "NOT coalesce(bot, false) AND country = 'US'",
+        "NOT (bot IS TRUE OR country IS DISTINCT FROM 'US')",
+        "CASE WHEN bot THEN false ELSE country = 'US' END",
+    ],
+)
+def test_only_the_key_that_drops_a_row_is_refused(condition):
+    first = [{"bot": False, "country": "US"}] * 300
+    later = [{"country": "US"}, {"country": "DE"}, {}] * 400
+    assert count_rows(first, later, filter=condition) == 700
+    with pytest.raises(InvalidInputError, match="key 'country'"):
+        count_rows(first, [{}] * 1200, filter=condition)
