@@ -482,3 +482,19 @@ def test_compact_time_is_not_compared_with_a_shorter_date_as_a_number(kind, tmp_
         assert count_values(path, "x >= '20260301'") == 2
     assert count_values(path, "x >= '20260301000000'") == 2
     assert count_values(path, "x >= '20000000'") == 3
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+@pytest.mark.parametrize(
+    ("values", "literal"),
+    [
+        ([10010001, 10010002, 20010001], "100500"),
+        ([10010101, 10010102, 10060101], "100501"),
+        ([20010001, 20010002, 20060001], "200501"),
+        ([20010135, 20010136, 20060139], "200501"),
+    ],
+)
+def test_identifiers_are_compared_with_a_shorter_literal_as_numbers(
+    values, literal, kind, tmp_path
+):
+    assert count_values(write_values(tmp_path, kind, values), f"x > '{literal}'") == 3

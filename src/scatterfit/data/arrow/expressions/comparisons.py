@@ -21,7 +21,9 @@ from scatterfit.data.arrow.expressions.queries import TypedArray
 _ISO_DATE = r"^\d{4}-\d\d-\d\d"
 _ISO_TIME = rf"{_ISO_DATE}([T ]\d.*|[T ]|[-_/]\d\d)?$"
 _ISO_LITERAL = re.compile(rf"{_ISO_TIME}|\d{{4}}-\d\d$")
-_COMPACT_DATE = re.compile(r"(19|20)\d\d|(19|20)?\d\d(0[1-9]|1[0-2])([0-3]\d+)?")
+_AFTER_YEAR = r"(0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])\d*)?)?"
+_COMPACT_DATE = re.compile(rf"(19|20)\d\d|(19|20)?\d\d{_AFTER_YEAR}")
+_DATE_WITH_CENTURY = re.compile(rf"(19|20)\d\d{_AFTER_YEAR}")
 _LONG_INTEGER = re.compile(r"\d{6,}")
 """Shorter numbers of one width may well have another width outside the sample."""
 _MONTH_NAME = (
@@ -100,7 +102,7 @@ def _check_digit_count(name: str, array: pa.Array, literal: str) -> None:
     """Refuse to order 20260228235959 and '20260301' as numbers. Text is then read as strings."""
     lower, upper = map(str, pc.min_max(array).as_py().values())
     are_dates = all(
-        _COMPACT_DATE.fullmatch(text) and _LONG_INTEGER.fullmatch(text) and len(text) % 2 == 0
+        _DATE_WITH_CENTURY.fullmatch(text) and len(text) % 2 == 0
         for text in (lower, upper, literal)
     )
     are_dates &= literal[:2] in (lower[:2], upper[:2])  # An identifier may resemble a date.
