@@ -18,6 +18,20 @@ from tests.service.preparation.test_table_selection import (
     read_row_ids,
 )
 
+MONTH_SEQUENCES = [
+    [12, 1],
+    [10, 11, 12, 1, 2, 3],
+    [2, 3],
+    [1, 7, 12],
+    [1, 2, 3, 9, 10, 11, 12],
+    pytest.param(
+        [9, 10, 11, 12, 1, 2, 3],
+        marks=pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason="one year with a gap has the same months"
+        ),
+    ),
+]
+
 
 def append_plain_row(root, row_id, **partition):
     directory = Path(root, *(f"{key}={value}" for key, value in partition.items()))
@@ -51,22 +65,7 @@ def test_table_whose_weekdays_wrap_around_is_read_in_time_order():
 
 
 @pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
-@pytest.mark.parametrize(
-    "months",
-    [
-        [12, 1],
-        [10, 11, 12, 1, 2, 3],
-        [2, 3],
-        [1, 7, 12],
-        [1, 2, 3, 9, 10, 11, 12],
-        pytest.param(
-            [9, 10, 11, 12, 1, 2, 3],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one year with a gap has the same months"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("months", MONTH_SEQUENCES)
 def test_months_without_a_year_may_span_the_new_year(months, append_row):
     assert_days_keep_order("logs", list_month_bounds(months), append_row)
 
@@ -152,3 +151,9 @@ def test_many_rewritten_files_keep_their_positions():
     for row_id in row_ids[:8:2]:
         DeltaTable("table").delete(f"row_id = {row_id}")
     assert read_row_ids("table") == row_ids[1:8:2] + row_ids[8:]
+
+
+@pytest.mark.parametrize("append_row", [append_delta_row, append_plain_row])
+@pytest.mark.parametrize("months", MONTH_SEQUENCES)
+def test_first_days_of_months_may_span_the_new_year(months, append_row):
+    assert_days_keep_order("logs", [(month, 1) for month in months], append_row)
