@@ -27,8 +27,7 @@ def sort_across_new_year(files: list[File]) -> list[File]:
         return files
     _, last_day = max(map(_parse_date, old_files))
     _, first_day = min(map(_parse_date, new_files))
-    is_monthly = all(day <= 1 for _, day in map(_parse_date, files))
-    is_continuous = is_monthly or 31 - last_day + first_day <= MAX_DAY_STEP
+    is_continuous = _is_monthly(files) or 31 - last_day + first_day <= MAX_DAY_STEP
     return old_files + new_files if is_continuous else files
 
 
@@ -68,7 +67,9 @@ def _split_at_new_year(files: list[File]) -> tuple[list[File], list[File]]:
     # A name such as `clicks_2026` may outlive its year, but whole months are rather a part of it.
     _, first_day = min(map(_parse_date, old_files))
     _, last_day = max(map(_parse_date, new_files))
-    has_partial_month = first_day > 1 or 0 < last_day < MIN_MONTH_LENGTH
+    has_partial_month = not _is_monthly(files) and (
+        first_day > 1 or 0 < last_day < MIN_MONTH_LENGTH
+    )
     return (old_files, new_files) if has_partial_month or not _has_common_year(files) else ([], [])
 
 
@@ -79,6 +80,11 @@ def _parse_date(file: InputFile | LiveFile) -> tuple[int, int]:
         return 0, 0
     day = _DAY.search(path)
     return int(month[1]), int(day[1]) if day else 0
+
+
+def _is_monthly(files: list[File]) -> bool:
+    """Return whether no path has a day after the first of its month."""
+    return all(day <= 1 for _, day in map(_parse_date, files))
 
 
 def _has_common_year(files: list[File]) -> bool:
