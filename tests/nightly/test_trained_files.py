@@ -76,3 +76,11 @@ def test_file_of_a_table_matches_only_as_a_copy_of_old_rows(pattern, commit_rang
     old_file = InputFile("/t/data/old", 9, table_key="t", commit_range=(2,))
     file = InputFile("/t/data/new", 12, table_key="t", commit_range=commit_range)
     assert match_shares([old_file], [file], [pattern]) == expected
+
+
+@pytest.mark.parametrize("prefix", ["12ab", "xxh3" + "e" * 16])
+@pytest.mark.parametrize(("modified_time", "expected"), [(1, {0: 1}), (2, {})])
+def test_object_of_a_copied_emulator_is_known_by_its_version(prefix, modified_time, expected):
+    old_file = InputFile("s3://logs/a", 9, "logs", etag=f'"{prefix}{1:016x}-9"')
+    file = InputFile("s3://logs/a", 9, "logs", etag=f'"34cd{modified_time:016x}-9"')
+    assert match_shares([old_file], [file]) == expected

@@ -139,6 +139,13 @@ def test_empty_listing_is_accepted_if_boto3_distrusts_the_certificate(monkeypatc
         assert list_input_keys(store, "logs/day/") == ["logs/day/1"]
 
 
+@pytest.mark.parametrize(("name", "value"), [("AWS_PROFILE", "absent"), ("AWS_RETRY_MODE", "")])
+def test_empty_listing_is_accepted_if_boto3_rejects_a_setting(monkeypatch, name, value):
+    monkeypatch.setenv(name, value)
+    with connect_store(["logs/day/1"], [1000]) as store:
+        assert list_input_keys(store, "logs/day/") == ["logs/day/1"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only input listings are confirmed")
 def test_malformed_first_page_is_not_an_empty_listing():
     keys = ["table/_delta_log/0.json"]

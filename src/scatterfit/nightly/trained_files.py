@@ -18,6 +18,9 @@ from scatterfit.data.files.patterns import get_listing_prefix, match_key
 from scatterfit.data.inspection.paths import Date, index_path_days
 from scatterfit.protocol.inputs import DIGEST_RANGE_SIZE, list_ranges
 
+_ETAG_PREFIX = re.compile(r"^.*(?=[0-9a-f]{16}-[0-9a-f]+\"?$)")
+"""The part of an emulator's ETag that a copy of its directory can change."""
+
 
 class FileMatch(NamedTuple):
     """How a file of the job derives from the training files of an earlier run."""
@@ -102,7 +105,8 @@ class FileMatcher:
             # equal. Otherwise another ETag is no evidence, because a restore changes it too.
             is_replaced = bool(file.etag) and has_same_names
             is_restored = normpath(file.name) == normpath(trained.name) and not is_replaced
-            has_same_etag = bool(file.etag) and file.etag == trained.etag
+            versions = {_ETAG_PREFIX.sub("", etag) for etag in (file.etag, trained.etag)}
+            has_same_etag = bool(file.etag) and len(versions) == 1
             return file.size == trained.size and (has_same_etag or is_restored)
 
         def find_indices(*keys: str) -> list[int]:

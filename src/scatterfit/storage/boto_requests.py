@@ -65,11 +65,14 @@ class BotoRequests:
     async def confirm_empty_listing(self, prefix: Location) -> None:
         """Raise `StoreUnavailableError` if the first page of `prefix` is malformed or has objects.
 
-        boto3 has other certificates and proxies than obstore, so it may be unable to connect.
+        boto3 has other settings, certificates and proxies than obstore, so it may fail to connect.
         """
         from botocore import exceptions
 
-        client = self._get_boto_client(self._config.get_endpoint(prefix.bucket))
+        try:
+            client = self._get_boto_client(self._config.get_endpoint(prefix.bucket))
+        except exceptions.BotoCoreError:
+            return
 
         def is_empty() -> bool:
             try:

@@ -223,3 +223,8 @@ def test_credentials_are_required(server, credentials):
     for path in ["main/object", "_scatterfit/report"]:
         with pytest.raises(urllib.error.HTTPError, match="403"):
             opener.open(f"{server.endpoint}/{path}")
+
+
+def test_object_of_a_run_has_the_etag_form_of_earlier_emulators(client):
+    response = client.put_object(Bucket="main", Key="runs/a/inputs/0", Body=b"rows")
+    assert set(response["ETag"]) <= set('"-0123456789abcdef')

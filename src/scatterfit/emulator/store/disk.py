@@ -92,17 +92,18 @@ class SyncedFile(NamedTuple):
 class StagedFile:
     """A file under construction. Its methods block, and may be called from any thread."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, has_digest: bool = True) -> None:
         self._path = get_staging_path(directory)
         self._file: BinaryIO = self._path.open("xb")
         self._lock = threading.Lock()
-        self._digest = xxhash.xxh3_64()
+        self._digest = xxhash.xxh3_64() if has_digest else None
 
     def append(self, chunks: Iterable[Buffer]) -> None:
         with self._lock:
             for chunk in chunks:
                 self._file.write(chunk)
-                self._digest.update(chunk)
+                if self._digest is not None:
+                    self._digest.update(chunk)
 
     def sync(self) -> SyncedFile:
         """Make the content durable, and return the size and ETag that the object will have."""
@@ -112,9 +113,10 @@ class StagedFile:
             # The kernel's coarse timestamps could repeat the part of an ETag that is compared.
             os.utime(descriptor, ns=(time.time_ns(),) * 2)
             status = os.fstat(descriptor)
-            etag = DIGEST_ETAG_PREFIX + self._digest.hexdigest() + _format_version(status)
-            with contextlib.suppress(OSError):  # Not every file system has extended attributes.
-                os.setxattr(descriptor, _ETAG_ATTRIBUTE, etag.encode())
+            if self._digest is not None:
+                etag = DIGEST_ETAG_PREFIX + self._digest.hexdigest() + _format_version(status)
+                with contextlib.suppress(OSError):  # Not every file system has extended attributes.
+                    os.setxattr(descriptor, _ETAG_ATTRIBUTE, etag.encode())
             os.fsync(descriptor)
             return SyncedFile(status.st_size, read_etag(descriptor, status))
 

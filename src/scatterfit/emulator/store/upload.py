@@ -21,7 +21,8 @@ MAX_UPLOAD_BYTES = 5 * 2**30
 @contextlib.contextmanager
 def stage_file(call: Call) -> Iterator[StagedFile]:
     """Yield a staging file, and discard it in the background afterwards."""
-    staged = StagedFile(call.bucket.directory)
+    # A run's spec has the ETags of its uploads, which an earlier release's emulator must reproduce.
+    staged = StagedFile(call.bucket.directory, has_digest=not call.key.startswith("runs/"))
     try:
         yield staged
     finally:
