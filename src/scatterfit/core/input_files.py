@@ -30,6 +30,10 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     commit_range: tuple[int, ...] = ()
     """For a table without day partitions, the commit that added the file. If the file is a copy,
     the oldest commit of its sources precedes that."""
+    row_count: int = 0
+    """According to a table's log, or 0 if it is unknown."""
+    deletions: tuple[tuple[int, int], ...] = ()
+    """For a copy, each commit that has deleted rows of the table, and their count. Not stored."""
 
     @property
     def path(self) -> str:

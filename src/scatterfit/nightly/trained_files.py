@@ -1,5 +1,6 @@
 """Which of a job's files have rows that an earlier run has read. See docs/guides/nightly.md."""
 
+import datetime
 import re
 from collections import defaultdict
 from collections.abc import Sequence
@@ -20,6 +21,9 @@ from scatterfit.protocol.inputs import DIGEST_RANGE_SIZE, list_ranges
 
 _ETAG_PREFIX = re.compile(r"^.*(?=[0-9a-f]{16}-[0-9a-f]+\"?$)")
 """The part of an emulator's ETag that a copy of its directory can change."""
+_DATE = re.compile(r"\b(\d{4}[-/]\d\d[-/]\d\d|20\d\d(0[1-9]|1[0-2])[0-3]\d)(?!\d)")
+MAX_POSTDATED_SHARE = 0.05
+"""Of a run's bytes, that which may be dated after its last day, as by wrong clocks."""
 
 
 class FileMatch(NamedTuple):
@@ -31,6 +35,8 @@ class FileMatch(NamedTuple):
     """Whether the rows have other bytes, and possibly another order."""
     max_holdout_fraction: float
     """The lowest of those training files."""
+    deleted_row_count: int = 0
+    """For a table's file, the most rows that the table can have lost since the run."""
 
     @property
     def is_identical(self) -> bool:
@@ -65,8 +71,13 @@ class FileMatcher:
         self._digests: dict[int, dict[int, xxhash.xxh3_64]] = {}
         """By file index and prefix size."""
 
-    def match_files(self, run: DataConfig, files: Sequence[InputFile]) -> dict[int, FileMatch]:
-        """Return the matches with the training `files` of the job table `run`, by file index."""
+    def match_files(
+        self, run: DataConfig, files: Sequence[InputFile], run_date: datetime.date | None = None
+    ) -> dict[int, FileMatch]:
+        """Return the matches with the training `files` of the job table `run`, by file index.
+
+        From `run_date` on, a day was incomplete, so its other files are not taken for rewrites.
+        """
         has_same_names = self._names == {normpath(file.name) for file in files}
         matches = {}
         missing_files = []
@@ -83,13 +94,26 @@ class FileMatcher:
         change = _Rewrite(self._select_removed(missing_files, run), added)
         if not all(change):
             return matches
-        rewrites = (self._select_table_copies(change), *self._split_by_day(change, run, files))
-        for removed_files, added_indices in filter(all, rewrites):
-            removed_size = sum(file.size for file in removed_files)
-            share = min(1, removed_size / sum(self._files[index].size for index in added_indices))
-            fraction = min(file.max_holdout_fraction for file in removed_files)
-            matches |= dict.fromkeys(added_indices, FileMatch(share, True, fraction))
+        for rewrite in filter(all, self._split_by_day(change, run, files, run_date)):
+            matches |= dict.fromkeys(rewrite.added_indices, self._match_rewrite(rewrite, files))
+        if all(copies := self._select_table_copies(change)):
+            return dict.fromkeys(copies.added_indices, self._match_rewrite(copies, files)) | matches
         return matches
+
+    def _match_rewrite(self, rewrite: _Rewrite, trained_files: Sequence[InputFile]) -> FileMatch:
+        removed = rewrite.removed_files
+        added = [self._files[index] for index in rewrite.added_indices]
+        share = sum(file.size for file in removed) / sum(file.size for file in added)
+        deleted_count = 0
+        if deletions := added[0].deletions:
+            last_commit = max((c for file in trained_files for c in file.commit_range), default=0)
+            deleted_count = sum(count for commit, count in deletions if commit > last_commit)
+        if deleted_count and (added_count := sum(file.row_count for file in added)):
+            if all(file.row_count for file in removed):
+                share = sum(file.row_count for file in removed) / added_count
+            share -= deleted_count / added_count
+        fraction = min(file.max_holdout_fraction for file in removed)
+        return FileMatch(min(1, max(0, share)), True, fraction, deleted_count)
 
     def _find_bytes(self, trained: InputFile, has_same_names: bool) -> list[int]:
         """Return the indices of the files that begin with the bytes of `trained`."""
@@ -154,20 +178,39 @@ class FileMatcher:
         return _Rewrite(removed, [index for index in copies if ranges[index][0] <= last_commit])
 
     def _split_by_day(
-        self, change: _Rewrite, run: DataConfig, trained_files: Sequence[InputFile]
+        self,
+        change: _Rewrite,
+        run: DataConfig,
+        trained_files: Sequence[InputFile],
+        run_date: datetime.date | None,
     ) -> list[_Rewrite]:
-        """Return the change of each day that paths state. Other paths may get new rows."""
+        """Return the change of each complete day that paths state. Other paths may get new rows."""
         days = index_path_days(file.name for file in (*trained_files, *self._files))
         rewrites: dict[Date, _Rewrite] = defaultdict(lambda: _Rewrite([], []))
         for file in change.removed_files:
             rewrites[days.get(file.name, ())].removed_files.append(file)
         for index in change.added_indices:
             rewrites[days.get(self._files[index].name, ())].added_indices.append(index)
+        # A directory that is emptied after each run then receives the rest of an incomplete day.
+        incomplete_day: Date = (run_date or datetime.date.max).timetuple()[:3]
         has_same_paths = self._patterns == set(list_patterns(run.train))
-        if has_same_paths and describe_filter(run) == describe_filter(self._config):
-            # A directory that is emptied after each run then receives the rest of the last day.
-            rewrites.pop(max(days.get(file.name, ()) for file in trained_files), None)
-        return [rewrite for day, rewrite in rewrites.items() if day]
+        if has_same_paths and are_filters_equal_without_dates(run, self._config):
+            incomplete_day = min(incomplete_day, _find_last_day(trained_files, days))
+        return [rewrite for day, rewrite in rewrites.items() if () < day < incomplete_day]
+
+
+def _find_last_day(files: Sequence[InputFile], days: dict[str, Date]) -> Date:
+    sizes = sorted((days[file.name], file.size) for file in files if file.name in days)
+    remaining_size = (1 - MAX_POSTDATED_SHARE) * sum(size for _, size in sizes)
+    for day, size in sizes:
+        remaining_size -= size
+        if remaining_size < 0:
+            return day
+    return ()
+
+
+def are_filters_equal_without_dates(first: DataConfig, second: DataConfig) -> bool:
+    return _DATE.sub("", describe_filter(first)) == _DATE.sub("", describe_filter(second))
 
 
 def describe_filter(config: DataConfig) -> str:

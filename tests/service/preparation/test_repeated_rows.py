@@ -131,7 +131,6 @@ def test_window_in_one_overwritten_file_starts_from_scratch(train_night):
     assert result.warm_start_run is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run records files, and not rows")
 @pytest.mark.parametrize("layout", ["appended", "retention", "emptied"])
 def test_new_rows_in_changed_files_continue_the_chain(train_night, layout):
     path = Path("logs").absolute()

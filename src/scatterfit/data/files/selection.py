@@ -229,7 +229,13 @@ def _attach_table(file: InputFile, live_file: LiveFile, table: _OpenTable) -> In
         )
     commit_order = live_file.origin_order and max(live_file.origin_order, live_file.commit_order)
     commit_range = live_file.oldest_order[:1] + commit_order[:1]
-    file = replace(file, table_key=table.table_key, commit_range=commit_range)
+    file = replace(
+        file,
+        table_key=table.table_key,
+        commit_range=commit_range,
+        row_count=live_file.row_count,
+        deletions=live_file.deletions,
+    )
     partition = live_file.partition
     directories = parse_partitions(file.name.rpartition("#/")[2])
     keys = table.column_names.intersection(directories).union(partition)

@@ -55,6 +55,9 @@ class LiveFile(NamedTuple):
     """Like `commit_order`, for the commit that first added the file's rows, if the log has it."""
     oldest_order: tuple[int, ...] = ()
     """If a commit that inserts no row has added the file, the oldest commit of its sources."""
+    row_count: int = 0
+    deletions: tuple[tuple[int, int], ...] = ()
+    """Both are those of `InputFile`."""
 
 
 class UnsupportedTableError(InvalidInputError):

@@ -4,6 +4,7 @@ A log lists the files that a commit adds and removes, but not which replaces whi
 most of the column bounds of its source, so these pair them.
 """
 
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -41,11 +42,17 @@ class Commit(NamedTuple):
 
 
 def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[LiveFile]:
-    """Set `origin_order` and `oldest_order` of `files` from `commits`, oldest first."""
+    """Set the fields of `files` that follow from `commits`, which are given oldest first."""
     orders: dict[str, Order] = {}
     oldest_orders: dict[str, Order] = {}
     removals: dict[str, list[Removal]] = defaultdict(list)
+    row_counts: dict[str, int] = {}
+    deleted_counts: dict[int, int] = {}
     for order, added, removed, may_insert in commits:
+        row_counts.update((file.name, int(file.row_count)) for file in added)
+        deleted_count = sum(f.row_count for f in removed) - sum(f.row_count for f in added)
+        if not may_insert and deleted_count > 0:
+            deleted_counts[order[0]] = int(min(deleted_count, sys.maxsize))
         sources = [file._replace(order=orders.get(file.name, file.order)) for file in removed]
         for file in sources:
             for column, times in file.times.items():
@@ -64,8 +71,14 @@ def apply_history(files: Sequence[LiveFile], commits: Iterable[Commit]) -> list[
         for column, ranges in list_time_columns(files).items()
     )
     origins = next(filter(None, corrections), origins)
+    deletions = tuple(deleted_counts.items())
     return [
-        file._replace(origin_order=order, oldest_order=oldest_orders.get(file.name, ()))
+        file._replace(
+            origin_order=order,
+            oldest_order=oldest_orders.get(file.name, ()),
+            row_count=row_counts.get(file.name, 0),
+            deletions=deletions if file.name in oldest_orders else (),
+        )
         for file, order in zip(files, origins, strict=True)
     ]
 

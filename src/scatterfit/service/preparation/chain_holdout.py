@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import re
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
 
@@ -11,21 +10,26 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.input_files import FileSource
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.features.columns import get_features
 from scatterfit.errors import CorruptObjectError, InvalidInputError, InvalidJobError
 from scatterfit.nightly.held_out_fractions import get_held_out_fraction
-from scatterfit.nightly.trained_files import FileMatcher, describe_filter
+from scatterfit.nightly.trained_files import (
+    FileMatch,
+    FileMatcher,
+    are_filters_equal_without_dates,
+    describe_filter,
+)
 from scatterfit.nightly.warm_start import create_warm_start_error
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.run import Run
 from scatterfit.service.preparation.inputs import ClientStorage
-from scatterfit.service.preparation.repeated_rows import sample_marked_rows
+from scatterfit.service.preparation.repeated_rows import count_retained_rows, sample_marked_rows
 
-_DATE = re.compile(r"\b(\d{4}[-/]\d\d[-/]\d\d|20\d\d(0[1-9]|1[0-2])[0-3]\d)(?!\d)")
 _logger = logging.getLogger(__name__)
 
 
@@ -96,39 +100,56 @@ class _ChainSearch:
         train = msgspec.json.decode(run.spec.inputs, type=Inputs).train
         job_fraction = self._job.data.holdout_fraction
         fraction = 0.0
-        if job_fraction and _describe_split(train.config) == _describe_split(self._dataset.config):
+        key = get_features(train.config).holdout_key
+        # Another filter gives a row other predecessors, but a window of other dates does not.
+        has_same_context = not (key and key.has_context) or are_filters_equal_without_dates(
+            train.config, self._job.data
+        )
+        has_same_hash = _describe_split(train.config) == _describe_split(self._dataset.config)
+        if job_fraction and has_same_hash and has_same_context:
             fraction = get_held_out_fraction(run.spec, train)
             if min(fraction, *(file.max_holdout_fraction for file in train.files)) >= job_fraction:
                 return
+        matches = self._matcher.match_files(run.spec.job.data, train.files, run.spec.job.date)
         limits = {}
-        for index, match in self._matcher.match_files(run.spec.job.data, train.files).items():
+        for index, match in matches.items():
             limit = min(fraction, match.max_holdout_fraction)
-            # A sample cannot tell whether another filter keeps old rows or appended ones.
-            is_known = match.is_identical or self._keeps_all_rows(train.config)
-            if is_known and limit < self.limits.get(index, job_fraction or 1):
+            if match.share and limit < self.limits.get(index, job_fraction or 1):
                 limits[index] = limit
-        for index in self._select_shared(set(limits), train.config, source):
+        for index in self._select_shared(set(limits), train, matches, source):
             self.limits[index] = limits[index]
 
-    def _keeps_all_rows(self, ancestor: DataConfig) -> bool:
-        return describe_filter(ancestor) in ("", describe_filter(self._job.data))
-
     def _select_shared(
-        self, indices: set[int], ancestor: DataConfig, source: FileSource
+        self, indices: set[int], train: Dataset, matches: dict[int, FileMatch], source: FileSource
     ) -> set[int]:
-        """Return the files among `indices` in which both jobs' filters keep the same row."""
+        """Return the files among `indices` in which the job selects a row of `train`."""
+        job_filter = describe_filter(self._job.data)
+        ancestor_filter = describe_filter(train.config)
         # A file of `data.holdout` is sampled in any case, since files without rows are equal too.
-        if self._job.data.holdout_fraction and self._keeps_all_rows(ancestor):
+        if self._job.data.holdout_fraction and ancestor_filter == job_filter:
             return indices
+        rewritten = {index for index in indices if matches[index].is_rewritten}
+        if ancestor_filter not in ("", job_filter):
+            indices -= rewritten  # A sample cannot tell whether that filter keeps old or new rows.
         if indices.isdisjoint(self._indices_with_rows):
             return set()
         config = replace(self._job.data, table_schemas=self._dataset.config.table_schemas)
+        job = replace(self._job, data=config)
+        files = self._dataset.files
+        prefixes = _PrefixSource(files, matches, source)
         try:
-            samples = sample_marked_rows(
-                replace(self._job, data=config), self._dataset.files, [ancestor], source
+            samples = sample_marked_rows(job, prefixes.files, [train.config], prefixes)
+            row_count = sum(
+                s.scale * s.rows.row_count for s in samples if s.file_index in rewritten
             )
+            if row_count and ancestor_filter != job_filter and indices & rewritten:
+                retained_count = count_retained_rows(
+                    job, files, train.config, train, matches, source
+                )
+                if retained_count < 1:
+                    indices -= rewritten
         except (InvalidInputError, InvalidJobError):  # A file lacks a column of that filter.
-            return indices
+            return {index for index in indices if matches[index].is_identical}
         self._indices_with_rows = {sample.file_index for sample in samples if sample.rows.row_count}
         shared = indices & {
             sample.file_index
@@ -136,6 +157,24 @@ class _ChainSearch:
             if sample.rows.weights is not None and (sample.rows.weights > 1).any()
         }
         return shared and shared | (indices - self._indices_with_rows)
+
+
+class _PrefixSource:
+    """A `FileSource` for `files`, which lack what was appended since the run of `matches`."""
+
+    def __init__(
+        self, files: Sequence[InputFile], matches: dict[int, FileMatch], source: FileSource
+    ) -> None:
+        self._source = source
+        self._whole_files = {file.name: file for file in files}
+        self.files = list(files)
+        for index, match in matches.items():
+            if not match.is_rewritten:
+                size = round(files[index].size * match.share)
+                self.files[index] = replace(files[index], size=size)
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        return self._source.read_file(self._whole_files[file.name], start, end)
 
 
 def _describe_split(config: DataConfig) -> Hashable:
@@ -148,5 +187,4 @@ def _describe_split(config: DataConfig) -> Hashable:
         for field in features.fields
         if field.hash_key in key.hash_keys
     )
-    # Another filter gives a row other predecessors, but a window of other dates does not.
-    return key, fields, key.has_context and _DATE.sub("", describe_filter(config))
+    return key, fields

@@ -36,8 +36,18 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
         frozen_job, inputs = await _inspect_job(job, client, selection, base)
         warm_job, inputs = adopt_base(frozen_job, inputs, base)
         if warm_inputs := await exclude_trained_rows(frozen_job, inputs, base):
-            return await pin_unnamed_base(warm_job, base), warm_inputs
-    return await _inspect_job(job, client, selection, None)
+            return await pin_unnamed_base(warm_job, base), _remove_deletions(warm_inputs)
+    frozen_job, inputs = await _inspect_job(job, client, selection, None)
+    return frozen_job, _remove_deletions(inputs)
+
+
+def _remove_deletions(inputs: Inputs) -> Inputs:
+    """Only the submission needs `InputFile.deletions`, and every worker holds all files."""
+    datasets = [
+        replace(dataset, files=tuple(replace(file, deletions=()) for file in dataset.files))
+        for dataset in inputs.list_datasets()
+    ]
+    return replace(inputs, train=datasets[0], holdout=inputs.holdout and datasets[1])
 
 
 async def _inspect_job(

@@ -59,7 +59,9 @@ async def compute_repeated_share(job: Job, selection: Selection, base: Run) -> f
         while run and share <= MAX_REPEATED_SHARE:
             data = run.spec.job.data
             train = msgspec.json.decode(run.spec.inputs, type=Inputs).train
-            matches = await asyncio.to_thread(matcher.match_files, data, train.files)
+            matches = await asyncio.to_thread(
+                matcher.match_files, data, train.files, run.spec.job.date
+            )
             added_indices = matches.keys() - counted_indices
             chain.append(_SharedInput(_exclude_zero_weights(data), train, matches, added_indices))
             added_share = await asyncio.to_thread(meter.measure_share, chain) if matches else 0
@@ -132,20 +134,31 @@ class _ShareMeter:
         if not count or all(run.matches[index].is_identical for index in indices):
             return count
         # A filter without an upper bound also keeps the rows that have arrived since its run.
-        return min(count, self._count_retained_rows(run))
-
-    def _count_retained_rows(self, run: _SharedInput) -> float:
-        """Return the rows of `run`, without those that the job's filter drops."""
-        data = replace(run.data, features=None, table_schemas=self._job.data.table_schemas)
-        files = [self._files[index] for index in sorted(run.matches)]
-        job = replace(self._job, data=data)
-        dropped_count = sum(
-            sample.scale * int((sample.rows.weights == 1).sum())
-            for sample in sample_marked_rows(job, files, [self._job.data], self._source)
-            if sample.rows.weights is not None
+        retained_count = count_retained_rows(
+            self._job, self._files, run.data, run.train, run.matches, self._source
         )
-        margin = 1 if run.train.is_exact else ESTIMATE_MARGIN
-        return max(0, run.train.summary.row_count - margin * dropped_count)
+        return min(count, retained_count)
+
+
+def count_retained_rows(
+    job: Job,
+    files: Sequence[InputFile],
+    run: DataConfig,
+    train: Dataset,
+    matches: dict[int, FileMatch],
+    source: FileSource,
+) -> float:
+    """Return the rows of a run's `train`, without those that were deleted or that `job` drops."""
+    data = replace(run, features=None, table_schemas=job.data.table_schemas)
+    matched_files = [files[index] for index in sorted(matches)]
+    dropped_count = sum(
+        sample.scale * int((sample.rows.weights == 1).sum())
+        for sample in sample_marked_rows(replace(job, data=data), matched_files, [job.data], source)
+        if sample.rows.weights is not None
+    )
+    dropped_count += max(match.deleted_row_count for match in matches.values())
+    margin = 1 if train.is_exact else ESTIMATE_MARGIN
+    return max(0, train.summary.row_count - margin * dropped_count)
 
 
 def sample_marked_rows(
