@@ -8,7 +8,7 @@ date again, which undid a rollback or dropped a missed day that the operator had
 **Cause:** A submission knew only of scheduled runs.
 
 **Fix:** With a registry, it first reads the date's runs that started after `schedule.time`. It waits for one that has
-no verdict yet, and ends if one has passed the gate. Earlier runs do not count, since their logs may be incomplete. A
+no verdict yet, and ends if one was promoted. Earlier runs do not count, since their logs may be incomplete. A
 client that is still inspecting or uploading its input has no run yet, so a retry in those seconds races with it like
 any second run. The cost is one listing of the run index for each attempt.
 

@@ -32,9 +32,11 @@ from tests.service.idle_runs import (
 )
 
 
-async def create_finished_run(store, run_id, day, log_loss, base=None, **registry):
+async def create_finished_run(store, run_id, day, log_loss, base=None, submit_time=0.0, **registry):
     date = f"2024-01-{day:02}"
-    run = await start_idle_run(store, run_id, date=date, warm_start_run=base, registry=registry)
+    run = await start_idle_run(
+        store, run_id, submit_time, date=date, warm_start_run=base, registry=registry
+    )
     await commit_result(run, log_loss)
     await record_success(run, await find_latest_control(run), "worker", 0.0)
     return run

@@ -76,7 +76,7 @@ async def commit_result(run, log_loss=0.4):
         await run.commit(Manifest(run_id=run.spec.run_id, round_index=round_index, **fields))
 
 
-async def start_idle_run(store=None, run_id="run", **tables):
+async def start_idle_run(store=None, run_id="run", submit_time=0.0, **tables):
     """Return a run of 4 shards and 1 round, launched at time 0, whose workers never start."""
     workers = {"count": 4, "memory_mb": 1024}
     training = {"shard_count": 4, "round_count": 1, "epoch_count": 1}
@@ -84,7 +84,7 @@ async def start_idle_run(store=None, run_id="run", **tables):
     job = load_job({"data": {"train": "a", "holdout": "b"}, **tables})
     spec = RunSpec(
         run_id=run_id,
-        submit_time=0.0,
+        submit_time=submit_time,
         kernel_version=KERNEL_VERSION,
         buckets=("bucket",),
         job=job,

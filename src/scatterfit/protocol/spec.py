@@ -24,6 +24,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The frozen listing of the input files, which only the row source decodes."""
     set_aside: SetAsidePlan | None = None
     """None if training sets no rows aside, as in kernel version 3 and earlier."""
+    listing_time: float | None = None
+    """When the submission began to list the input. Specs of earlier releases lack it."""
 
     @property
     def has_all_copies(self) -> bool:

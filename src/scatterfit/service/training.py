@@ -203,6 +203,7 @@ async def submit_job(connection: Connection, job: Job, watcher: DeathWatcher | N
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     """Freeze the input and every open setting under a new run id, and upload local files."""
+    listing_time = time.time()
     job, inputs = await freeze_inputs(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
     job, profile = resolve_job(job, inputs, connection.client, environment)
@@ -216,7 +217,7 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
             break
     if connection.platform.shares_client_disk:
         fill_kernel_cache(job.model)
-    return create_spec(run_id, job, copies, connection.buckets)
+    return replace(create_spec(run_id, job, copies, connection.buckets), listing_time=listing_time)
 
 
 async def finish_run(

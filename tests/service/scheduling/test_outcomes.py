@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import json
 from contextlib import nullcontext
+from functools import partial
 from itertools import count
 from random import Random
 from types import SimpleNamespace
@@ -13,10 +14,13 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, StoreError
+from scatterfit.nightly.manual_entries import promote_manually
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.schedules import Submission, SubmissionKeys, get_schedule_location
+from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
+from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.service.scheduling import operations
 from scatterfit.service.scheduling.outcome_log import log_outcomes
@@ -29,6 +33,7 @@ from tests.service.idle_runs import RecordingLauncher, commit_result, start_idle
 DATE = datetime.date(2024, 1, 2)
 NOW = datetime.datetime(2024, 1, 2, 12, tzinfo=datetime.UTC).timestamp()
 JOB = {"data": {"train": "a", "holdout": "b"}, "schedule": {"time": "02:00"}, "registry": {}}
+APPROVAL_JOB = JOB | {"registry": {"require_approval": True}}
 KEYS = SubmissionKeys("bucket", "job", DATE)
 
 
@@ -47,12 +52,14 @@ class Nights:
 
     def start_run(self, registry):
         return asyncio.run(
-            start_idle_run(self.store, next(self.run_ids), date=DATE, registry=registry)
+            start_idle_run(self.store, next(self.run_ids), NOW, date=DATE, registry=registry)
         )
 
-    def train_day(self, day, log_loss=0.4, **registry):
+    def train_day(self, day, log_loss=0.4, submit_time=NOW, **registry):
         run_id = next(self.run_ids)
-        run = asyncio.run(create_finished_run(self.store, run_id, day, log_loss, **registry))
+        run = asyncio.run(
+            create_finished_run(self.store, run_id, day, log_loss, None, submit_time, **registry)
+        )
         asyncio.run(promote_run(run, compare_stored_metrics, 0.0))
         return run
 
@@ -179,9 +186,9 @@ def test_reader_of_the_registry_needs_no_access_to_its_markers(nights, monkeypat
     assert [entry.number for entry in scatterfit.list_models("job")] == [1, 2]
 
 
-@pytest.mark.parametrize("outcome", ["promoted", "rolled_back", "awaiting_approval"])
+@pytest.mark.parametrize("outcome", ["promoted", "rolled_back"])
 def test_late_submission_keeps_the_operators_model(nights, outcome):
-    run = nights.train_day(2, require_approval=outcome == "awaiting_approval")
+    run = nights.train_day(2)
     if outcome == "rolled_back":
         asyncio.run(roll_back(run))
     assert nights.submit_date() == run.spec.run_id
@@ -213,10 +220,30 @@ def test_date_stays_rolled_back_after_its_run_is_deleted(nights):
     assert nights.list_outcomes() == ["rolled_back"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restore resets the times")
-def test_early_run_with_a_later_marker_does_not_replace_the_submission(nights, monkeypatch):
-    monkeypatch.setattr(
-        "scatterfit.service.scheduling.history.list_run_ids",
-        lambda connection, _: scatterfit.service.operations.list_run_ids(connection),
-    )
-    test_run_before_the_schedules_time_does_not_replace_the_submission(nights)
+def test_early_run_with_a_later_marker_does_not_replace_the_submission(nights):
+    nights.train_day(2, submit_time=NOW - 11 * 3600)
+    with pytest.raises(InvalidInputError, match="no input file"):
+        nights.submit_date()
+
+
+def test_run_that_listed_its_logs_early_does_not_replace_the_submission(nights, monkeypatch):
+    create_spec = partial(RunSpec, listing_time=NOW - 11 * 3600)
+    monkeypatch.setattr("tests.service.idle_runs.RunSpec", create_spec)
+    nights.train_day(2)
+    with pytest.raises(InvalidInputError, match="no input file"):
+        nights.submit_date()
+
+
+@pytest.mark.parametrize("job", [JOB, APPROVAL_JOB])
+def test_unapproved_run_neither_replaces_nor_delays_the_submission(nights, job):
+    scatterfit.schedule(job)
+    nights.train_day(2, require_approval=True)
+    nights.start_run(registry={"require_approval": True})
+    with pytest.raises(InvalidInputError, match="no input file"):
+        nights.submit_date()
+
+
+def test_approved_run_replaces_the_submission(nights):
+    run = nights.train_day(2, require_approval=True)
+    asyncio.run(promote_manually(run, asyncio.run(read_promotion(run)), NOW))
+    assert nights.submit_date() == run.spec.run_id

@@ -2,6 +2,7 @@
 
 import datetime
 import math
+from collections.abc import Awaitable, Callable
 from typing import Literal, get_args
 
 import msgspec
@@ -148,7 +149,7 @@ async def describe_dates(
 async def find_superseding_run(
     connection: Connection, job: Job, date: datetime.date
 ) -> DateStatus | None:
-    """Return a run of `date` that has passed the gate, or else one that has yet to reach it.
+    """Return a run of `date` that was promoted, or else one that the gate may still promote.
 
     A run from before `schedule.time` does not count, because its logs may have been incomplete.
     """
@@ -156,12 +157,23 @@ async def find_superseding_run(
     if job.registry is None:
         return None
     due_time = datetime.datetime.fromisoformat(f"{date}T{job.schedule.time}Z").timestamp()
-    runs = await _read_job_runs(connection, job, due_time)
+
+    async def read_candidate(connection: Connection, run: Run) -> RunResult | None:
+        spec = run.spec
+        registry = spec.job.registry
+        start_time = spec.listing_time or spec.submit_time
+        if registry is None or spec.job.date != date or start_time < due_time:
+            return None
+        status = await read_listed_status(connection, run)
+        is_promoted = status.promotion is not None and status.promotion.is_promoted
+        return status if is_promoted or not registry.require_approval else None
+
+    runs = await _map_job_runs(connection, job.name, due_time, read_candidate)
     lineage = (await _read_lineage(connection, job, math.inf))[0] if runs else {}
-    statuses = [_describe_run(run, lineage) for run in runs if run.date == date]
-    passed = [s for s in statuses if s.outcome in (*get_args(GoodOutcome), "rolled_back")]
+    statuses = [_describe_run(run, lineage) for run in runs]
+    promoted = [s for s in statuses if s.outcome in ("promoted", "rolled_back")]
     unfinished = [s for s in statuses if s.outcome is None and s.promotion is None]
-    return next(reversed(passed or unfinished), None)
+    return next(reversed(promoted or unfinished), None)
 
 
 async def _describe_submission(
@@ -233,7 +245,7 @@ async def _read_job_runs(
 
     async def read_job_run(connection: Connection, run: Run) -> RunResult | None:
         other = run.spec.job
-        if other.name != job.name or other.date is None:
+        if other.date is None:
             return None
         if job.registry is not None and other.registry is None:
             # The schedule may have submitted it before the job gained its registry.
@@ -243,8 +255,22 @@ async def _read_job_runs(
                 return None
         return await read_listed_status(connection, run)
 
+    return await _map_job_runs(connection, job.name, min_submit_time, read_job_run)
+
+
+async def _map_job_runs(
+    connection: Connection,
+    name: str,
+    min_marker_time: float,
+    read_status: Callable[[Connection, Run], Awaitable[RunResult | None]],
+) -> list[RunResult]:
+    """Apply `read_status` to the recent runs of job `name`. After a restore, all are recent."""
+
+    async def read_own_run(connection: Connection, run: Run) -> RunResult | None:
+        return await read_status(connection, run) if run.spec.job.name == name else None
+
     run_ids = [
-        id_ for id_ in await list_run_ids(connection, min_submit_time) if id_.startswith(job.name)
+        id_ for id_ in await list_run_ids(connection, min_marker_time) if id_.startswith(name)
     ]
     # A run without a readable spec has no date. Only `list` shows it.
-    return list(filter(None, await map_runs(connection, run_ids, read_job_run, lambda *_: None)))
+    return list(filter(None, await map_runs(connection, run_ids, read_own_run, lambda *_: None)))

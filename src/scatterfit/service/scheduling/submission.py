@@ -30,7 +30,7 @@ from scatterfit.service.training import prepare_spec
 async def submit_scheduled_job(connection: Connection, name: str, date: datetime.date) -> str:
     """Return the id of the date's run, which has started. An error is also left in the store.
 
-    A run of `train --date` postpones the submission, and replaces it once it passes the gate.
+    A run of `train --date` postpones the submission, and replaces it once it is promoted.
     """
     client = connection.client
     keys = SubmissionKeys(connection.buckets[0], name, date)
