@@ -11,7 +11,9 @@ continued the chain for the appended CSV, and for the emptied directory with a f
 - Rows that a `DELETE` has removed from a compacted Delta Lake table count as retained.
 - In an emptied directory of dates, only the last date may get new rows, and only if the expanded filter is equal.
 
-**Status:** open. The first case is [no longer an error](added-bins-refuse-every-night.md). No other fix was tried.
+**Fix:** An appended file is sampled only as far as the ancestor has read it. In a rewritten file, an ancestor's rows count
+less those that the job's filter drops and those that the table's log shows as deleted. New files of a day that may have
+been incomplete are no rewrite. The cost is up to two samples at submission, and that a rewritten window of two days can be
+missed, as in 64e03f7, if it ends on the run's date or its table has lost a day.
 
-**Test:** `test_new_rows_in_changed_files_continue_the_chain` in `tests/service/preparation/test_repeated_rows.py` is
-expected to fail.
+**Test:** `test_new_rows_in_changed_files_continue_the_chain` in `tests/service/preparation/test_repeated_rows.py`.

@@ -16,8 +16,7 @@ The cost is one pass over the local files that may be shared, and with filters u
 
 **Status:** open for other rewrites. An overwritten `latest.csv` may have one new day or the last two, and the specs
 cannot tell these apart. Samples of two large inputs share almost no row, so stored hashes of rows were not tried.
-A `MERGE` and the commits of Iceberg may insert rows, so there only dates in the paths count. Conversely, an unfiltered
-table that is compacted and then loses all its old rows to a `DELETE` counts as trained, and starts from scratch with a note.
+A `MERGE` and the commits of Iceberg may insert rows, so there only dates in the paths count.
 
 **Test:** `tests/nightly/test_trained_files.py`, and `tests/service/preparation/test_repeated_rows.py`, whose last test is
 expected to fail.
