@@ -6,9 +6,8 @@
 
 **Cause:** Counts had to be multiples of the smallest one.
 
-**Fix:** Any integers are accepted too. The mean loss of 162 seeded jobs fell by 0.004, and that of one job with sums
-of 3, 7 and 50 rose by 0.0013. Twelve jobs with rounded soft labels kept their loss (measured). The cost is the time
-of the epochs.
+**Status:** open for all counts. Accepting any integers lowered the mean loss of 162 seeded jobs by 0.004 (measured).
+[The further epochs of aggregated rows were undone](aggregated-rows-learn-less.md).
 
-**Test:** `test_counts_with_a_minimum_above_one_get_further_epochs` in
+**Test:** The expected failure `test_counts_with_a_minimum_above_one_get_further_epochs` in
 `tests/service/preparation/test_aggregated_rows.py`.

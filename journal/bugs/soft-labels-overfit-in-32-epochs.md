@@ -9,7 +9,7 @@ epochs, and a log loss of 0.539 instead of 0.467.
 
 **Fix:** Counts must be whole multiples of the smallest weight, which keeps the scale of weights irrelevant, and
 the pairs must have at least 8 different totals. [Any integers](counts-above-one-get-one-epoch.md) are
-accepted too.
+accepted too. [The epochs were later undone](aggregated-rows-learn-less.md).
 
 **Test:**
 `tests/service/preparation/test_repeated_features.py::test_soft_labels_are_not_taken_for_counts`.

@@ -8,7 +8,7 @@
 **Cause:** The pairs had many distinct sums, like counts.
 
 **Fix:** They must also have many distinct ratios. Soft labels with both remain indistinguishable from
-counts.
+counts, but [the epochs were later undone](aggregated-rows-learn-less.md).
 
 **Test:** `test_soft_labels_are_not_taken_for_counts` in
 `tests/service/preparation/test_repeated_features.py`

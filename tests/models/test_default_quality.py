@@ -55,7 +55,7 @@ def test_copies_in_partitions_that_are_a_feature_give_a_better_model_than_a_cons
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only an input that is read whole gets more epochs"
+    strict=True, raises=AssertionError, reason="a row gets one step, whatever its count"
 )
 def test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows(tmp_path, monkeypatch):
     random = np.random.default_rng(2)

@@ -6,6 +6,10 @@ import pytest
 
 import scatterfit
 
+NEEDS_EPOCHS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a row gets one step, whatever its count"
+)
+
 
 def create_grid(random, interaction_scale=0):
     """Return the true logits of 100 ads on 20 sites."""
@@ -55,6 +59,7 @@ def test_sums_of_weights_by_identifier_are_not_overfitted(tmp_path):
     assert measure_loss(rows, population, tmp_path / "default") < expected + 0.002
 
 
+@NEEDS_EPOCHS
 def test_counts_with_a_minimum_above_one_get_further_epochs(tmp_path):
     random = np.random.default_rng(3)
     population = create_hierarchy(random)
@@ -63,7 +68,7 @@ def test_counts_with_a_minimum_above_one_get_further_epochs(tmp_path):
     assert measure_loss(rows, population, tmp_path / "default") < expected + 0.002
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial scores unseen combinations")
+@NEEDS_EPOCHS
 def test_counts_with_an_effect_of_each_combination_keep_their_epochs(tmp_path):
     random = np.random.default_rng(4)
     population = create_grid(random, interaction_scale=1)
@@ -72,7 +77,6 @@ def test_counts_with_an_effect_of_each_combination_keep_their_epochs(tmp_path):
     assert measure_loss(rows, population, tmp_path / "default") < expected + 0.003
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these sums keep 32 epochs")
 def test_sparse_sums_of_weights_with_skewed_traffic_are_not_overfitted(tmp_path):
     random = np.random.default_rng(937)
     logits = random.normal(-2, 0.15, 1000) + random.normal(0, 0.4, 50).repeat(20)

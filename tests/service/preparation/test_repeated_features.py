@@ -5,11 +5,9 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.data.holdout_split import has_independent_repeats
-from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.service.preparation.tuning import EPOCH_COUNTS
-from tests.jobs import INSTANT_EMULATOR
+from tests.service.preparation.test_aggregated_rows import NEEDS_EPOCHS
 
 EFFECTS = np.random.default_rng(0).normal(0, 0.6, (3, 2000))
 NAMES = ["user", "ad", "site"]
@@ -39,6 +37,7 @@ def test_tuning_does_not_reward_memorizing_copies_from_other_servers():
     assert tuned > 0.8 * default
 
 
+@NEEDS_EPOCHS
 def test_counts_as_weights_give_most_of_the_gain_of_single_rows():
     random = np.random.default_rng(2)
     rows, holdout = (
@@ -49,21 +48,10 @@ def test_counts_as_weights_give_most_of_the_gain_of_single_rows():
     assert gain > 0.85 * measure_gain(rows, holdout)
 
 
-def create_count_job(seed, model_type, first_id=0):
-    random = np.random.default_rng(seed)
-    rows, holdout = (
-        label_rows(first_id + random.zipf(1.5, (200_000, 3)) % [100, 30, 4], random)
-        for _ in range(2)
-    )
-    counts = rows.value_counts().reset_index().sample(frac=1, random_state=0)
-    data = {"train": counts, "holdout": holdout.assign(count=1), "weight": "count"}
-    return {"data": data | {"categorical": NAMES}, "model": {"type": model_type}}
-
-
-def measure_epoch_ratio(job, platform=None):
+def measure_epoch_ratio(job):
     """Return the gain of the default epochs over that of one."""
     tuned, single = (
-        1 - scatterfit.train_reference(job | tables, platform=platform).metrics.normalized_entropy
+        1 - scatterfit.train_reference(job | tables).metrics.normalized_entropy
         for tables in ({}, {"training": {"epoch_count": 1}})
     )
     return tuned / abs(single)
@@ -87,24 +75,6 @@ def create_sum_job(value_count, weights, interaction=0.0):
 
 def test_sums_of_unequal_weights_are_not_overfitted():
     assert measure_epoch_ratio(create_sum_job(24, [1] * 90 + [10] * 9 + [100])) > 0.95
-
-
-def test_dispersion_from_an_interaction_keeps_the_epochs_of_counts():
-    job = create_sum_job(10, [1], interaction=1.5)
-    assert scatterfit.train_reference(job).tuned.epoch_count == 32
-
-
-def test_counts_give_dcn_further_epochs():
-    pytest.importorskip("torch")
-    assert measure_epoch_ratio(create_count_job(2, "dcn")) > 1.2
-
-
-def test_counts_of_new_values_give_a_warm_start_further_epochs(tmp_path):
-    base_job = create_count_job(2, "fm") | {"training": {"epoch_count": 4, "round_count": 4}}
-    with open_local_emulator(tmp_path, EmulatorConfig(**INSTANT_EMULATOR)) as platform:
-        run_id = scatterfit.train(base_job, platform=platform).run_id
-        job = create_count_job(3, "fm", first_id=100) | {"warm_start_run": run_id}
-        assert measure_epoch_ratio(job, platform) > 1.2
 
 
 @pytest.mark.parametrize("value_count", [3, 20, 1000])

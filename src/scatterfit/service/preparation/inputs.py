@@ -81,7 +81,7 @@ async def inspect_inputs(
     """Freeze the job's input, which is listed now unless `selection` is given.
 
     The holdout gets the feature spec of the training input, which continues that of `base`.
-    The settings that `job` leaves open are tuned, with `base` only the epochs of aggregated rows.
+    Without `base`, the settings that `job` leaves open are tuned.
     """
     selection = selection or await select_inputs(job, client)
     with ThreadBridge() as bridge:
@@ -132,7 +132,7 @@ def _inspect_selection(
     if job.data.shuffle is None and train.order.is_mixed:
         _logger.warning("note: the training order is: %s", train.order.describe())
     inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
-    return tune_inputs(job, inputs, inspection, is_warm_start=base is not None)
+    return inputs if base else tune_inputs(job, inputs, inspection)
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:

@@ -2,25 +2,18 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
-from msgspec.structs import replace
-
 from scatterfit.config.job import Job
-from scatterfit.config.model import ModelConfig, TrainingConfig, TunedSettings
+from scatterfit.config.model import TunedSettings
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.core.rows import InputSummary, RowBatch
-from scatterfit.data.batches import select_rows
+from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.inspection.added_crosses import add_crosses
-from scatterfit.data.inspection.dispersion import measure_dispersion
 from scatterfit.data.inspection.files import Inspection
-from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.schema import fold_name
 from scatterfit.models.tuning.search import SearchSpace, search_settings
-from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Trials
+from scatterfit.models.tuning.trials import Trials
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.preparation.compilation import wait_for_compilation
 
@@ -41,75 +34,14 @@ MIN_CROSS_SHARE = 0.002
 MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
 EPOCH_COUNTS = (1, 2, 4, 8)
-MAX_AGGREGATED_EPOCH_COUNTS = {"fm": 32, "linear": 32, "dcn": 8}
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
 MAX_THREAD_COUNT = 4
 """Each has a table of up to 100 MB, also in the function that submits a scheduled job."""
 
 
-def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection, is_warm_start: bool) -> Inputs:
+def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
-    epoch_count = _count_aggregated_epochs(job, inputs.train, inspection)
-    if epoch_count > 1:
-        job = replace(job, training=replace(job.training, epoch_count=epoch_count))
-    if not is_warm_start:
-        inputs = _run_trials(job, inputs, inspection)
-    if epoch_count <= 1:
-        return inputs
-    tuned = inputs.tuned or job.training.tuned or TunedSettings(row_count=inspection.rows.row_count)
-    return Inputs(inputs.train, inputs.holdout, replace(tuned, epoch_count=epoch_count))
-
-
-def _count_aggregated_epochs(job: Job, train: Dataset, inspection: Inspection) -> int:
-    """Return the epochs that replace the steps which grouping rows into counts has removed.
-
-    The lightest row gets at most the weight of one step in all epochs together. A trial cannot
-    choose them, since each scored row is a combination that training has not seen. It only decides
-    whether a dispersion beyond that of counts is noise, which needs fewer epochs.
-    """
-    rows = inspection.rows
-    features = get_features(train.config)
-    max_count = MAX_AGGREGATED_EPOCH_COUNTS.get(job.model.type, 1)
-    is_open = job.training.tune and max_count > 1 and not _fixes_epochs(job)
-    if not (is_open and train.is_exact and is_aggregated(rows, features)):
-        return 1
-    assert rows.weights is not None
-    min_weight = float(rows.weights[rows.weights > 0].min())
-    count = min(int(train.summary.unit_weight / min_weight), max_count)
-    dispersion = measure_dispersion(rows, features)
-    if count <= 1 or count * dispersion.mean < 2 * train.summary.unit_weight:
-        return count
-    reduced_count = max(int(train.summary.unit_weight / max(dispersion)), 1)
-    sample = read_training_sample(train, inspection, _choose_sample_size(train.summary))
-    return _compare_epoch_counts(job, train, sample, (reduced_count, count))
-
-
-def _compare_epoch_counts(job: Job, train: Dataset, rows: RowBatch, counts: tuple[int, int]) -> int:
-    """Return the first count, unless the second is significantly better on unseen combinations."""
-    if rows.row_count < BLOCK_COUNT:
-        return counts[0]
-    fingerprints = compute_fingerprints(rows, get_features(train.config))
-    is_scored = fingerprints <= np.sort(fingerprints)[rows.row_count // BLOCK_COUNT]
-    rows = select_rows(rows, np.argsort(is_scored, kind="stable"))
-    if job.model.type not in TUNED_TYPES:
-        job = replace(job, model=ModelConfig(), training=TrainingConfig())
-    wait_for_compilation(job.model)
-    trials = Trials(job.model, job.training, train.summary, rows)
-    first, second = (trials.compute_logits(Candidate(epoch_count=count)) for count in counts)
-    if first is None or second is None:
-        return counts[0]
-    gain = trials.measure_gain(first, second, BLOCK_COUNT - 1)
-    return counts[gain.total > 2 * gain.standard_error]
-
-
-def _fixes_epochs(job: Job) -> bool:
-    """More epochs need more rounds, and exclude a pilot round."""
-    training = job.training
-    return bool(training.epoch_count or training.round_count or training.pilot_fraction)
-
-
-def _run_trials(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     train = inputs.train
     row_count = _choose_sample_size(train.summary)
     if not job.training.tune or _define_space(job, train, row_count) is None:
@@ -155,7 +87,9 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
     if has_factors and training.factor_learning_rate is None and is_representative:
         factor_scales = (0.25, 0.5, 1, 2, 4, 8) if is_complete else (1, 2, 4)
     epoch_counts: tuple[int, ...] = (min(training.epoch_count or 1, MAX_IMITATED_EPOCH_COUNT),)
-    if is_complete and not _fixes_epochs(job):
+    # More epochs need more rounds, and exclude a pilot round.
+    fixes_epochs = training.epoch_count or training.round_count or training.pilot_fraction
+    if is_complete and not fixes_epochs:
         epoch_counts = EPOCH_COUNTS
     space = SearchSpace(
         linear_scales=(0.5, 1, 2, 4, 8, 16) if training.linear_learning_rate is None else (1,),
