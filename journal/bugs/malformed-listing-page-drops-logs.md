@@ -17,11 +17,14 @@ An empty listing of input is repeated with boto3, whose response shows whether t
 one request per empty directory and the import of boto3. If boto3 cannot connect, the empty listing is accepted, since
 a store with a private certificate would otherwise be refused.
 
+A registry confirms its last number with a GET of both copies of the next entry, and continues while one exists. That costs
+two requests per lookup. A read-only caller accepts a 403 for them, which S3 can return for an absent key.
+
 **Rejected:** Sending every listing with botocore's signer and HTTP session, and validating its XML, detected every
 malformed page. It needed its own selection of certificates and proxies, could not be tested on AWS, and added 0.12 s to
 each cold start on a loaded machine. boto3's client detects them too, but does not trust the system's certificates.
 
-**Status:** open for listings other than those of input, so a registry can appear absent, and where boto3 cannot connect.
+**Status:** open for listings other than those of input and registries, so runs and schedules can appear absent, and where boto3 cannot connect.
 Workers list empty prefixes all the time, and must not import boto3. Also open for a malformed page after an empty one, or
 after one with only the last known key.
 

@@ -10,9 +10,12 @@
 **Fix:** `verify` reports a promoted run that no entry names. `resume` creates the entry again from the run, if the registry
 has no copy and no marker of its number.
 
-**Status:** open if a night trains before that. It continues from the older registry and reuses the number, and `verify` keeps
-reporting the run. Reading the runs' outcomes in every lookup was rejected on paper, because it would stop serving and
-training on a copy that has an intact earlier model. Restoring the entry at submission was not tried.
+A submission, the gate, `registry promote` and `registry rollback` first do the same for each outcome whose number follows
+the registry's last. That costs one or two GETs per run of the job. An incomplete run is an error, except that a rollback
+reserves its number and appends an intact entry. Serving reads no outcomes, so it continues with the earlier model.
 
-**Test:** `test_resume_restores_the_entry_of_a_run_promoted_during_the_copy` in `tests/service/test_copied_store.py`.
-`test_next_night_does_not_reuse_a_number_promoted_during_the_copy` is expected to fail.
+**Status:** open for a run that started after `index/` was copied, until `prune --all` restores its marker. The store's
+interface has no listing of directories, so finding it would take a listing of every run's objects. That was not built.
+
+**Test:** `tests/nightly/test_missing_entries.py`, where `test_entry_of_an_unindexed_run_is_restored` is expected to fail,
+and the two tests of a run `promoted_during_the_copy` in `tests/service/test_copied_store.py`.

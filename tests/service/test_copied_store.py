@@ -110,7 +110,6 @@ def test_resume_restores_the_entry_of_a_run_promoted_during_the_copy(
     assert read_digest(tmp_path / "promoted") == digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the run records its number")
 def test_next_night_does_not_reuse_a_number_promoted_during_the_copy(tmp_path, current_store):
     with open_copy(current_store, tmp_path) as platform:
         run_id = scatterfit.train(create_job(tmp_path, 2), platform=platform).run_id
@@ -118,7 +117,8 @@ def test_next_night_does_not_reuse_a_number_promoted_during_the_copy(tmp_path, c
             delete_objects_of_number(platform, f"{directory}/clicks/", 2)
         damage_objects(platform, f"models/{run_id}/", "delete")
         night = scatterfit.train(create_job(tmp_path, 3), platform=platform)
-        assert night.promotion.model_number == 3
+        assert (night.promotion.model_number, night.warm_start_run) == (3, run_id)
+        assert scatterfit.verify(run_id, platform=platform).problems == []
 
 
 def delete_objects_of_number(platform, prefix, number):

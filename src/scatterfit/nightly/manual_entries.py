@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from scatterfit.errors import InvalidJobError
+from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import describe_model
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion
@@ -26,6 +27,7 @@ async def roll_back_registry(
         number = await _find_previous_number(registry, name)
     entry = await registry.select_entry(number)
     await _restore_model(client, buckets, entry.run_id)
+    await restore_missing_entries(client, buckets, name, reserves_numbers=True)
     return await registry.serve_model(
         replace(entry, restored_number=entry.restored_number or entry.number)
     )
@@ -35,6 +37,7 @@ async def promote_manually(run: Run, outcome: Promotion, now: float) -> Registry
     """Serve the model of `run`, whatever the gate's `outcome` is. This may be repeated."""
     buckets = run.spec.buckets
     await _restore_model(run.client, buckets, run.spec.run_id)
+    await restore_missing_entries(run.client, buckets, run.spec.job.name)
     await run.client.create(run.keys.manual_request, b"")
     registry = Registry(run.client, buckets[0], run.spec.job.name)
     entry = await registry.serve_model(replace(await describe_model(run, 0), is_manual=True))

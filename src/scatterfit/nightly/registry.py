@@ -21,7 +21,12 @@ from scatterfit.config.job import NAME_PATTERN
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.core.model import Metrics
 from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError, StoreUnavailableError
-from scatterfit.protocol.backups import create_both_copies, read_either_copy, restore_copies
+from scatterfit.protocol.backups import (
+    create_both_copies,
+    read_copy,
+    read_either_copy,
+    restore_copies,
+)
 from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
 from scatterfit.protocol.records import list_record_indices, read_record
 from scatterfit.protocol.visibility import wait_briefly
@@ -113,10 +118,27 @@ class Registry:
             is_restricted = True
         primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
         last_number = max([0, *primary_numbers, *backup_numbers, *self._markers])
+        while await self._has_unlisted_entry(last_number + 1):
+            last_number += 1
         if last_number in self._markers or is_restricted:
             return last_number
         # Without markers, as in earlier releases, only the runs show that an entry was deleted.
-        return max([last_number, *await self._list_reported_numbers()])
+        return max([last_number, *await self.read_reported_runs()])
+
+    async def _has_unlisted_entry(self, number: int) -> bool:
+        """A malformed page ends a listing without an error, so only a GET confirms the end."""
+        copies = self.get_copies(number)
+        try:
+            return any(await gather(read_copy(self._client, key, RegistryEntry) for key in copies))
+        except CorruptObjectError as error:
+            raise StoreUnavailableError(
+                f"the store does not list {copies.primary.key}, but returns data for it: {error}"
+            ) from None
+        except StoreError as error:
+            # S3 can answer 403 for an absent key if the caller may list only some prefixes.
+            if isinstance(error, StoreUnavailableError) or not self._is_read_only:
+                raise
+            return False
 
     async def read_entry(self, number: int) -> RegistryEntry | DamagedEntry:
         """Return the entry of a number that `find_last_number` has found to be taken."""
@@ -253,11 +275,17 @@ class Registry:
         if stored is None:
             return None
         if number not in self._markers:
-            marker = _get_marker(stored.record)
-            key = f"{self._marker_prefix.key}{number:06}-{marker.restored_number}-{marker.run_id}"
-            await self._client.create(Location(self._bucket, key), b"")
-            self._markers[number] = marker
+            await self._create_marker(number, _get_marker(stored.record))
         return stored.record
+
+    async def reserve_number(self, number: int, run_id: str) -> None:
+        """Keep other runs from taking the number of a lost model. Its entry is then damaged."""
+        await self._create_marker(number, _Marker(0, run_id))
+
+    async def _create_marker(self, number: int, marker: _Marker) -> None:
+        key = f"{self._marker_prefix.key}{number:06}-{marker.restored_number}-{marker.run_id}"
+        await self._client.create(Location(self._bucket, key), b"")
+        self._markers[number] = marker
 
     def get_copies(self, number: int) -> RecordCopies:
         return RecordCopies(
@@ -277,18 +305,21 @@ class Registry:
     async def _list_numbers(self, prefix: Location) -> set[int]:
         return await list_record_indices(self._client, prefix, digit_count=6)
 
-    async def _list_reported_numbers(self) -> list[int]:
-        """Return the numbers in the readable promotion outcomes of the job's runs."""
+    async def read_reported_runs(self) -> dict[int, str]:
+        """Return the run of each number in the readable promotion outcomes of the job's runs."""
 
         async def read_number(run_id: str) -> int | None:
-            location = KeyLayout(run_id, [self._bucket]).promotion
-            with suppress(CorruptObjectError):
-                if outcome := await read_record(self._client, location, _Outcome):
-                    return outcome.model_number
+            keys = KeyLayout(run_id, [self._bucket])
+            for location in (keys.promotion, keys.manual_promotion):
+                with suppress(CorruptObjectError):
+                    outcome = await read_record(self._client, location, _Outcome)
+                    if outcome and outcome.model_number:
+                        return outcome.model_number
             return None
 
         markers = await self._client.list_objects(Location(self._bucket, RUN_INDEX_PREFIX))
         run_ids = (info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers)
         # A run id is the job's name, a date, a time and a random suffix.
         own_run_ids = [run_id for run_id in run_ids if run_id.rsplit("-", 3)[0] == self._name]
-        return list(filter(None, await map_concurrently(read_number, own_run_ids)))
+        numbers = await map_concurrently(read_number, own_run_ids)
+        return {number: id_ for number, id_ in zip(numbers, own_run_ids, strict=True) if number}

@@ -18,6 +18,7 @@ from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.models.export_files import check_export_directory
+from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.limits import list_refusals
 from scatterfit.platforms.selection import PlatformSource
@@ -203,6 +204,8 @@ async def submit_job(connection: Connection, job: Job, watcher: DeathWatcher | N
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     """Freeze the input and every open setting under a new run id, and upload local files."""
+    if job.registry is not None:
+        await restore_missing_entries(connection.client, connection.buckets, job.name)
     listing_time = time.time()
     job, inputs = await freeze_inputs(job, connection)
     environment = connection.platform.describe_environment(job.emulator)

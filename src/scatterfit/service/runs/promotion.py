@@ -4,11 +4,13 @@ import time
 
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
+from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.verdicts import (
     Promotion,
     open_registry,
     read_latest_verdict,
+    read_stored_promotion,
     write_open_verdict,
 )
 from scatterfit.protocol.control import find_latest_control
@@ -25,6 +27,8 @@ async def repair_and_promote(
 
     Raises `RepairError` if that is impossible, which leaves the outcome open.
     """
+    if await read_stored_promotion(run) is None:
+        await restore_missing_entries(run.client, run.spec.buckets, run.spec.job.name)
     try:
         return await promote_run(run, compare_runs, time.time(), must_decide)
     except CorruptObjectError as error:

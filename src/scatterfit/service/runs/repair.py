@@ -2,14 +2,12 @@
 
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.model import KERNEL_VERSION
 from scatterfit.errors import CorruptObjectError, RepairError, StoreError
-from scatterfit.nightly.promotion import describe_model
+from scatterfit.nightly.missing_entries import restore_run_entry
 from scatterfit.nightly.registry import RegistryEntry
-from scatterfit.nightly.verdicts import Promotion, open_registry, read_unregistered_promotion
+from scatterfit.nightly.verdicts import Promotion, open_registry
 from scatterfit.protocol.backups import restore_copies
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Manifest
@@ -66,10 +64,8 @@ async def restore_registry_copies(run: Run) -> None:
     if run.is_copy or await has_model_copy(run):
         await copy_model(run, [] if run.is_copy else None)
         registry = open_registry(run)
-        if not run.is_copy and (outcome := await read_unregistered_promotion(run)):
-            assert outcome.model_number is not None
-            entry = await describe_model(run, outcome.model_number)
-            await registry.recreate_entry(replace(entry, is_manual=outcome.is_manual))
+        if not run.is_copy:
+            await restore_run_entry(run)
         for number in await registry.list_run_numbers(run.spec.run_id):
             await restore_copies(run.client, registry.get_copies(number), RegistryEntry)
 
