@@ -34,4 +34,4 @@ It cannot tell a call that holds the GIL from a stopped process, and user code m
 thread could renew it without the GIL. That was not tried, and it would not end a paused virtual machine either.
 
 **Test:** An expected failure in `tests/simulation/test_metering.py`. Beside it, `test_a_worker_survives_a_blocked_event_loop`
-fails with the timer.
+fails with the timer. The frozen gate has an expected failure in `tests/service/test_gate_cost.py`.
