@@ -8,7 +8,10 @@
 decided.
 
 **Fix:** Snapshots are ranked by their ancestry, and expired ones by the position of their entries in the
-manifests. A rewrite of the manifests can still lose that order, and then no metadata has it.
+manifests.
+
+**Status:** open if a rewrite reorders the manifests, because no metadata then has the order of the commits. No fix was tried.
 
 **Test:** `test_iceberg_version_1_keeps_its_order_after_snapshots_expire` in
 `tests/service/preparation/test_table_selection.py`.
+`test_iceberg_version_1_keeps_its_order_after_expiry_and_reordered_manifests` is expected to fail.

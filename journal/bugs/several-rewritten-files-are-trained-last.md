@@ -49,3 +49,5 @@ For the open cases, `test_copy_whose_commit_has_expired_keeps_its_position` and
 The second is not strict, because the writer's order varies. Its strict counterparts are
 `test_rows_of_a_clustered_file_keep_the_order_of_their_commits` and
 `test_delta_rewrite_of_the_first_and_last_file_keeps_the_order_of_the_commits`.
+Late rows that extend an old day keep the position of their commit, so
+`test_late_rows_that_extend_an_old_day_precede_the_next_day` is expected to fail.

@@ -157,3 +157,15 @@ def test_many_rewritten_files_keep_their_positions():
 @pytest.mark.parametrize("months", MONTH_SEQUENCES)
 def test_first_days_of_months_may_span_the_new_year(months, append_row):
     assert_days_keep_order("logs", [(month, 1) for month in months], append_row)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one year has the same paths")
+def test_days_without_the_week_around_the_new_year_start_in_december():
+    assert_days_keep_order("logs", [(12, 1), (12, 24), (1, 1), (1, 31)], append_plain_row)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commits decide the new year")
+def test_backfilled_december_precedes_the_next_january():
+    for row_id, month, day in [(2, 1, 1), (3, 1, 2), (0, 12, 30), (1, 12, 31)]:
+        append_delta_row("table", row_id, month=month, day=day)
+    assert_training_order("table", 4)

@@ -7,6 +7,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from pyiceberg.manifest import write_manifest_list
 
 from tests.service.preparation.test_table_selection import create_iceberg_table, read_row_ids
 
@@ -250,3 +251,25 @@ def test_table_of_one_week_is_read_by_weekday():
         rows = create_rows([day]).append_column("day_of_week", [[day]])
         write_deltalake("table", rows, mode="append", partition_by=["day_of_week"])
     assert read_row_ids("table") == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commits decide the order")
+def test_late_rows_that_extend_an_old_day_precede_the_next_day():
+    table = Table("delta", has_time=True)
+    for day in range(6):
+        table.append_rows(range(24 * day, 24 * day + 12))
+    table.append_rows([10, 13])
+    days = [row_id // 24 for row_id in read_row_ids("table")]
+    assert days == sorted(days)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no metadata has the commits' order")
+def test_iceberg_version_1_keeps_its_order_after_expiry_and_reordered_manifests():
+    table = create_table("1", 16)
+    table.expire_commits()
+    snapshot, io = table.iceberg.current_snapshot(), table.iceberg.io
+    manifests = snapshot.manifests(io)
+    output = io.new_output(snapshot.manifest_list)
+    with write_manifest_list(1, output, snapshot.snapshot_id, None, None, "deflate") as writer:
+        writer.add_manifests(manifests[::-1])
+    assert read_row_ids("table") == list(range(16))
