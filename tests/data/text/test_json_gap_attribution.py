@@ -21,3 +21,17 @@ def test_only_the_key_that_drops_a_row_is_refused(condition):
     assert count_rows(first, later, filter=condition) == 700
     with pytest.raises(InvalidInputError, match="key 'country'"):
         count_rows(first, [{}] * 1200, filter=condition)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the null test is not recognized")
+@pytest.mark.parametrize("operand", ["nullif(code, '')", "try_cast(code AS INTEGER)"])
+def test_indirect_null_test_handles_the_absence(operand):
+    assert count_rows([{"code": "7"}] * 300, [{}] * 1200, filter=f"{operand} IS NOT NULL") == 300
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only dropped rows count")
+def test_renamed_key_is_refused_if_its_default_keeps_the_rows():
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        count_rows(
+            [{"bot": False}] * 300, [{"is_bot": True}] * 1200, filter="NOT coalesce(bot, false)"
+        )

@@ -1,0 +1,12 @@
+# Renamed filter key changes rows
+
+**Found by:** a model that tested the recent fixes independently.
+
+**Symptom:** A JSON key is renamed within a file, and the filter gives it a default with `coalesce`.
+The later rows are kept or dropped by that default.
+
+**Cause:** Only dropped rows are checked, and any rare key of the filter can count as the new name.
+
+**Status:** open. No fix was tried.
+
+**Test:** An expected failure in `tests/data/text/test_json_gap_attribution.py`.
