@@ -24,8 +24,8 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.reference import run_rounds
 from scatterfit.synthetic.workload import Workload
 

@@ -20,8 +20,8 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval, get_shard_interval
-from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.reference import IntervalReader, run_rounds
 from scatterfit.synthetic.workload import Workload
 

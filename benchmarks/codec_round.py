@@ -17,12 +17,13 @@ from statistics import median
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import Grid, create_grid
-from scatterfit.core.model import Model, sum_statistics
+from scatterfit.core.model import Model
 from scatterfit.core.rows import Columns, InputSummary, RowBatch
-from scatterfit.data.text.criteo import parse_lines
+from scatterfit.core.statistics import sum_statistics
+from scatterfit.data.formats.delimited.criteo import parse_lines
 from scatterfit.exchange.columns import EncodingSettings
-from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import compile_kernels, create_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.synthetic.rows import generate_text
 from scatterfit.synthetic.workload import Workload
 from scatterfit.worker.allocator import retain_freed_memory

@@ -10,10 +10,10 @@ import statistics
 import time
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 
 STORAGE = LocalStorage()
 FLAT_NAMES = ("user_id", "country", "page_type", "campaign_id", "product_id", "category_id")

@@ -20,7 +20,7 @@ from scatterfit.data.inspection.detection import detect_schema
 from benchmarks.text_parsers import print_row_times
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.text.factory import create_parser
+from scatterfit.data.formats.text.factory import create_parser
 from scatterfit.synthetic.logs import generate_text
 from scatterfit.synthetic.workload import Workload
 from scatterfit.worker.allocator import retain_freed_memory

@@ -23,13 +23,13 @@ import scatterfit
 from benchmarks.log_layouts import list_columns, write_logs
 from benchmarks.plan_accuracy import run_job
 from scatterfit.config.job import load_job
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.prediction import predict_run
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.service.preparation.defaults import resolve_job
+from scatterfit.service.submission.defaults import resolve_job
 
 ROW_COUNT = 33_600_000
 SCALE = 50

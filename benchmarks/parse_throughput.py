@@ -22,10 +22,10 @@ import pyarrow.parquet as pq
 import zstandard
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.synthetic.logs import generate_text
 from scatterfit.synthetic.workload import Workload
 

@@ -50,7 +50,7 @@ Not built:
 
 ## The packed table
 
-The floor above assumed that a hash bucket has its own row from the start. But version 0 is a function of the seed, so round 1 needs only the rows that a shard touches, and they can be anywhere. `models/fm/lazy_table.py` gives each hash bucket the next unused row of the table at its first occurrence. A first batch then touches about 10 MB of the table and an index of 25 MB, in place of 400 MB. The index holds a hash that selects the row, so the training kernel did not change. After the contribution is encoded, the index is freed and the table is filled, during the barriers.
+The floor above assumed that a hash bucket has its own row from the start. But version 0 is a function of the seed, so round 1 needs only the rows that a shard touches, and they can be anywhere. `models/families/fm/lazy_table.py` gives each hash bucket the next unused row of the table at its first occurrence. A first batch then touches about 10 MB of the table and an index of 25 MB, in place of 400 MB. The index holds a hash that selects the row, so the training kernel did not change. After the contribution is encoded, the index is freed and the table is filled, during the barriers.
 
 | Option | Why not |
 | --- | --- |

@@ -33,7 +33,7 @@ package cache took 41 s and the other steps 81 s (measured once).
 | Question | Answer from the docs | Check against the code | Change |
 | --- | --- | --- | --- |
 | What happens in a training round? | Contributions from the replica, partial sums above 48 shards, slices with their deltas, bundles, the manifest by shard 0's worker, and then every worker verifies and applies the deltas | Correct. It matches `TrainingRound.run_steps` call by call | None |
-| Which files add ORC input? | `config/data.py`, a new `data/arrow/orc.py`, `data/inspection/`, `data/staging/`, `data/{stream,prediction,dataset,input_index}.py`, `planner/inputs.py`, two test writers and the reference page. Perhaps `data/files/table_formats.py` | It covers every condition on `schema.format`. `table_formats.py` was a wrong turn: it rejects Delta Lake and similar directories. The reader did not know of `TableConverter`, that the conditions treat any new format as text, or that `has_parquet_files` stands for the import of pyarrow | CONTRIBUTING.md names all three, and the module's docstring says what it rejects |
+| Which files add ORC input? | `config/data.py`, a new `data/arrow/orc.py`, `data/inspection/`, `data/staging/`, `data/{stream,prediction,dataset,input_index}.py`, `planner/inputs.py`, two test writers and the reference page. Perhaps `data/sources/table_formats.py` | It covers every condition on `schema.format`. `table_formats.py` was a wrong turn: it rejects Delta Lake and similar directories. The reader did not know of `TableConverter`, that the conditions treat any new format as text, or that `has_parquet_files` stands for the import of pyarrow | CONTRIBUTING.md names all three, and the module's docstring says what it rejects |
 | Which files add a field-aware FM? | A new `models/ffm/`, `config/model_types.py`, `config/model.py` for a new key, `golden_jobs.py` and `simulation/jobs.py`. Perhaps `warmup.py` | Correct, and `warmup.py` is needed, because it lists by name the types whose kernels the image contains. Only its file name suggested that | A new step in CONTRIBUTING.md |
 | Which files change when a silent worker is taken over? | `worker/liveness/takeover.py`. Perhaps `monitor.py` and `heartbeats.py` | Incomplete. The rule is there, but it is applied only after the overdue time in `worker/rounds/waiting.py`, which the reader missed, and after the delays of `monitor.py`. `heartbeats.py` takes its first interval from `takeover.py` | The architecture page names all three files, and the rule's docstring names the other two |
 

@@ -9,7 +9,7 @@ default shard count was the planner's optimum, so recalibrating a time changed u
 
 ## Decisions
 
-**A family is one object** (`models/family.py`), and its light `family` module imports kernels
+**A family is one object** (`models/interface/family.py`), and its light `family` module imports kernels
 inside its methods.
 
 **Lookup.** Three options were considered:

@@ -1,6 +1,6 @@
 # One interface for sparse tables and dense tensors
 
-The protocol's `Model` moves opaque bytes. A second model family on that interface would have repeated the encoding, summing, slicing and delta code. So a model became a list of arrays, each with an exchange, and a learner that only trains locally (`models/composite.py`). With one array, the payloads have no framing, and the hashed models' bytes did not change.
+The protocol's `Model` moves opaque bytes. A second model family on that interface would have repeated the encoding, summing, slicing and delta code. So a model became a list of arrays, each with an exchange, and a learner that only trains locally (`models/interface/composite.py`). With one array, the payloads have no framing, and the hashed models' bytes did not change.
 
 | Decision | Alternative | Reason |
 | --- | --- | --- |

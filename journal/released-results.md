@@ -17,7 +17,7 @@ PyTorch's bits depend on the CPU. A digest for each CPU type would be skipped on
 | `float32` | 1e-8 | 4e-8 |
 | `quantized` | 2e-4 | 9e-3 |
 
-One tolerance for both was the wrong guess, since stochastic rounding amplifies a difference in the last bit. The `float32` jobs detect all 12 changes of the six constants in `models/pytorch/settings.py`.
+One tolerance for both was the wrong guess, since stochastic rounding amplifies a difference in the last bit. The `float32` jobs detect all 12 changes of the six constants in `models/families/pytorch/settings.py`.
 
 ## The archive
 

@@ -48,7 +48,7 @@ the last chosen row. The cells are the median and range of seven rounds, in ns p
 
 The changes of the second row were written together. With a table that fits in the cache they take
 the sequential learner from 327 to 246 ns. The undo log inside the row is described in
-`models/fm/undo_log.py`. In another series, a linear model went from 441 to 388 ns, and
+`models/families/fm/undo_log.py`. In another series, a linear model went from 441 to 388 ns, and
 one of its shards from 704 to 483; without a second prefetch for its rows of 12 bytes, to 571.
 Compiled for `x86-64-v3`, the factorization machine takes 5% to 8% longer.
 

@@ -56,12 +56,12 @@ SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 BUNDLE_READERS = "scatterfit.protocol.topology.READERS_PER_BUNDLE"
 SMALL_INPUT_SIZES = (
-    "scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE",
+    "scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE",
     "scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE",
 )
 SMALL_INPUT_CONSTANTS = {
-    "scatterfit.data.plan.MIN_BLOCK_COUNT": 32,
-    "scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE": 16 << 10,
+    "scatterfit.data.order.plan.MIN_BLOCK_COUNT": 32,
+    "scatterfit.data.sources.content.DECOMPRESSED_BLOCK_SIZE": 16 << 10,
 }
 """With these, a small file has several blocks, and a shuffle few requests."""
 

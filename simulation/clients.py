@@ -21,14 +21,14 @@ from scatterfit.errors import (
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.protocol.outcome import read_success
 from scatterfit.protocol.run import Run, open_run
-from scatterfit.service.preparation.submission import start_run
+from scatterfit.service.maintenance.pruning import prune_run
+from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.export import load_final_replica
 from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, cancel_run, resume_run
-from scatterfit.service.runs.pruning import prune_run
 from scatterfit.service.runs.reader import read_version, wait_for_version
-from scatterfit.service.runs.status import RunResult, read_status
-from scatterfit.service.runs.verification import verify_run
+from scatterfit.service.status import RunResult, read_status
+from scatterfit.service.submission.start import start_run
 from simulation.faults import OBJECT_FAULTS
 from simulation.history import StatusRead, VersionRead
 from simulation.runtime import SimulatedRuntime

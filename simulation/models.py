@@ -11,7 +11,9 @@ import xxhash
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.model import Contribution, Metrics, SliceState, Statistics
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.model import Contribution, SliceState
+from scatterfit.core.statistics import Statistics
 from simulation.inputs import Batch
 from simulation.scenario import Workload
 

@@ -19,13 +19,13 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.files import reading
+from scatterfit.data.sources import reading
 from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
-from scatterfit.service.preparation.defaults import resolve_computation
-from scatterfit.service.preparation.inputs import ClientStorage, inspect_inputs
+from scatterfit.service.submission.defaults import resolve_computation
+from scatterfit.service.submission.inputs import ClientStorage, inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore

@@ -11,9 +11,9 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import PlannedJob, ResolvedWorkers
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.config.section import extend_section
-from scatterfit.core.model import KERNEL_VERSION
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.service.preparation import submission
+from scatterfit.service.submission import start as submission
 
 if TYPE_CHECKING:
     from simulation.world import World

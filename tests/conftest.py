@@ -38,7 +38,7 @@ def isolate_test_directory():
 def unload_import_directory():
     """Otherwise, undoing a later `syspath_prepend` would leave that directory on `sys.path`."""
     yield
-    if user_code := sys.modules.get("scatterfit.models.pytorch.user_code"):
+    if user_code := sys.modules.get("scatterfit.models.families.pytorch.user_code"):
         user_code._unload_directories()
 
 

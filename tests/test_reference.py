@@ -4,16 +4,16 @@ import pytest
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
-from scatterfit.core.model import sum_statistics
+from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.models.composite import apply_intercept
-from scatterfit.models.defaults import resolve_model
-from scatterfit.models.export import export_model, load_model
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.models.factory import create_model
-from scatterfit.models.serving_input import iterate_input_batches
+from scatterfit.models.interface.composite import apply_intercept
+from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.serving.export import export_model, load_model
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.reference import choose_thread_count, run_reference
 from tests.models.helpers import train_rounds
 

@@ -21,7 +21,8 @@ from isal import igzip
 
 import scatterfit
 from benchmarks.order.sources import generate_crosses, generate_factorized, load_real
-from scatterfit.data.inspection import order_choice, sampling
+from scatterfit.data.inspection import order_choice
+from scatterfit.data.sampling import sampler as sampling
 
 DAY_COUNT = 8
 LAYOUTS = {

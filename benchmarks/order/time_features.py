@@ -18,7 +18,8 @@ import scatterfit
 from benchmarks.order.calibration import compute_loss
 from benchmarks.order.compare import write_table
 from benchmarks.order.daily_logs import VALUE_COUNTS, DailyLogs
-from scatterfit.data.inspection import order_choice, sampling
+from scatterfit.data.inspection import order_choice
+from scatterfit.data.sampling import sampler as sampling
 
 LAYOUTS = {
     "mixed": "part",

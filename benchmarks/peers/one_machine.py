@@ -20,9 +20,9 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import Interval
-from scatterfit.data.text.criteo import parse_lines
-from scatterfit.models.defaults import resolve_model
+from scatterfit.data.formats.delimited.criteo import parse_lines
 from scatterfit.models.factory import compile_kernels, create_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.reference import run_rounds
 
 PREFETCH_COUNT = 4

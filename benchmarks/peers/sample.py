@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.text.criteo import parse_lines
+from scatterfit.data.formats.delimited.criteo import parse_lines
 from scatterfit.synthetic.logs import Workload, compute_true_probabilities, generate_text
 
 WORKLOAD = Workload(seed=20270107)

@@ -25,9 +25,9 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.batches import concatenate_batches, select_rows
-from scatterfit.data.inspection.weights import profile_weights
-from scatterfit.models.defaults import resolve_model
+from scatterfit.data.sampling.weights import profile_weights
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.reference import run_rounds
 from scatterfit.synthetic.workload import Workload
 

@@ -17,14 +17,14 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import allocate_rows
-from scatterfit.models.defaults import resolve_model
-from scatterfit.models.fm import undo_log
-from scatterfit.models.fm.initialization import initialize_values
-from scatterfit.models.fm.logits import compute_logits
-from scatterfit.models.fm.shape import FM_SHAPE
-from scatterfit.models.fm.step_sizes import derive_step_settings
-from scatterfit.models.fm.training import train_batch
-from scatterfit.models.metrics import combine_evaluations, evaluate_logits
+from scatterfit.models.evaluation.metrics import combine_evaluations, evaluate_logits
+from scatterfit.models.families.fm import undo_log
+from scatterfit.models.families.fm.initialization import initialize_values
+from scatterfit.models.families.fm.logits import compute_logits
+from scatterfit.models.families.fm.shape import FM_SHAPE
+from scatterfit.models.families.fm.step_sizes import derive_step_settings
+from scatterfit.models.families.fm.training import train_batch
+from scatterfit.models.interface.defaults import resolve_model
 
 MOMENTA = {"mean": 0.0, "momentum": 0.8, "saturation": 0.5}
 COLUMN_GROUPS = [0, 1, 1, 1, 1, 1, 1, 1, 0, 1]

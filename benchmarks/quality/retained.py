@@ -18,7 +18,7 @@ from msgspec.structs import asdict, replace
 from benchmarks.quality.workloads import REPORT_WORKLOADS, WORKLOADS, draw_workload, train_model
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.defaults import resolve_model
+from scatterfit.models.interface.defaults import resolve_model
 
 RATE_SCALES = ((1, 1), (0.7, 1), (2, 1), (1.4, 1.4), (1, 0.5), (1, 1.4), (0.7, 0.7), (0.5, 1))
 """Multiples of the default linear and factor learning rates. Each is the best on some workload."""

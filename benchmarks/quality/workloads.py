@@ -11,10 +11,10 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import Columns, InputSummary
 from scatterfit.core.schedule import get_shard_interval
-from scatterfit.data.text.criteo import parse_lines
+from scatterfit.data.formats.delimited.criteo import parse_lines
 from scatterfit.errors import ModelError
-from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.reference import run_rounds
 from scatterfit.synthetic.rows import compute_true_probabilities, generate_text
 from scatterfit.synthetic.workload import Workload

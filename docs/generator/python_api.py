@@ -11,7 +11,7 @@ from docs.generator.markdown import (
     join_blocks,
     read_field_docstrings,
 )
-from scatterfit.models.export import TrainedModel
+from scatterfit.models.serving.export import TrainedModel
 
 INTRODUCTION = """
 The API mirrors the [commands](cli.md). Import every name from `scatterfit`, except

@@ -9,4 +9,4 @@ is running".
 
 **Fix:** It accepts the stall that `status` derives, provided that no later control record follows.
 
-**Test:** `tests/service/runs/test_pruning.py::test_run_is_abandoned_once_its_status_is_stalled`
+**Test:** `tests/service/maintenance/test_pruning.py::test_run_is_abandoned_once_its_status_is_stalled`

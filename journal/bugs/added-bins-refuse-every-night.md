@@ -12,4 +12,4 @@ left the registry's model in place, so it recurred. The split of an earlier rele
 a `data.holdout` that the chain has trained on. Only a `warm_start_run` is refused. Such a night loses the chain's
 parameters, and inspects its input twice.
 
-**Test:** the two tests ending in `starts_from_scratch` in `tests/service/preparation/test_chain_holdout.py`.
+**Test:** the two tests ending in `starts_from_scratch` in `tests/service/submission/test_chain_holdout.py`.

@@ -14,5 +14,5 @@ JSON keys reads and parses about 8 MiB more during inspection.
 **Status:** open for a key outside those parts. Larger compressed files can be decoded only from their start, and
 knowing every key would need a pass over all rows.
 
-**Test:** `test_key_that_was_added_within_a_training_file_is_known` in `tests/data/arrow/test_expression_sources.py`.
+**Test:** `test_key_that_was_added_within_a_training_file_is_known` in `tests/data/expressions/test_expression_sources.py`.
 `test_key_of_one_training_row_is_known` is expected to fail.

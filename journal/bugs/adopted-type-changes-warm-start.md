@@ -10,5 +10,5 @@ directions.
 
 **Fix:** An inherited FLOAT stays, and so does the wider of two widths.
 
-**Test:** in `tests/data/arrow/test_expression_types.py`,
+**Test:** in `tests/data/expressions/test_expression_types.py`,
 `test_warm_start_keeps_the_hash_of_a_float_that_became_a_double` and the test before it.

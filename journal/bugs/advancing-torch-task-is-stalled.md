@@ -8,4 +8,4 @@
 
 **Fix:** Each finished minibatch records progress, in training and in evaluation.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_each_step_within_one_batch_counts_as_an_advance`.
+**Test:** `tests/models/families/pytorch/test_served_model.py::test_each_step_within_one_batch_counts_as_an_advance`.

@@ -24,5 +24,5 @@ Above 64 MiB, a sample seldom has both rows of a combination, so even less is kn
 and 32 epochs reached 87%, 94% and 98% of the gain. A lower unit weight reached 92% there, and was worse than a constant on
 a smaller input (measured).
 
-**Test:** The expected failures in `tests/service/preparation/test_repeated_features.py` and `test_aggregated_rows.py`, and
+**Test:** The expected failures in `tests/service/submission/test_repeated_features.py` and `test_aggregated_rows.py`, and
 `test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows` in `tests/models/test_default_quality.py`.

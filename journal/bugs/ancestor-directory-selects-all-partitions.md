@@ -10,4 +10,4 @@
 only for keys that the table does not know.
 
 **Test:** `test_directory_above_the_table_is_no_partition` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

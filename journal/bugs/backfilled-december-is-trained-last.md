@@ -9,5 +9,5 @@
 **Status:** open. No fix was tried. January and December of one year can have the same partitions and commits, but the
 statistics of a time column could tell the two apart.
 
-**Test:** `test_backfilled_december_precedes_the_next_january` in `tests/service/preparation/test_incomplete_dates.py`,
+**Test:** `test_backfilled_december_precedes_the_next_january` in `tests/service/submission/test_incomplete_dates.py`,
 expected to fail.

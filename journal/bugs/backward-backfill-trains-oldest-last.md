@@ -8,4 +8,4 @@
 
 **Fix:** It counts if it orders the files [without a gap or a repeat](table-order-regressions.md).
 
-**Test:** `test_backfill_that_leaves_no_gap_is_read_by_time` in `tests/service/preparation/test_corrected_days.py`.
+**Test:** `test_backfill_that_leaves_no_gap_is_read_by_time` in `tests/service/submission/test_corrected_days.py`.

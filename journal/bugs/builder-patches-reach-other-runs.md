@@ -24,5 +24,5 @@ An attempt scoped the global forward hooks like the settings. A later `dcn` job 
 registers its hook only at its first import, so the second builder that imported it lost the hook, and got another
 digest than in a new process (measured). It was not kept.
 
-**Test:** `tests/models/pytorch/test_worker_isolation.py`. For the open case,
-`tests/models/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.
+**Test:** `tests/models/families/pytorch/test_worker_isolation.py`. For the open case,
+`tests/models/families/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.

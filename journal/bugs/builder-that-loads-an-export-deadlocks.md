@@ -9,4 +9,4 @@
 **Fix:** A nested call releases the thread's hold, and afterwards takes it again with the settings that the outer code
 had selected.
 
-**Test:** `test_builder_can_use_an_export_and_keeps_its_settings` in `tests/models/pytorch/test_module_loading.py`.
+**Test:** `test_builder_can_use_an_export_and_keeps_its_settings` in `tests/models/families/pytorch/test_module_loading.py`.

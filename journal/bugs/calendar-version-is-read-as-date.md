@@ -10,4 +10,4 @@
 **Fix:** Such text is a string. A comparison with an ISO date, or an ordering of dates such as `2026/3/7`,
 fails with that type and is retried as a timestamp. `2026.3.7` against `'2026.3.10'` is ordered as text.
 
-**Test:** `test_string_that_resembles_a_date_keeps_its_text` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_string_that_resembles_a_date_keeps_its_text` in `tests/data/expressions/test_expression_types.py`.

@@ -9,4 +9,4 @@
 **Fix:** In a test of equality, only a value that may be the literal's own day is one. No other can change the result.
 
 **Test:** `test_equality_ignores_other_notations_of_other_days` and the test after it in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

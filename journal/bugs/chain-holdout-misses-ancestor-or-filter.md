@@ -18,4 +18,4 @@ It is also open for a deleted ancestor, and no fix was implemented. No remaining
 a new day, so excluding unknown files would leave every later run without a holdout. Each spec would have to carry
 the files of all its ancestors.
 
-**Test:** `tests/service/preparation/test_chain_holdout_leaks.py`, whose first and last tests are expected to fail.
+**Test:** `tests/service/submission/test_chain_holdout_leaks.py`, whose first and last tests are expected to fail.

@@ -9,4 +9,4 @@
 **Fix:** It is retried if its samples and the literals are such dates of one width, for which both orders
 agree.
 
-**Test:** `test_compact_dates_may_be_ordered_as_strings` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_compact_dates_may_be_ordered_as_strings` in `tests/data/expressions/test_expression_types.py`.

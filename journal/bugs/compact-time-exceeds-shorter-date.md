@@ -9,4 +9,4 @@
 **Fix:** Text is compared as strings, and a declared integer column is refused. An unquoted number stays a number.
 
 **Test:** `test_compact_time_is_not_compared_with_a_shorter_date_as_a_number` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

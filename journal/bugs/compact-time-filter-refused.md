@@ -9,4 +9,4 @@
 **Fix:** So can all integers of one width from six digits, and compact times under a shorter date. Shorter numbers still
 need `data.column_types`, because a row outside the sample may well have another width.
 
-**Test:** `test_times_of_one_width_may_be_ordered_and_sliced` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_times_of_one_width_may_be_ordered_and_sliced` in `tests/data/expressions/test_expression_types.py`.

@@ -9,4 +9,4 @@
 **Fix:** An error below a millionth of the last decimal place is accepted too.
 
 **Test:** `test_cancellation_error_of_a_float_is_no_decimal_place` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

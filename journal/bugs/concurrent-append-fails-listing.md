@@ -9,4 +9,4 @@
 **Fix:** The walk returns names, and only selected files are described. The same holds for the table's log.
 
 **Test:** `test_temporary_file_of_a_writer_may_vanish_during_the_listing` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** It holds a lock.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_concurrent_imports_get_the_module_of_their_own_directory`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_concurrent_imports_get_the_module_of_their_own_directory`.

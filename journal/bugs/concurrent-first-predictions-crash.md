@@ -9,4 +9,4 @@
 
 **Fix:** A module that has no `DataFrame` yet cannot have made the frame, and counts as absent.
 
-**Test:** `tests/data/arrow/test_frame_libraries.py`
+**Test:** `tests/data/formats/frames/test_frame_libraries.py`

@@ -9,4 +9,4 @@ already holds the settings, so it took the two in the opposite order.
 
 **Fix:** A thread releases its hold on the settings while it waits for the random state.
 
-**Test:** `tests/models/pytorch/test_global_state.py`.
+**Test:** `tests/models/families/pytorch/test_global_state.py`.

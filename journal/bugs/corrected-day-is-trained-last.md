@@ -14,4 +14,4 @@ then followed time, and it [trusted wrong clocks](table-order-regressions.md).
 
 **Cost:** For an Iceberg table without a date partition, the manifests of snapshots that only delete are read too.
 
-**Test:** `tests/service/preparation/test_corrected_days.py`.
+**Test:** `tests/service/submission/test_corrected_days.py`.

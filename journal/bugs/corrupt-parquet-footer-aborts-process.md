@@ -12,4 +12,4 @@ and raises a Python error. It takes 4 µs per chunk (measured). The test also fo
 reached the store as a negative range, which is refused too.
 
 **Test:** `test_inverted_footer_bit_gives_all_rows_or_an_error_that_names_the_file` in
-`tests/data/arrow/test_parquet_footers.py`.
+`tests/data/formats/parquet/test_parquet_footers.py`.

@@ -10,4 +10,4 @@
 [The further epochs of aggregated rows were undone](aggregated-rows-learn-less.md).
 
 **Test:** The expected failure `test_counts_with_a_minimum_above_one_get_further_epochs` in
-`tests/service/preparation/test_aggregated_rows.py`.
+`tests/service/submission/test_aggregated_rows.py`.

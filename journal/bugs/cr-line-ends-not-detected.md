@@ -9,4 +9,4 @@ as `55"`, was refused.
 
 **Fix:** It continues after a line feed inside quotes, and a quote after a letter or digit opens no value.
 
-**Test:** `test_cr_line_ends_are_detected_beside_quotes` in `tests/data/text/test_damaged_text.py`.
+**Test:** `test_cr_line_ends_are_detected_beside_quotes` in `tests/data/formats/text/test_damaged_text.py`.

@@ -10,4 +10,4 @@
 second metadata key, because safetensors writes those in a random order. Exports of earlier releases have none, and load
 as before.
 
-**Test:** `tests/models/test_export_integrity.py::test_flipped_bit_in_the_header_is_refused_or_has_no_effect`.
+**Test:** `tests/models/serving/test_export_integrity.py::test_flipped_bit_in_the_header_is_refused_or_has_no_effect`.

@@ -12,4 +12,4 @@ rejected, because the order of day and month would depend on which days a night'
 compares strings with a date costs one `unique` for each batch.
 
 **Test:** `test_comparison_of_text_equals_that_of_duckdb_or_is_refused` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

@@ -10,4 +10,4 @@
 Comparing the filters' texts was rejected, because a sliding window has another text every night. The cost is one more
 sample of the input at submission.
 
-**Test:** `tests/service/preparation/test_repeated_rows.py::test_filter_that_selects_a_new_day_continues_the_chain`.
+**Test:** `tests/service/submission/test_repeated_rows.py::test_filter_that_selects_a_new_day_continues_the_chain`.

@@ -11,4 +11,4 @@
 results of other functions are compared as strings, as in DuckDB.
 
 **Test:** `test_prefix_of_a_date_in_another_notation_is_refused` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

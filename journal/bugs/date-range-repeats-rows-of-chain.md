@@ -11,4 +11,4 @@ ancestor takes one sample, in which rows that a later run's filter also keeps do
 shares no row with its base, and so still takes one sample. A window that has no sampled row of its base ends the search
 too, although it may have those of older nights.
 
-**Test:** `tests/service/preparation/test_repeated_rows.py`.
+**Test:** `tests/service/submission/test_repeated_rows.py`.

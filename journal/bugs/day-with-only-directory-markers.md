@@ -10,4 +10,4 @@
 objects would refuse a day whose only file is empty, and confirming them in `S3Store` would add a request for
 each of the protocol's empty objects.
 
-**Test:** `tests/service/preparation/test_random_layouts.py`.
+**Test:** `tests/service/submission/test_random_layouts.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** They are scoped like the other settings.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_caller_keeps_its_threads_and_nondeterministic_algorithms`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_caller_keeps_its_threads_and_nondeterministic_algorithms`.

@@ -11,4 +11,4 @@ frequent values too.
 **Fix:** The prior is [scaled by the trained hash buckets per row](dcn-overfits-in-several-epochs.md).
 
 **Test:** `test_dcn_with_several_epochs_learns_an_interaction_of_frequent_values` in
-`tests/models/pytorch/test_served_model.py`.
+`tests/models/families/pytorch/test_served_model.py`.

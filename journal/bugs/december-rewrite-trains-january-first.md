@@ -11,4 +11,4 @@
 **Cost:** Around the new year, the history of a table with `month=/day=` is read too. Monthly paths of only the first and
 last months of one year [are read from December](months-without-year-start-in-january.md).
 
-**Test:** `tests/service/preparation/test_new_year_rewrites.py`.
+**Test:** `tests/service/submission/test_new_year_rewrites.py`.

@@ -11,4 +11,4 @@ rounds to an integer or orders as text.
 from it. [Orderings of versions](partition-versions-ordered-as-numbers.md) have their own check.
 
 **Test:** `test_decimal_partition_is_a_number_unless_it_is_used_as_text` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

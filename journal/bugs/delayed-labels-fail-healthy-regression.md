@@ -13,4 +13,4 @@ Dropping only the comparison with the untrained module would not suffice, since 
 The cost is a looser guard for an absolute loss on heavy-tailed labels.
 
 **Test:** `test_regression_whose_last_labels_are_delayed_has_not_diverged` in
-`tests/models/pytorch/test_served_model.py`.
+`tests/models/families/pytorch/test_served_model.py`.

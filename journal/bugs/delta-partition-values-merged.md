@@ -10,4 +10,4 @@ partition value as a stored column, so each value was attributed to its own file
 **Fix:** A table's partition values are attributed to the directories too.
 
 **Test:** `test_partition_values_of_a_table_stay_distinct` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

@@ -9,4 +9,4 @@
 **Fix:** Such a job is refused. Resolving the name instead would silently change the features of stored
 exports and of warm starts.
 
-**Test:** `test_empty_or_ambiguous_column_name_is_refused` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_empty_or_ambiguous_column_name_is_refused` in `tests/data/expressions/test_expression_types.py`.

@@ -13,6 +13,6 @@ would refuse most frames with free text, so a rare word among many empty values 
 one file and in the second row of the other.
 
 **Test:** `test_pandas_frame_that_has_lost_null_words_is_refused` in
-`tests/data/arrow/test_expression_sources.py`.
+`tests/data/expressions/test_expression_sources.py`.
 
 For the open case, `test_rare_null_word_has_one_value_in_a_file_and_its_frame` has an expected failure.

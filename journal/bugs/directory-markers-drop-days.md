@@ -10,4 +10,4 @@ empty object for the file that the URL names.
 **Fix:** `S3Store` omits an empty object that has keys below it, and the shared listing never answers with an
 empty object.
 
-**Test:** `tests/service/preparation/test_random_layouts.py` and `tests/storage/test_directory_markers.py`.
+**Test:** `tests/service/submission/test_random_layouts.py` and `tests/storage/test_directory_markers.py`.

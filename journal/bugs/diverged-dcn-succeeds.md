@@ -16,4 +16,4 @@ That check alone passed the run above: the network had memorized its last rows, 
 0.364 on the holdout (measured). So the progressive loss of the last rounds, 0.35 there, has the same limit. A
 regression is exempt from this part, because one outlier would fail a healthy run.
 
-**Test:** `test_diverged_network_that_memorizes_its_last_rows_fails` and `tests/models/pytorch/test_served_model.py::test_diverged_network_fails_unless_the_guard_is_disabled`.
+**Test:** `test_diverged_network_that_memorizes_its_last_rows_fails` and `tests/models/families/pytorch/test_served_model.py::test_diverged_network_fails_unless_the_guard_is_disabled`.

@@ -11,4 +11,4 @@ every night if a derived weight selected the day.
 are any. A derived weight of 0 counts like a filter.
 
 **Test:** `test_new_files_may_lack_a_column_of_the_earlier_filter` and
-`test_weight_that_selects_a_new_day_continues_the_chain` in `tests/service/preparation/test_repeated_rows.py`.
+`test_weight_that_selects_a_new_day_continues_the_chain` in `tests/service/submission/test_repeated_rows.py`.

@@ -10,4 +10,4 @@ duration was refused.
 **Fix:** From feature version 4, the text is converted to microseconds.
 
 **Test:** `test_duration_has_one_value_in_a_frame_and_in_its_csv_file` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

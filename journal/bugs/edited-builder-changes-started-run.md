@@ -9,4 +9,4 @@
 **Fix:** The spec has a digest of each source file, and a worker with other code stalls the run before it imports that
 code. An export has the digests too, so `predict` refuses edited code. See [pinned modules](../pinned-modules.md).
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_run_stalls_until_its_edited_code_is_restored`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_run_stalls_until_its_edited_code_is_restored`.

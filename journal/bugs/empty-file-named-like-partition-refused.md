@@ -11,4 +11,4 @@ days differ. The object is a file if the job also selects a non-empty object tha
 it in every case would silently train without a day whose files are missing.
 
 **Test:** `test_empty_object_that_is_named_like_a_partition_is_a_file_if_other_days_are` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

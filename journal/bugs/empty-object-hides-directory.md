@@ -9,4 +9,4 @@
 **Fix:** After an empty object, the prefix is listed too, which costs one request. The object is a file only
 if nothing lies below it and it is not named like a partition.
 
-**Test:** `tests/service/preparation/test_random_layouts.py`.
+**Test:** `tests/service/submission/test_random_layouts.py`.

@@ -9,4 +9,4 @@
 **Fix:** The empty objects of all URLs are checked together, 128 at a time. That takes 0.4 s, and the same number
 of requests.
 
-**Test:** `test_empty_objects_are_checked_concurrently` in `tests/service/preparation/test_listing.py`.
+**Test:** `test_empty_objects_are_checked_concurrently` in `tests/service/submission/test_listing.py`.

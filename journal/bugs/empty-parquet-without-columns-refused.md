@@ -8,4 +8,4 @@
 
 **Fix:** A file whose total and row groups all declare 0 rows gets a cursor that needs no columns.
 
-**Test:** `test_file_without_rows_needs_no_columns` in `tests/data/arrow/test_parquet_footers.py`.
+**Test:** `test_file_without_rows_needs_no_columns` in `tests/data/formats/parquet/test_parquet_footers.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** The job is refused with the remedy.
 
-**Test:** `test_empty_or_ambiguous_column_name_is_refused` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_empty_or_ambiguous_column_name_is_refused` in `tests/data/expressions/test_expression_types.py`.

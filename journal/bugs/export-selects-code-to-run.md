@@ -9,4 +9,4 @@
 **Fix:** `load_model` refuses type `torch` with the builder's name, unless it gets `trust_code=True` (`predict
 --trust-code`). Callers of `torch` exports must add that option.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_builder_of_an_export_runs_only_if_it_is_trusted`.
+**Test:** `tests/models/families/pytorch/test_served_model.py::test_builder_of_an_export_runs_only_if_it_is_trusted`.

@@ -9,4 +9,4 @@
 **Fix:** A new job must write each size in decimal digits. The first fix corrected the estimate in the parser,
 which also checks stored exports, and so would have kept some from loading.
 
-**Test:** `test_size_limit_knows_every_notation` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_size_limit_knows_every_notation` in `tests/data/expressions/test_expression_types.py`.

@@ -11,4 +11,4 @@ retry altogether would break `length(zip_code)` and `code <> 'none'`, which are 
 thing.
 
 **Test:** `test_failed_cast_is_not_retried_as_a_comparison_of_strings` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

@@ -21,4 +21,4 @@ which is now too little to be accepted. Counting them for the next cursors too c
 Later row groups and frames are not examined either. Nor are the pages of an unsampled file whose footer is above
 768 KiB, or above its share of 1 GiB.
 
-**Test:** `tests/data/inspection/test_memory_sizes.py`, where the case with a lower file limit is expected to fail.
+**Test:** `tests/data/sampling/test_memory_sizes.py`, where the case with a lower file limit is expected to fail.

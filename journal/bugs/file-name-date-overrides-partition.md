@@ -10,4 +10,4 @@
 **Fix:** Partitions for the year, month and day come first, in any order, then other dates of directories, and
 then those of names. Athena's query id is no date if a directory has a day.
 
-**Test:** `tests/data/inspection/test_paths.py` and `tests/service/preparation/test_random_layouts.py`.
+**Test:** `tests/data/order/test_paths.py` and `tests/service/submission/test_random_layouts.py`.

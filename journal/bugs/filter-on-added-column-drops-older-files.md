@@ -10,4 +10,4 @@
 Giving them the null type instead would lose their type if only old files are sampled.
 
 **Test:** `test_filter_that_drops_files_older_than_a_table_column_is_refused` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

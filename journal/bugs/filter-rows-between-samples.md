@@ -22,7 +22,7 @@ any earlier refusal also refuses valid input, as the first fix did. Two special 
 could decide plain comparisons, but not a misspelled string between their bounds. A filter on partition directories
 would still need each file's header, because a stored column takes precedence over a directory.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
-`tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,
-`tests/data/inspection/test_sample_coverage.py::test_rows_of_a_filter_are_found_in_a_very_large_input`.
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
+`tests/data/sampling/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,
+`tests/data/sampling/test_sample_coverage.py::test_rows_of_a_filter_are_found_in_a_very_large_input`.
 For that cost, `test_filter_without_rows_is_refused_before_a_full_pass` is expected to fail.

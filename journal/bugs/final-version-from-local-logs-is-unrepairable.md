@@ -10,4 +10,4 @@
 file still has the digest in the spec. That costs one HEAD request per file. A data frame has no file to
 upload again, so [its copy is kept](repair-lacks-frames-and-rewritten-logs.md).
 
-**Test:** `tests/service/runs/test_repair.py::test_final_version_is_repaired_only_while_the_input_exists`
+**Test:** `tests/service/maintenance/test_repair.py::test_final_version_is_repaired_only_while_the_input_exists`

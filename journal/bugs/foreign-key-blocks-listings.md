@@ -8,4 +8,4 @@
 
 **Fix:** Keys of another form are ignored.
 
-**Test:** `tests/service/runs/test_pruning.py::test_listings_ignore_the_other_objects_of_a_bucket`
+**Test:** `tests/service/maintenance/test_pruning.py::test_listings_ignore_the_other_objects_of_a_bucket`

@@ -9,4 +9,4 @@
 **Fix:** Other code, and other tensors, raise a `ModelError` that names the difference, which the gate records as
 `comparison_error`.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_gate_does_not_score_the_incumbent_with_edited_code`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_gate_does_not_score_the_incumbent_with_edited_code`.

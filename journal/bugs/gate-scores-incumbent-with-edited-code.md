@@ -10,4 +10,4 @@
 night after any edit of the code needs `registry promote` or `registry.require_comparison = false`. See [pinned
 modules](../pinned-modules.md).
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_gate_does_not_score_the_incumbent_with_edited_code`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_gate_does_not_score_the_incumbent_with_edited_code`.

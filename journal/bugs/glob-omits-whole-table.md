@@ -11,4 +11,4 @@ not opened for a key that a directory above it has, or for a plain directory nam
 would otherwise be refused for a table in `region=us/`.
 
 **Test:** `test_glob_selects_the_partition_of_every_table` in
-`tests/service/preparation/test_table_selection.py`. Also `tests/service/preparation/test_random_layouts.py`.
+`tests/service/submission/test_table_selection.py`. Also `tests/service/submission/test_random_layouts.py`.

@@ -9,4 +9,4 @@
 **Fix:** One walk with `os.scandir` replaces `glob` and `os.walk`. Only a missing directory counts as empty. A
 pattern that must search an unreadable directory, such as `lost+found`, has to be narrowed.
 
-**Test:** `test_directory_that_cannot_be_listed_is_an_error` in `tests/data/files/test_listing.py`.
+**Test:** `test_directory_that_cannot_be_listed_is_an_error` in `tests/data/sources/test_listing.py`.

@@ -18,4 +18,4 @@ rising trend, whose model has 0.983 on later rows.
 
 **Test:** `tests/service/test_calibration.py::test_small_logs_that_end_on_a_busy_weekend_have_not_diverged`.
 
-For the open case, `tests/models/test_guard_refusals.py::test_large_guard_sample_accepts_late_labels` is expected to fail.
+For the open case, `tests/models/evaluation/test_guard_refusals.py::test_large_guard_sample_accepts_late_labels` is expected to fail.

@@ -9,5 +9,5 @@
 **Fix:** Each partition is sampled and counts with exactly its size, also in the tuning sample. A run fails if its
 exact click rate is more than 8 times above or below the sampled one.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_label_directories_give_the_click_rate`,
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_label_directories_give_the_click_rate`,
 `tests/service/test_storage_layouts.py`.

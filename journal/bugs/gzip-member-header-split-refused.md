@@ -9,4 +9,4 @@
 **Fix:** The start of a member is held back until zlib can produce a byte from it. No offset of the content
 changes.
 
-**Test:** `test_gzip_header_may_cross_a_chunk` in `tests/data/text/test_damaged_text.py`.
+**Test:** `test_gzip_header_may_cross_a_chunk` in `tests/data/formats/text/test_damaged_text.py`.

@@ -11,5 +11,5 @@
 **Status:** open for an overwrite in place that keeps the size and restores the exact modification time. Like `chmod`, it
 changes only the `ctime`, and the rule that detected it had the symptom above.
 
-**Test:** `test_file_with_new_permissions_and_links_is_read` in `tests/data/files/test_local.py`.
+**Test:** `test_file_with_new_permissions_and_links_is_read` in `tests/data/sources/test_local.py`.
 `test_overwrite_that_restores_the_modification_time_is_an_error` is expected to fail.

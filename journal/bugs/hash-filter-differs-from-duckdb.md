@@ -11,4 +11,4 @@ it keeps 54 too.
 **Status:** unchanged, because a filter must keep the same rows in every format. Strings and fractions had equal
 counts in all three.
 
-**Test:** `tests/data/arrow/test_detected_types.py`, expected to fail.
+**Test:** `tests/data/expressions/test_detected_types.py`, expected to fail.

@@ -11,4 +11,4 @@ rare.
 frequent values explain.
 
 **Test:**
-`tests/service/preparation/test_repeated_features.py::test_small_sample_shows_whether_most_values_repeat_independently`.
+`tests/service/submission/test_repeated_features.py::test_small_sample_shows_whether_most_values_repeat_independently`.

@@ -13,4 +13,4 @@ begins at the start of its block. That costs up to 1 MiB of decoding for each ra
 row. The refusal of such round counts for mixed input is gone. Rounding the round count instead would have
 left the gate's leak.
 
-**Test:** `tests/data/test_split_cursor.py`.
+**Test:** `tests/data/holdout/test_split_cursor.py`.

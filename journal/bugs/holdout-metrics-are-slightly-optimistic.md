@@ -7,7 +7,7 @@ was fitted on.
 
 **Cause:** There is one holdout.
 
-**Status:** reproduced, and not changed. `fit_intercept` got the falling trend of `tests/models/test_intercept.py` with 100
+**Status:** reproduced, and not changed. `fit_intercept` got the falling trend of `tests/models/evaluation/test_intercept.py` with 100
 seeds. The table has the expected log loss on new rows minus that on the holdout, less the same difference for the true
 probabilities, relative to the log loss (measured).
 

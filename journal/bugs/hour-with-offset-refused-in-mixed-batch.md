@@ -10,4 +10,4 @@ hour at the end of the text.
 
 **Fix:** They are added before an offset too.
 
-**Test:** `tests/data/arrow/test_mixed_timestamps.py`
+**Test:** `tests/data/expressions/test_mixed_timestamps.py`

@@ -12,5 +12,5 @@ until the rest of the chunk is within the limit, so such a chunk above 512 MiB m
 checked only the first 16 MiB, and missed later pages (`test_late_page_that_cannot_be_split_is_limited`).
 
 **Test:** `test_value_above_the_limit_is_refused_with_its_file_and_column` in
-`tests/data/arrow/test_parquet_large_pages.py`, and `test_page_that_cannot_be_split_is_measured_and_limited`
-in `tests/data/arrow/test_parquet_footers.py`.
+`tests/data/formats/parquet/test_parquet_large_pages.py`, and `test_page_that_cannot_be_split_is_measured_and_limited`
+in `tests/data/formats/parquet/test_parquet_footers.py`.

@@ -10,4 +10,4 @@ fixed or UUID value was refused.
 **Fix:** The projection decodes Base64 and UUIDs. Such a feature gets other hashes than before, which are
 those of the table's rows.
 
-**Test:** `test_binary_partition_value_has_its_bytes` in `tests/data/arrow/test_parquet_projection.py`.
+**Test:** `test_binary_partition_value_has_its_bytes` in `tests/data/formats/parquet/test_parquet_projection.py`.

@@ -20,4 +20,4 @@ Three changes were built, and run on the 92 other tests of `test_table_selection
 | Refuse if the last commit removes files | Refused, but a rejected append is still read | 15: every table after a deletion or an overwrite |
 
 **Test:** `test_iceberg_directory_ignores_a_rejected_commit` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

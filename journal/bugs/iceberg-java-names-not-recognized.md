@@ -17,4 +17,4 @@ id of the other three: two are listed, and one raised a `KeyError`, which is now
 No Spark process was run.
 
 **Test:** `test_newest_iceberg_metadata_may_be_compressed` and
-`test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed` in `tests/service/preparation/test_table_selection.py`.
+`test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed` in `tests/service/submission/test_table_selection.py`.

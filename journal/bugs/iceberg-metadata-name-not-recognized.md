@@ -11,4 +11,4 @@
 error asks for the catalog or the metadata file.
 
 **Test:** `test_iceberg_table_is_recognized_by_other_metadata_names` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

@@ -13,5 +13,5 @@ manifests.
 **Status:** open if a rewrite reorders the manifests, because no metadata then has the order of the commits. No fix was tried.
 
 **Test:** `test_iceberg_version_1_keeps_its_order_after_snapshots_expire` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.
 `test_iceberg_version_1_keeps_its_order_after_expiry_and_reordered_manifests` is expected to fail.

@@ -12,4 +12,4 @@
 `20010101` and `'200501'` are, still count as dates.
 
 **Test:** `test_identifiers_are_compared_with_a_shorter_literal_as_numbers` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

@@ -9,4 +9,4 @@ The job is refused.
 
 **Status:** open. A fix was drafted, but not verified.
 
-**Test:** An expected failure in `tests/data/text/test_json_gap_attribution.py`.
+**Test:** An expected failure in `tests/data/formats/jsonl/test_json_gap_attribution.py`.

@@ -10,4 +10,4 @@
 which reads it as UTC. Assuming UTC was rejected: Spark stores instants as INT96, and Impala stores local
 times with the same bytes.
 
-**Test:** `test_offset_of_a_literal_is_not_ignored` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_offset_of_a_literal_is_not_ignored` in `tests/data/expressions/test_expression_types.py`.

@@ -11,4 +11,4 @@ DuckDB also reads it as VARCHAR, and matches nothing.
 the same number. This differs from DuckDB on purpose, because `2` and `2.0` are equal both as numbers and as
 versions. `a = '2.5'` does not match `a=2.50`, as in DuckDB.
 
-**Test:** `test_all_values_of_a_partition_decide_its_type` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_all_values_of_a_partition_decide_its_type` in `tests/data/expressions/test_expression_types.py`.

@@ -12,4 +12,4 @@ counts with strong effects 0.3757 instead of 0.4035, but sums with weak effects 
 has 0.3803 (measured). [The further epochs of aggregated rows were undone](aggregated-rows-learn-less.md).
 
 **Test:** The expected failure `test_counts_with_an_effect_of_each_combination_keep_their_epochs` in
-`tests/service/preparation/test_aggregated_rows.py`.
+`tests/service/submission/test_aggregated_rows.py`.

@@ -12,5 +12,5 @@ the two apart, and is then followed. An attempt without the allowance for abrupt
 1.03, the sale from 1.09 to 1.45, and one ordinary week that ends on Sunday from 1.00 to 1.38 (measured on generated
 logits).
 
-**Test:** `tests/models/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
+**Test:** `tests/models/evaluation/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
 expected to fail.

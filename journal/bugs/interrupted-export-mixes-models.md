@@ -14,4 +14,4 @@ for a file of 200 MB (measured), nearly all to free the old file, so a descripto
 Symbolic links through one directory link would switch both names at once. That was not built: a copy of
 `model.safetensors` with `cp -a` would be a dangling link, and mounted buckets have no links.
 
-**Test:** `tests/models/test_export_integrity.py`.
+**Test:** `tests/models/serving/test_export_integrity.py`.

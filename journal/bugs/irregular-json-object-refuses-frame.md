@@ -9,4 +9,4 @@
 **Fix:** After training on JSON, only the job's members are converted. Training on such a frame still needs
 one type for each column.
 
-**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/arrow/test_expression_sources.py`.
+**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/expressions/test_expression_sources.py`.

@@ -9,4 +9,4 @@
 **Fix:** Such a null test, as an operand of the outermost AND, may drop the files.
 
 **Test:** `test_null_test_may_drop_files_older_than_a_table_column` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

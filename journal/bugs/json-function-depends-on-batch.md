@@ -10,7 +10,7 @@
 typed struct is serialized without null members. Its reader has already merged null with absent, and integers
 with floats, which cannot be undone: `[{"a": null}, {"a": 1}]` and `[{}, {"a": 1}]` give equal Arrow tables.
 
-**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/arrow/test_expression_sources.py`.
+**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/expressions/test_expression_sources.py`.
 
 For the open case, `test_json_function_has_one_result_for_json_and_its_struct` in
 `tests/data/features/test_value_identity.py` is expected to fail.

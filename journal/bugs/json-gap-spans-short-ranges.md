@@ -13,5 +13,5 @@ to 1,000 further records for such a range.
 **Status:** open if a gap spans ranges, and its affected rows all lie among its last 1,000. A cursor that starts in such a gap
 would have to read up to 1,000 preceding records. That was not tried.
 
-**Test:** `tests/data/text/test_json_key_gaps.py::test_gap_is_measured_across_short_ranges`.
+**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py::test_gap_is_measured_across_short_ranges`.
 `test_lost_key_is_refused_if_only_the_end_of_its_gap_is_dropped` is expected to fail with short ranges.

@@ -8,4 +8,4 @@
 
 **Fix:** In a label, weight or numeric column, such a value stays text, and is an invalid number of its row.
 
-**Test:** `test_object_or_array_as_a_number_is_a_malformed_row` in `tests/data/text/test_damaged_text.py`.
+**Test:** `test_object_or_array_as_a_number_is_a_malformed_row` in `tests/data/formats/text/test_damaged_text.py`.

@@ -11,4 +11,4 @@ reason to choose another.
 column. `from_json_strict` was rejected, because it refuses absent keys.
 
 **Test:** `test_member_of_a_json_object_has_the_type_of_all_files` in
-`tests/data/arrow/test_expression_sources.py`.
+`tests/data/expressions/test_expression_sources.py`.

@@ -9,4 +9,4 @@
 **Fix:** The keys before the first index or wildcard decide.
 
 **Test:** `test_leading_keys_of_a_json_path_decide_whether_it_reads_the_label` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

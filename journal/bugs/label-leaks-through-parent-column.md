@@ -10,4 +10,4 @@
 the label. So `event['slot']` stays valid. The check applies to jobs and not to stored exports.
 
 **Test:** `test_feature_must_not_read_the_whole_parent_of_the_label` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

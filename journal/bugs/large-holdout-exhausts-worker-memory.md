@@ -9,4 +9,4 @@
 **Fix:** A sample halves its own fraction whenever it exceeds a fixed count, and two samples are compared at
 the lower fraction. So no estimate of a row count affects the bound.
 
-**Test:** `tests/data/test_holdout_overlap.py`.
+**Test:** `tests/data/holdout/test_holdout_overlap.py`.

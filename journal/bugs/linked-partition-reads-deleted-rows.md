@@ -10,4 +10,4 @@
 lies in a table belongs to that table.
 
 **Test:** `test_partition_directory_may_be_a_symbolic_link` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

@@ -9,4 +9,4 @@
 **Fix:** That path is deleted. The link is translated to a pattern below the table's root.
 
 **Test:** `test_link_to_a_table_selects_its_files_outside_the_root` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

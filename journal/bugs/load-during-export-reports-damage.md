@@ -8,4 +8,4 @@
 
 **Fix:** It reads both through one open file.
 
-**Test:** `tests/models/test_export_integrity.py::test_load_returns_one_model_if_an_export_replaces_the_file`.
+**Test:** `tests/models/serving/test_export_integrity.py::test_load_returns_one_model_if_an_export_replaces_the_file`.

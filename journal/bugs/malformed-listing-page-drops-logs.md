@@ -29,4 +29,4 @@ Workers list empty prefixes all the time, and must not import boto3. Also open f
 after one with only the last known key.
 
 **Test:** `tests/storage/test_listing_pages.py`, where `test_malformed_first_page_is_not_an_empty_listing` is expected to
-fail, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/preparation/test_uploads.py`.
+fail, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/submission/test_uploads.py`.

@@ -11,4 +11,4 @@ Profiles count bins, and all later timestamps are in the last inherited bin.
 **Fix:** The error names the store's copy and the condition for another upload. The list omits the fraction, which does
 not change the model. The note says that the values share one bin.
 
-**Test:** `tests/service/test_nightly_output.py`, `tests/service/runs/test_repair.py`.
+**Test:** `tests/service/test_nightly_output.py`, `tests/service/maintenance/test_repair.py`.

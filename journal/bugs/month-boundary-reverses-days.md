@@ -10,4 +10,4 @@
 also covers a new year and `day=DD` alone. Always ranking by first appearance would be wrong if the first of
 several countries lacks the oldest day.
 
-**Test:** `tests/data/inspection/test_paths.py` and `tests/service/preparation/test_random_layouts.py`.
+**Test:** `tests/data/order/test_paths.py` and `tests/service/submission/test_random_layouts.py`.

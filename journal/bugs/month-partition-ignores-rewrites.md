@@ -10,4 +10,4 @@
 at the [same cost](several-rewritten-files-are-trained-last.md). Files of one day are still read by commit.
 
 **Test:** `test_rewritten_file_keeps_its_position_in_a_partition_of_several_days` in
-`tests/service/preparation/test_table_order.py`.
+`tests/service/submission/test_table_order.py`.

@@ -17,7 +17,7 @@ quarters. Taking the year from the time of writing was rejected, because a copy 
 and is read from December, though 64e03f7 read it from January: every rolling window crosses the new year. Over six
 months across a new year equal one year with a gap, and are read from January.
 
-**Test:** `tests/service/preparation/test_incomplete_dates.py`, where `test_months_without_a_year_may_span_the_new_year`
+**Test:** `tests/service/submission/test_incomplete_dates.py`, where `test_months_without_a_year_may_span_the_new_year`
 and `test_one_year_with_a_long_gap_keeps_its_order` each have an expected failure.
 `test_days_without_the_week_around_the_new_year_start_in_december` is expected to fail too. Its paths equal those of a
 passing case of the second test, which needs the opposite order.

@@ -8,4 +8,4 @@
 
 **Fix:** The copy uses one thread, like prediction.
 
-**Test:** `tests/models/test_forked_prediction.py`
+**Test:** `tests/models/serving/test_forked_prediction.py`

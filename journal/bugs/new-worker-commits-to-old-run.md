@@ -10,4 +10,4 @@ version 0.
 
 **Fix:** The check follows the read of the spec. The worker then only records the stall and its usage.
 
-**Test:** `tests/service/runs/test_repair.py::test_workers_with_another_kernel_version_stall_the_run`
+**Test:** `tests/service/maintenance/test_repair.py::test_workers_with_another_kernel_version_stall_the_run`

@@ -9,4 +9,4 @@
 **Fix:** From feature version 4, text always has its null markers. Earlier exports keep their predictions.
 
 **Test:** `test_null_marker_of_text_is_null_after_training_on_parquet` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

@@ -10,4 +10,4 @@ examples change with the source code and with the preceding tests, despite `dera
 
 **Fix:** The test expects that message for times of day alone, and always tries them.
 
-**Test:** `tests/data/text/test_criteo.py`.
+**Test:** `tests/data/formats/delimited/test_criteo.py`.

@@ -10,4 +10,4 @@ instead of 0.691.
 **Fix:** The sample adds the heads of up to 128 units, and such a sample gets 64 quantiles. See [the
 design](../input-sampling.md) for the cost.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_bins_cover_the_day_in_hourly_and_daily_files`.
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_bins_cover_the_day_in_hourly_and_daily_files`.

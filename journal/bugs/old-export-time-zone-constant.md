@@ -9,4 +9,4 @@
 **Fix:** In version 2, a constant has a placeholder type, which a warm start inherits like any other.
 
 **Test:** `test_constant_of_feature_version_2_keeps_its_time_zone_rule` in
-`tests/data/arrow/test_expression_sources.py`.
+`tests/data/expressions/test_expression_sources.py`.

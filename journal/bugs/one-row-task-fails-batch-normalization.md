@@ -8,4 +8,4 @@
 
 **Fix:** For that one step, batch normalization uses its running statistics.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_task_of_one_row_trains_a_module_with_batch_normalization`.
+**Test:** `tests/models/families/pytorch/test_served_model.py::test_task_of_one_row_trains_a_module_with_batch_normalization`.

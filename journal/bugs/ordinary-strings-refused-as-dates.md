@@ -9,4 +9,4 @@ date.
 
 **Fix:** Month names match exactly, and the ISO side of the comparison must be a date or a time.
 
-**Test:** `test_names_are_not_dates_in_different_notations` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_names_are_not_dates_in_different_notations` in `tests/data/expressions/test_expression_types.py`.

@@ -10,4 +10,4 @@
 matches a spelling selects all files with that value.
 
 **Test:** `test_partition_value_is_compared_by_its_type` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

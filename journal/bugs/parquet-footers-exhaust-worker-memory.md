@@ -15,4 +15,4 @@ underestimated. Keeping only the job's columns of a footer would need a Thrift r
 project metadata.
 
 **Test:** `test_footers_count_against_the_cursor_cache` and
-`test_planned_memory_includes_large_footers_and_pages` in `tests/data/arrow/test_parquet_footers.py`.
+`test_planned_memory_includes_large_footers_and_pages` in `tests/data/formats/parquet/test_parquet_footers.py`.

@@ -12,4 +12,4 @@ garbage collection, which its native memory does not trigger.
 **Fix:** The schema is created without that cache, so a footer is freed with its cursor, also in workers. Inspection
 opens cursors for at most 24 MiB of stored footers at a time, which makes it slower on such files.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_footers_are_freed_without_the_garbage_collector`.
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_footers_are_freed_without_the_garbage_collector`.

@@ -10,4 +10,4 @@
 with a string, such as `floor > 0.5`.
 
 **Test:** `test_fraction_of_a_partition_is_a_number_only_where_a_string_fails` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

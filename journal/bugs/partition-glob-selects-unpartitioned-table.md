@@ -12,4 +12,4 @@ features. Such a table is ignored unless a path or its partition columns match.
 
 **Test:** `test_glob_ignores_a_table_without_its_partition_key` and
 `test_glob_ignores_an_unsupported_table_without_its_partition_key` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

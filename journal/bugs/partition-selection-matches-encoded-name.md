@@ -10,4 +10,4 @@
 form, its literal text, and Iceberg's form with `+` for a space.
 
 **Test:** `test_encoded_name_of_another_partition_is_not_selected` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

@@ -14,4 +14,4 @@ zero, which missed `2.9` and `2.11`.
 works, as do `data.column_types` and the declared type of a table.
 
 **Test:** `test_versions_in_partitions_are_not_ordered_as_numbers` and
-`test_partitions_with_two_orders_need_a_declared_type` in `tests/data/arrow/test_expression_types.py`.
+`test_partitions_with_two_orders_need_a_declared_type` in `tests/data/expressions/test_expression_types.py`.

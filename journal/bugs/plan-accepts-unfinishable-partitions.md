@@ -43,6 +43,6 @@ Three attempts failed on the copies:
 So `fm` has no pilot round by default if the first 4,096 rows of up to 16 partitions have three copies on average,
 which may differ in one field. The cost is that read for each large partitioned input, and the last column of the table.
 `tests/data/inspection/test_partition_copies.py` and
-`tests/models/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` show it.
+`tests/models/evaluation/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` show it.
 
 **Status:** open for copies that differ in several fields, as the expected failure in the first of those files shows.

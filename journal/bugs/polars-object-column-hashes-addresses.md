@@ -8,4 +8,4 @@
 
 **Fix:** Such a column is converted from its Python values, like a column of pandas.
 
-**Test:** `tests/data/arrow/test_frame_libraries.py`
+**Test:** `tests/data/formats/frames/test_frame_libraries.py`

@@ -8,4 +8,4 @@
 
 **Fix:** Every command gives such a standard output a line buffer, which completes a write or raises.
 
-**Test:** `tests/models/test_export_integrity.py::test_unbuffered_predict_reports_a_partial_write`.
+**Test:** `tests/models/serving/test_export_integrity.py::test_unbuffered_predict_reports_a_partial_write`.

@@ -10,5 +10,5 @@
 
 **Status:** open without it, since lines of text with commas then look like rows.
 
-**Test:** `test_prediction_does_not_merge_rows_between_stray_quotes` in `tests/data/text/test_ambiguous_quotes.py`, whose
+**Test:** `test_prediction_does_not_merge_rows_between_stray_quotes` in `tests/data/formats/delimited/test_ambiguous_quotes.py`, whose
 second case is expected to fail.

@@ -10,4 +10,4 @@ ones, unless another row had a stray quote.
 **Fix:** The detection is deleted. The quoting [follows from the delimiter](predict-applies-training-quoting.md), so no
 row affects another. Exports of earlier releases record no delimiters, and apply `data.quoting` to every file.
 
-**Test:** `test_file_without_quoting_keeps_its_quotes` in `tests/data/text/test_serving_quoting.py`.
+**Test:** `test_file_without_quoting_keeps_its_quotes` in `tests/data/formats/delimited/test_serving_quoting.py`.

@@ -11,4 +11,4 @@
 With `data.column_names`, a header was also scored if at most half of its names were declared ones. A first row that
 names every column that the job reads is a header too, unless that is a single name, which a value can equal.
 
-**Test:** `tests/data/text/test_repeated_headers.py` and `tests/data/text/test_declared_names_and_headers.py`.
+**Test:** `tests/data/formats/delimited/test_repeated_headers.py` and `tests/data/formats/delimited/test_declared_names_and_headers.py`.

@@ -11,4 +11,4 @@ reversed.
 that still exceeds the limit is refused with its number, the cross and the limit. Scoring all combinations has no bound
 on memory: three lists of 2,000 elements would need 32 GB of hashes. A refusal alone broke a test of padded lists.
 
-**Test:** `tests/models/test_serving_limits.py::test_cross_of_long_lists_does_not_depend_on_their_order`.
+**Test:** `tests/models/serving/test_serving_limits.py::test_cross_of_long_lists_does_not_depend_on_their_order`.

@@ -9,4 +9,4 @@
 
 **Fix:** Only keys with an id of the form that submissions create count.
 
-**Test:** `tests/service/preparation/test_uploads.py::test_prune_all_ignores_the_other_objects_of_a_bucket`
+**Test:** `tests/service/submission/test_uploads.py::test_prune_all_ignores_the_other_objects_of_a_bucket`

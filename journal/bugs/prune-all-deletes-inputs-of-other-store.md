@@ -10,4 +10,4 @@
 indices differ from its own. Bucket names were rejected as markers, because a copy of the store has other
 names.
 
-**Test:** `tests/service/runs/test_pruning.py::test_uploads_of_a_store_that_shares_a_bucket_are_kept`
+**Test:** `tests/service/maintenance/test_pruning.py::test_uploads_of_a_store_that_shares_a_bucket_are_kept`

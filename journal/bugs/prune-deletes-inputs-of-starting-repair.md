@@ -17,5 +17,5 @@ dies before its record, the copies stay until the next repair ends or `prune --a
 
 The first fix checked all copies again after the last upload, which only shortened the interval.
 
-**Test:** `tests/service/runs/test_prune_before_repair.py` and `tests/service/runs/test_repair_inputs.py`. On the
+**Test:** `tests/service/maintenance/test_prune_before_repair.py` and `tests/service/maintenance/test_repair_inputs.py`. On the
 emulator, six of six repairs from 151 local files reached the original digest during 170 calls of `prune --all`.

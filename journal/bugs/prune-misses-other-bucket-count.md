@@ -11,4 +11,4 @@ their count.
 marker are searched in every bucket.
 
 **Test:**
-`tests/service/runs/test_pruning.py::test_uploads_in_more_buckets_than_the_emulator_has_now_are_pruned`
+`tests/service/maintenance/test_pruning.py::test_uploads_in_more_buckets_than_the_emulator_has_now_are_pruned`

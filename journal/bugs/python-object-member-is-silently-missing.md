@@ -25,5 +25,5 @@ the same rows, and 64e03f7 scores both alike, as dicts and as a file (measured).
 
 **Test:** `test_member_is_found_by_its_json_key_or_in_another_letter_case`, `test_exact_key_precedes_another_letter_case`,
 `test_renamed_sparse_member_is_refused` and `test_only_a_new_key_that_can_replace_the_member_is_refused` in
-`tests/data/arrow/test_expression_sources.py`. `test_sparse_member_that_only_some_records_have_renamed_is_refused` is
+`tests/data/expressions/test_expression_sources.py`. `test_sparse_member_that_only_some_records_have_renamed_is_refused` is
 expected to fail.

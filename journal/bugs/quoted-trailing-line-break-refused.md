@@ -16,5 +16,5 @@ share the row starts that it finds.
 it three times, and took 125 s of CPU time instead of the 53 s without skipping.
 
 **Test:** `test_values_with_line_breaks_at_both_ends_need_no_long_lookbehind` in
-`tests/data/text/test_damaged_text.py`, and `test_shuffled_ranges_with_two_parses_have_each_row_once` in
-`tests/data/text/test_ambiguous_quotes.py`.
+`tests/data/formats/text/test_damaged_text.py`, and `test_shuffled_ranges_with_two_parses_have_each_row_once` in
+`tests/data/formats/delimited/test_ambiguous_quotes.py`.

@@ -14,4 +14,4 @@ statistics of a rewritten second file. Integers are not used for the order, and 
 **Test:** `test_random_constant_of_each_commit_does_not_order_a_table`,
 `test_identifier_that_ascends_by_chance_does_not_order_a_table` and
 `test_time_column_that_confirms_the_commit_order_has_precedence` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

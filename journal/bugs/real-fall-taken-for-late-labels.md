@@ -13,5 +13,5 @@ second a calibration of 0.4 that no metric shows. As it is, the holdout's calibr
 An attempt let a holdout decide if its level is within 20% of the last cell's. The first input went from 2.46 to 1.19,
 and the second from 1.00 to 0.48 (measured on generated logits).
 
-**Test:** `tests/models/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
+**Test:** `tests/models/evaluation/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
 expected to fail.

@@ -9,4 +9,4 @@
 **Fix:** Such a task reports its loss in a floating-point field of `Statistics`, which is omitted otherwise.
 
 **Test:**
-`tests/models/pytorch/test_served_model.py::test_progressive_loss_of_a_regression_on_large_labels_is_not_clipped`.
+`tests/models/families/pytorch/test_served_model.py::test_progressive_loss_of_a_regression_on_large_labels_is_not_clipped`.

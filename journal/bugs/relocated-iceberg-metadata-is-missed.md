@@ -18,4 +18,4 @@ every directory would also refuse every copy of current files, and was not tried
 `iceberg://` is exact.
 
 **Test:** `test_iceberg_directory_whose_metadata_is_elsewhere_is_refused` in
-`tests/service/preparation/test_table_selection.py`, and the two expected failures after it.
+`tests/service/submission/test_table_selection.py`, and the two expected failures after it.

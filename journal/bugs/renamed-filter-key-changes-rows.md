@@ -9,4 +9,4 @@ The later rows are kept or dropped by that default.
 
 **Status:** open. No fix was tried.
 
-**Test:** An expected failure in `tests/data/text/test_json_gap_attribution.py`.
+**Test:** An expected failure in `tests/data/formats/jsonl/test_json_gap_attribution.py`.

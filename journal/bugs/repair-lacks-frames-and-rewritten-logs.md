@@ -25,7 +25,7 @@ rounds, the log `AB` that was restored and the log `AC` of the same size have th
 that the run has stored, since nobody has read `B`. The first must resume, and the second must stall. A digest at
 submission would make the client download every log.
 
-**Test:** `tests/service/runs/test_repair_inputs.py`, `tests/service/preparation/test_restored_logs.py`.
+**Test:** `tests/service/maintenance/test_repair_inputs.py`, `tests/service/submission/test_restored_logs.py`.
 
 `tests/service/runs/test_replaced_logs.py` covers repairs. For the open case,
 `test_cancelled_run_resumes_on_a_restored_log` is expected to fail with a hard link.

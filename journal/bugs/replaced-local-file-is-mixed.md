@@ -10,4 +10,4 @@
 its inode. None suffices alone: a copy can preserve the first, `chmod` changes the second, and FUSE file systems
 may renumber the third.
 
-**Test:** `tests/data/files/test_local.py`.
+**Test:** `tests/data/sources/test_local.py`.

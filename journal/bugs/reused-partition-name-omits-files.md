@@ -10,4 +10,4 @@
 its column bounds, or refused.
 
 **Test:** `test_reused_partition_name_means_the_newest_field` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

@@ -18,5 +18,5 @@ The cost is one pass over the local files that may be shared, and with filters u
 cannot tell these apart. Samples of two large inputs share almost no row, so stored hashes of rows were not tried.
 A `MERGE` and the commits of Iceberg may insert rows, so there only dates in the paths count.
 
-**Test:** `tests/nightly/test_trained_files.py`, and `tests/service/preparation/test_repeated_rows.py`, whose last test is
+**Test:** `tests/nightly/test_trained_files.py`, and `tests/service/submission/test_repeated_rows.py`, whose last test is
 expected to fail.

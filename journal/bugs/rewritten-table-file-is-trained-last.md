@@ -10,4 +10,4 @@
 **Fix:** A copy has the position of the file that it replaces, according to the table's log. The first fix used only
 column statistics: see [its successor](several-rewritten-files-are-trained-last.md).
 
-**Test:** `test_rewritten_file_keeps_its_position` in `tests/service/preparation/test_table_selection.py`.
+**Test:** `test_rewritten_file_keeps_its_position` in `tests/service/submission/test_table_selection.py`.

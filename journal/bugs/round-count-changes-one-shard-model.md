@@ -10,4 +10,4 @@
 **Fix:** One shard's windows lie on a fixed grid, of which each round takes whole windows. The split is
 [hashed in file order](holdout-fraction-rows-trained-in-later-epochs.md).
 
-**Test:** `tests/data/test_estimate_independence.py` and `tests/data/test_split_cursor.py`.
+**Test:** `tests/data/test_estimate_independence.py` and `tests/data/holdout/test_split_cursor.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** The run fails with the tensor's name and both shapes.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape`.

@@ -12,4 +12,4 @@ order. In 20 seeded jobs of both directions, the loss is within 0.0007 of that o
 (measured). Only an input of up to 64 MiB is recognized as aggregated.
 
 **Test:** `test_rows_sorted_by_count_give_the_loss_of_shuffled_rows` in
-`tests/service/preparation/test_aggregated_rows.py`.
+`tests/service/submission/test_aggregated_rows.py`.

@@ -42,7 +42,7 @@ append. A file into which a writer has merged several files has only one positio
 writes such a file for a `DELETE`, `UPDATE` or `MERGE` that affects several files. No order of whole files is then right.
 Sorting a file's rows by a time column was not tried.
 
-**Test:** `tests/service/preparation/test_table_order.py`.
+**Test:** `tests/service/submission/test_table_order.py`.
 
 For the open cases, `test_copy_whose_commit_has_expired_keeps_its_position` and
 `test_rows_of_a_compacted_file_keep_the_order_of_their_commits` have expected failures.

@@ -10,4 +10,4 @@
 **Fix:** A loaded model keeps the hashes of small calls until it has 100 rows, and checks them together. An error would
 be wrong, because a new value is valid input.
 
-**Test:** `tests/models/test_serving_limits.py::test_shifted_column_is_noted_in_small_calls`.
+**Test:** `tests/models/serving/test_serving_limits.py::test_shifted_column_is_noted_in_small_calls`.

@@ -9,4 +9,4 @@
 **Fix:** The cursors of a file share its schema, for up to 64 files, and only the members of those keys are traversed.
 The second change alone left 43 s against 20 s.
 
-**Test:** `tests/data/text/test_schema_reuse.py`.
+**Test:** `tests/data/formats/delimited/test_schema_reuse.py`.

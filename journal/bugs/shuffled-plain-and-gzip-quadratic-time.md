@@ -10,4 +10,4 @@ again for each of many blocks.
 **Fix:** The layout has the mean unit size over all bytes, to which the skipped bytes are proportional.
 
 **Test:**
-`tests/data/inspection/test_sample_coverage.py::test_shuffled_blocks_are_large_if_a_minority_of_the_bytes_is_compressed`.
+`tests/data/sampling/test_sample_coverage.py::test_shuffled_blocks_are_large_if_a_minority_of_the_bytes_is_compressed`.

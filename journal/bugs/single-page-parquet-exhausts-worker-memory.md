@@ -16,4 +16,4 @@ has a checksum; that was not timed. Definition levels, of about a bit per row, s
 and the pages that pyarrow decodes (LZ4, nested columns, delta encodings), which inspection measures for the
 planner.
 
-**Test:** `tests/data/arrow/test_parquet_large_pages.py`.
+**Test:** `tests/data/formats/parquet/test_parquet_large_pages.py`.

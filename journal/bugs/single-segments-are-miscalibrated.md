@@ -10,5 +10,5 @@ time order had 1.02 to 1.08.
 **Status:** open. No fix was tried, and those benchmarks were not repeated. Eight generated campaigns of 20,000
 rows had only 0.97 to 1.05 (measured). Check the calibration of each segment.
 
-**Test:** `tests/models/test_segment_calibration.py`, expected to fail. Its largest campaign has 0.955 on 14,000 clicks,
+**Test:** `tests/models/evaluation/test_segment_calibration.py`, expected to fail. Its largest campaign has 0.955 on 14,000 clicks,
 which is five standard deviations of that count.

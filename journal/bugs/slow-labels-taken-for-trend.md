@@ -13,5 +13,5 @@ An attempt counted every significant shortfall of the last cell as late labels. 
 1.00, but a real fall along the curve of three days from 1.1 to 3.4 in the four of six seeds that had followed it
 (measured on generated logits). Train only on days whose labels are complete.
 
-**Test:** `tests/models/test_intercept.py::test_offset_ignores_labels_that_mature_over_several_days`, which is
+**Test:** `tests/models/evaluation/test_intercept.py::test_offset_ignores_labels_that_mature_over_several_days`, which is
 expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix:** The uncompressed size is measured, which decompresses up to 96 MiB once more.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_small_input_has_no_estimate_of_its_size`.
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_small_input_has_no_estimate_of_its_size`.

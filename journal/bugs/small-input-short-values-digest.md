@@ -9,4 +9,4 @@
 **Fix:** The limit is 256 MiB, that of resident rows. Rows that take more, such as those with mostly empty numbers or
 very many crosses, are still sampled, since every worker would hold them.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_small_input_has_no_estimate_of_its_size`.
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_small_input_has_no_estimate_of_its_size`.

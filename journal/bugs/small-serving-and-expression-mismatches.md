@@ -11,4 +11,4 @@ a typed array, and the engine exports an unsigned 128-bit integer as a signed on
 **Fix:** Each has its conversion. The integer is restored when another expression reads it, so its hash as a
 feature is unchanged.
 
-**Test:** `tests/data/arrow/test_expression_sources.py`.
+**Test:** `tests/data/expressions/test_expression_sources.py`.

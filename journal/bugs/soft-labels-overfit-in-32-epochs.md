@@ -12,4 +12,4 @@ the pairs must have at least 8 different totals. [Any integers](counts-above-one
 accepted too. [The epochs were later undone](aggregated-rows-learn-less.md).
 
 **Test:**
-`tests/service/preparation/test_repeated_features.py::test_soft_labels_are_not_taken_for_counts`.
+`tests/service/submission/test_repeated_features.py::test_soft_labels_are_not_taken_for_counts`.

@@ -9,4 +9,4 @@
 **Fix:** After training on JSON, the job's members are taken from each dict. A feature that no sampled
 training row lacked is still required, so that a renamed key is refused.
 
-**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/arrow/test_expression_sources.py`.
+**Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/expressions/test_expression_sources.py`.

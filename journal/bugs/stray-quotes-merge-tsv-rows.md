@@ -20,6 +20,6 @@ label column. With the header
 `label,a,b`, the lines `1,2,"large` and `0,4,55"` are two rows, but `1,2,"price` and `1,000,000"` are one.
 A stricter rule [refused valid files](quoted-addresses-are-malformed.md) and was removed.
 
-**Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/text/test_damaged_text.py`, and
-`tests/data/text/test_ambiguous_quotes.py`, where `test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted` is
+**Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/formats/text/test_damaged_text.py`, and
+`tests/data/formats/delimited/test_ambiguous_quotes.py`, where `test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted` is
 expected to fail.

@@ -13,4 +13,4 @@ dispersion had still given sparse sums with skewed traffic 0.3787, against 0.371
 
 **Test:** `test_sums_of_weights_by_identifier_are_not_overfitted` and
 `test_sparse_sums_of_weights_with_skewed_traffic_are_not_overfitted` in
-`tests/service/preparation/test_aggregated_rows.py`.
+`tests/service/submission/test_aggregated_rows.py`.

@@ -11,4 +11,4 @@ sampling weights is much noisier than a count of the same size.
 **Fix:** [The further epochs of aggregated rows were undone](aggregated-rows-learn-less.md). Reducing them by the dispersion
 around a model of main effects had [missed other sums](sums-by-identifier-are-overfitted.md).
 
-**Test:** `test_sums_of_unequal_weights_are_not_overfitted` in `tests/service/preparation/test_repeated_features.py`.
+**Test:** `test_sums_of_unequal_weights_are_not_overfitted` in `tests/service/submission/test_repeated_features.py`.

@@ -26,5 +26,5 @@ clock while a random date attribute has neither a gap nor a repeat. They equal a
 read by commit, as in 64e03f7, though the removed rule placed the first two. They have the commits and statistics of a
 wrong clock, or of new rows about old orders.
 
-**Test:** `tests/service/preparation/test_corrected_days.py`. `test_second_append_is_a_year_ahead` builds both meanings
+**Test:** `tests/service/submission/test_corrected_days.py`. `test_second_append_is_a_year_ahead` builds both meanings
 of one table, and its backfill is expected to fail.

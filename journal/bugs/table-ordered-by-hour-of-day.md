@@ -11,12 +11,12 @@
 longest unit to the shortest, whatever their order in the table.
 
 **Test:** `test_days_precede_hours_in_the_order_of_a_table` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.
 
 A table with only an `hour` is read by commit if a time column advances with the commits and none with the hours,
 and either most hours return or that column has the partitions' hours. Reading every such
 table by commit misplaced a backfilled hour of a single day. Without a time column the case stays open, because the
 hours 23 and 0 may be either. See
-`test_hour_of_the_day_orders_only_the_files_of_one_commit` in `tests/service/preparation/test_table_order.py`.
+`test_hour_of_the_day_orders_only_the_files_of_one_commit` in `tests/service/submission/test_table_order.py`.
 
 For the open case, `test_table_whose_hours_wrap_around_is_read_in_time_order` has an expected failure.

@@ -11,4 +11,4 @@ exported.
 parameter at it again. A replaced parameter or a reshaped tensor fails the run by name. The cost is one pointer
 comparison per parameter and step.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_assignment_to_parameter_data_equals_the_change_in_place`.
+**Test:** `tests/models/families/pytorch/test_served_model.py::test_assignment_to_parameter_data_equals_the_change_in_place`.

@@ -9,4 +9,4 @@
 **Fix:** A builder's source files are imported again if they are in `model.import_directory` or have another digest than
 before. Their cached bytecode is deleted first, because Python accepts it after an edit of equal size within one second.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_edited_module_on_sys_path_is_imported_again`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_edited_module_on_sys_path_is_imported_again`.

@@ -11,4 +11,4 @@ module with fixed pseudorandom tensors. The one that raises every output by 1 ge
 stays a plain `state_dict`. A module without such a bias is left as trained, and so is one with another loss,
 such as a `pos_weight`, which shifts the mean on purpose.
 
-**Test:** `tests/models/pytorch/test_fitted_intercept.py`.
+**Test:** `tests/models/families/pytorch/test_fitted_intercept.py`.

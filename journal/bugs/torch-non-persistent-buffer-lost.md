@@ -11,4 +11,4 @@ reported 0.454.
 rejected, because a constant mask would break a strict `load_state_dict`. The same mistake applied to plain attributes,
 so evaluation uses a newly built module, as serving does.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_predictions_for_the_holdout_have_the_reported_log_loss`.
+**Test:** `tests/models/families/pytorch/test_served_model.py::test_predictions_for_the_holdout_have_the_reported_log_loss`.

@@ -11,4 +11,4 @@ another digest.
 module computes, and the caller's are restored afterwards. Code that replaces PyTorch's own functions is not undone. See
 [pinned modules](../pinned-modules.md).
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_settings_apply_only_to_the_module_that_selects_them`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_settings_apply_only_to_the_module_that_selects_them`.

@@ -10,4 +10,4 @@ other.
 **Fix:** Serving separates exactly the parameters that training does. A first attempt separated all tensors, and so
 served a module wrongly that keeps a view of a dense weight.
 
-**Test:** `tests/models/pytorch/test_served_model.py::test_predictions_for_the_holdout_have_the_reported_log_loss`.
+**Test:** `tests/models/families/pytorch/test_served_model.py::test_predictions_for_the_holdout_have_the_reported_log_loss`.

@@ -10,5 +10,5 @@
 `forward` also depends on the order is detected by its outputs for fixed inputs. See [pinned
 modules](../pinned-modules.md).
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape` and
-`tests/models/pytorch/test_pinned_code.py::test_export_is_not_served_by_a_module_that_differs_between_processes`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape` and
+`tests/models/families/pytorch/test_pinned_code.py::test_export_is_not_served_by_a_module_that_differs_between_processes`.

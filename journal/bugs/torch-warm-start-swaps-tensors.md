@@ -13,4 +13,4 @@ modules](../pinned-modules.md).
 
 A base of an earlier release has no names, so its first warm start checks that the loaded module has the base's digest.
 
-**Test:** `tests/models/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape`.
+**Test:** `tests/models/families/pytorch/test_pinned_code.py::test_warm_start_matches_tensors_by_name_and_shape`.

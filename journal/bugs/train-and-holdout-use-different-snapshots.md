@@ -8,4 +8,4 @@
 
 **Fix:** All patterns of a job are listed in one call.
 
-**Test:** `test_train_and_holdout_have_one_snapshot` in `tests/service/preparation/test_table_selection.py`.
+**Test:** `test_train_and_holdout_have_one_snapshot` in `tests/service/submission/test_table_selection.py`.

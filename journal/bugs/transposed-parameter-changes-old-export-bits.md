@@ -10,4 +10,4 @@
 could otherwise be [served wrongly](torch-shared-storage-served-wrongly.md).
 
 **Test:** `test_export_without_a_pin_keeps_its_strides_unless_storage_is_shared` in
-`tests/models/pytorch/test_module_loading.py`.
+`tests/models/families/pytorch/test_module_loading.py`.

@@ -22,4 +22,4 @@ value and has too few of the job's keys, or stands in an array, has an empty one
 Counting those would count most truncated lines with nested objects twice.
 
 **Test:** `test_truncated_recursive_record_adds_no_row_and_hides_none` and its neighbors in
-`tests/data/text/test_damaged_text.py`, of which the last two are expected to fail.
+`tests/data/formats/text/test_damaged_text.py`, of which the last two are expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix:** A selected file whose size differs from the metadata is refused.
 
-**Test:** `test_truncated_live_file_is_refused` in `tests/service/preparation/test_table_selection.py`.
+**Test:** `test_truncated_live_file_is_refused` in `tests/service/submission/test_table_selection.py`.

@@ -9,4 +9,4 @@
 **Fix:** An Avro file must end with the synchronization marker of its header before the library reads its
 blocks.
 
-**Test:** `test_truncated_metadata_is_an_input_error` in `tests/service/preparation/test_tables.py`.
+**Test:** `test_truncated_metadata_is_an_input_error` in `tests/service/submission/test_tables.py`.

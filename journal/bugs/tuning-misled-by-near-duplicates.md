@@ -10,4 +10,4 @@
 those rows are kept together. Copies that differ in two fields are not found.
 
 **Test:**
-`tests/service/preparation/test_repeated_features.py::test_tuning_does_not_reward_memorizing_copies_from_other_servers`.
+`tests/service/submission/test_repeated_features.py::test_tuning_does_not_reward_memorizing_copies_from_other_servers`.

@@ -8,7 +8,7 @@ of it gave a normalized entropy of 0.94, 0.94, 1.17 and 1.44 on new rows, withou
 **Cause:** Equal features also occur with different labels, so `identify_copies` found no copies. The trials
 then rewarded memorizing, and chose 3 crosses and 8 epochs for 16 copies.
 
-**Fix:** `data/copies.py` finds two patterns that independent rows do not have: a recurring sequence with 24
+**Fix:** `data/holdout/copies.py` finds two patterns that independent rows do not have: a recurring sequence with 24
 unexpected labels, and a divisor of the counts of most distinct rows. Two designs without a detection were built
 too, and lose on ordinary logs. Normalized entropy on new generated rows, measured once each:
 
@@ -48,6 +48,6 @@ opposite settings, and the reported metrics are about right for the visitors (no
 
 Training also takes each copy as a row, so 160 copies act as 160 epochs, and give 1.08 with or without tuning.
 
-**Test:** `tests/data/test_copies.py` and
+**Test:** `tests/data/holdout/test_copies.py` and
 `tests/models/test_default_quality.py::test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant`,
 whose case `uneven` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix:** The [stored digests decide](rewritten-files-repeat-rows-of-chain.md).
 
-**Test:** `tests/service/preparation/test_repeated_rows.py::test_window_on_unchanged_local_files_starts_from_scratch`.
+**Test:** `tests/service/submission/test_repeated_rows.py::test_window_on_unchanged_local_files_starts_from_scratch`.

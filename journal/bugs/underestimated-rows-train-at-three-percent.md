@@ -10,5 +10,5 @@ count.
 **Fix:** Offsets follow the decompressor's progress, so no ratio is stored. Rows are counted up to 1 GiB, and above
 that the steps grow again after an end that came too early.
 
-**Test:** `tests/models/fm/test_step_decay.py`,
-`tests/data/inspection/test_sample_coverage.py::test_row_count_holds_for_unequal_compression_ratios`.
+**Test:** `tests/models/families/fm/test_step_decay.py`,
+`tests/data/sampling/test_sample_coverage.py::test_row_count_holds_for_unequal_compression_ratios`.

@@ -11,4 +11,4 @@ hold with nulls, move each NOT to the operands. A cast that any row reaches stil
 constants in `TRY` would have hidden those.
 
 **Test:** `test_cast_that_no_row_reaches_is_not_evaluated` and
-`test_distributed_negations_keep_the_value_of_a_condition` in `tests/data/arrow/test_expression_types.py`.
+`test_distributed_negations_keep_the_value_of_a_condition` in `tests/data/expressions/test_expression_types.py`.

@@ -13,4 +13,4 @@ far more common. The two inputs give these credentials the same responses.
 
 **Test:** `test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed`, one case of which is expected to fail, and
 `test_plain_file_needs_no_listing_of_the_metadata` in
-`tests/service/preparation/test_table_selection.py`.
+`tests/service/submission/test_table_selection.py`.

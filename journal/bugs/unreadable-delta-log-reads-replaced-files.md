@@ -9,4 +9,4 @@
 **Fix:** A marker directory that exists but cannot be listed is an error. The common name `metadata/` counts
 only beside `data/`, because any ancestor of the input may have one.
 
-**Test:** `test_directory_that_cannot_be_listed_is_an_error` in `tests/data/files/test_listing.py`.
+**Test:** `test_directory_that_cannot_be_listed_is_an_error` in `tests/data/sources/test_listing.py`.

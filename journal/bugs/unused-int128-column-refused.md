@@ -12,4 +12,4 @@ schema. A job that uses a 16-byte binary column of such a file is refused by nam
 have the hash of the number.
 
 **Test:** `test_int128_column_is_refused_only_if_the_job_uses_it` in
-`tests/data/arrow/test_parquet_footers.py`.
+`tests/data/formats/parquet/test_parquet_footers.py`.

@@ -15,5 +15,5 @@ such as `ranker`, the logs are still shuffled, with a note.
 that gave drifting logs 1.4 to 2.0 times the gain of the shuffle. Sorted campaigns with their own ad effects kept 98% to
 99% of their gain with `fm`, but only 40%, 89% and 96% with `linear`.
 
-**Test:** `tests/data/inspection/test_sample_coverage.py::test_successive_releases_keep_file_order`.
+**Test:** `tests/data/sampling/test_sample_coverage.py::test_successive_releases_keep_file_order`.
 `tests/data/inspection/test_ambiguous_order.py` has the open case, and is expected to fail.

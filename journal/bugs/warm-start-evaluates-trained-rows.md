@@ -18,4 +18,4 @@ without being promoted. A filter that changes only in a date is assumed to keep 
 dates in time order. Limiting all files to the chain's smallest fraction would cover rewritten rows. It was rejected,
 because a base with a month at 0.002 would leave every later night a twenty-fifth of the holdout that 0.05 asks for.
 
-**Test:** `tests/service/preparation/test_chain_holdout.py`, whose last test is expected to fail.
+**Test:** `tests/service/submission/test_chain_holdout.py`, whose last test is expected to fail.

@@ -11,4 +11,4 @@
 only if they give equal strings on the first sampled rows that both can read.
 
 **Test:** `test_warm_start_keeps_the_values_of_a_derived_feature` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

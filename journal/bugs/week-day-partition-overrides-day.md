@@ -8,4 +8,4 @@
 
 **Fix:** A key without a prefix has precedence, and `week_day` is no day of the month.
 
-**Test:** `test_prefixed_partition_does_not_replace_the_day` in `tests/data/inspection/test_paths.py`.
+**Test:** `test_prefixed_partition_does_not_replace_the_day` in `tests/data/order/test_paths.py`.

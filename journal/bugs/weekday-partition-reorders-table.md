@@ -9,4 +9,4 @@
 **Fix:** A weekday is cyclic, like the [hour of the day](table-ordered-by-hour-of-day.md), and has the same open case
 without a time column.
 
-**Test:** `test_weekday_does_not_precede_the_date` in `tests/service/preparation/test_table_order.py`.
+**Test:** `test_weekday_does_not_precede_the_date` in `tests/service/submission/test_table_order.py`.

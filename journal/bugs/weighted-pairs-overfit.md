@@ -11,4 +11,4 @@
 counts, but [the epochs were later undone](aggregated-rows-learn-less.md).
 
 **Test:** `test_soft_labels_are_not_taken_for_counts` in
-`tests/service/preparation/test_repeated_features.py`
+`tests/service/submission/test_repeated_features.py`

@@ -12,4 +12,4 @@ Another wider declared number, such as DOUBLE, is adopted if every derived value
 `x // 2` and text that is built from `x` therefore keep the old type, and refuse a fraction.
 
 **Test:** `test_warm_start_adopts_a_wider_type_that_changes_no_value` in
-`tests/data/arrow/test_expression_types.py`.
+`tests/data/expressions/test_expression_types.py`.

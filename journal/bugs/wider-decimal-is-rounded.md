@@ -10,4 +10,4 @@
 Widening the type for that file was rejected, because a string built from the value would differ from
 training's.
 
-**Test:** `test_decimal_is_never_rounded` in `tests/data/arrow/test_expression_types.py`.
+**Test:** `test_decimal_is_never_rounded` in `tests/data/expressions/test_expression_types.py`.

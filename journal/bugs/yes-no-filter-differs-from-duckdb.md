@@ -9,4 +9,4 @@
 
 **Status:** unchanged. The same words are strings in Parquet, and a filter must keep the same rows in every format.
 
-**Test:** `tests/data/arrow/test_detected_types.py`, expected to fail.
+**Test:** `tests/data/expressions/test_detected_types.py`, expected to fail.

@@ -12,4 +12,4 @@
 **Cost:** If only unsampled files have a large window, workers can run out of memory. The run then stalls until it is
 resumed with more.
 
-**Test:** `test_zstd_window_of_2_gib_is_read` in `tests/data/text/test_damaged_text.py`.
+**Test:** `test_zstd_window_of_2_gib_is_read` in `tests/data/formats/text/test_damaged_text.py`.

@@ -9,4 +9,4 @@ That estimate comes from the file's head.
 
 **Fix:** The limit is five times the estimate again, with one window per stream.
 
-**Test:** `tests/data/inspection/test_memory_sizes.py::test_planned_window_covers_a_file_whose_head_compresses_less`.
+**Test:** `tests/data/sampling/test_memory_sizes.py::test_planned_window_covers_a_file_whose_head_compresses_less`.

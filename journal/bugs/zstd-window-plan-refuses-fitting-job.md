@@ -9,4 +9,4 @@ file's content.
 
 **Fix:** It counts one. Removing the factor of five too [made the plan too small](zstd-window-plan-is-too-small.md).
 
-**Test:** `tests/data/inspection/test_memory_sizes.py::test_one_stream_is_planned_with_one_window`.
+**Test:** `tests/data/sampling/test_memory_sizes.py::test_one_stream_is_planned_with_one_window`.

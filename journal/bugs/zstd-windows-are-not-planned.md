@@ -11,4 +11,4 @@ Each stream counts one window, up to its file's estimated content. A first fix c
 predicted 2,687 MB for this job, and refused another one that fits.
 Only the first frame of a [measured file](few-large-footers-are-underestimated.md) is examined.
 
-**Test:** `test_long_zstd_window_is_planned` in `tests/data/inspection/test_memory_sizes.py`.
+**Test:** `test_long_zstd_window_is_planned` in `tests/data/sampling/test_memory_sizes.py`.

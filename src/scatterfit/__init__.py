@@ -9,12 +9,17 @@ if TYPE_CHECKING:
     from scatterfit.errors import InvalidInputError as InvalidInputError
     from scatterfit.errors import InvalidJobError as InvalidJobError
     from scatterfit.errors import ScatterfitError as ScatterfitError
-    from scatterfit.models.export import load_model as load_model
+    from scatterfit.models.serving.export import load_model as load_model
     from scatterfit.planner.plans import Plan as Plan
     from scatterfit.platforms.aws.operations import remove_deployment as remove_deployment
     from scatterfit.platforms.aws.settings import Deployment as Deployment
     from scatterfit.platforms.interface import Platform as Platform
-    from scatterfit.service.deployment import deploy as deploy
+    from scatterfit.service.api.deployment import deploy as deploy
+    from scatterfit.service.api.planning import plan as plan
+    from scatterfit.service.api.training import resume as resume
+    from scatterfit.service.api.training import submit as submit
+    from scatterfit.service.api.training import train as train
+    from scatterfit.service.api.training import train_reference as train_reference
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
     from scatterfit.service.operations import get_logs as get_logs
@@ -24,10 +29,8 @@ if TYPE_CHECKING:
     from scatterfit.service.operations import prune as prune
     from scatterfit.service.operations import prune_all as prune_all
     from scatterfit.service.operations import verify as verify
-    from scatterfit.service.planning import plan as plan
     from scatterfit.service.report.page import write_report as write_report
     from scatterfit.service.runs.lifecycle import RunChanges as RunChanges
-    from scatterfit.service.runs.status import RunResult as RunResult
     from scatterfit.service.scheduling.operations import export_promoted as export_promoted
     from scatterfit.service.scheduling.operations import list_models as list_models
     from scatterfit.service.scheduling.operations import list_schedules as list_schedules
@@ -35,10 +38,7 @@ if TYPE_CHECKING:
     from scatterfit.service.scheduling.operations import rollback as rollback
     from scatterfit.service.scheduling.operations import schedule as schedule
     from scatterfit.service.scheduling.operations import unschedule as unschedule
-    from scatterfit.service.training import resume as resume
-    from scatterfit.service.training import submit as submit
-    from scatterfit.service.training import train as train
-    from scatterfit.service.training import train_reference as train_reference
+    from scatterfit.service.status import RunResult as RunResult
     from scatterfit.synthetic.logs import generate_logs as generate_logs
     from scatterfit.synthetic.retail_workload import RetailWorkload as RetailWorkload
     from scatterfit.synthetic.workload import Workload as Workload
@@ -50,9 +50,9 @@ _NAMES_BY_MODULE = {
     "synthetic.retail_workload": ["RetailWorkload"],
     "synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
-    "models.export": ["load_model"],
+    "models.serving.export": ["load_model"],
     "platforms.aws.operations": ["remove_deployment"],
-    "service.deployment": ["deploy"],
+    "service.api.deployment": ["deploy"],
     "platforms.aws.settings": ["Deployment"],
     "platforms.interface": ["Platform"],
     "service.runs.lifecycle": ["RunChanges"],
@@ -76,11 +76,11 @@ _NAMES_BY_MODULE = {
         "prune_all",
         "verify",
     ],
-    "service.planning": ["plan"],
+    "service.api.planning": ["plan"],
     "planner.plans": ["Plan"],
     "service.report.page": ["write_report"],
-    "service.runs.status": ["RunResult"],
-    "service.training": ["resume", "submit", "train", "train_reference"],
+    "service.status": ["RunResult"],
+    "service.api.training": ["resume", "submit", "train", "train_reference"],
 }
 
 

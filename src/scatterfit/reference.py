@@ -20,15 +20,8 @@ from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
-from scatterfit.core.model import (
-    Contribution,
-    Metrics,
-    Model,
-    Replica,
-    SliceState,
-    Statistics,
-    sum_statistics,
-)
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.model import Contribution, Model, Replica, SliceState
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import (
     Interval,
@@ -37,15 +30,16 @@ from scatterfit.core.schedule import (
 )
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
+from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows, decode_set_aside
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.reader import RowReader
-from scatterfit.data.set_aside import RowSplitter, SetAsideRows, decode_set_aside
-from scatterfit.models.composite import apply_intercept
+from scatterfit.models.evaluation.final_evaluation import Evaluator, FinalEvaluation
 from scatterfit.models.factory import create_model
-from scatterfit.models.family import load_family
-from scatterfit.models.final_evaluation import Evaluator, FinalEvaluation
-from scatterfit.models.warm_start import BaseVersion, apply_warm_start
+from scatterfit.models.interface.composite import apply_intercept
+from scatterfit.models.interface.family import load_family
+from scatterfit.models.interface.warm_start import BaseVersion, apply_warm_start
 
 MEMORY_PER_THREAD = 2**28
 MEMORY_PER_THREAD_AND_PARAMETER = 10

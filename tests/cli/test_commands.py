@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from scatterfit.cli import display
-from scatterfit.core.model import Metrics
-from scatterfit.service.runs.status import RunResult
+from scatterfit.core.metrics import Metrics
+from scatterfit.service.status import RunResult
 from tests.jobs import COMMAND, run_command, run_json_command, write_job
 
 

@@ -2,7 +2,7 @@ import pytest
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.label_counts import check_assumed_rate
-from scatterfit.core.model import LOSS_SCALE, Statistics
+from scatterfit.core.statistics import LOSS_SCALE, Statistics
 from scatterfit.errors import InvalidInputError
 
 TRAINING = ResolvedTraining(shard_count=1, round_count=1, schedule="equal")

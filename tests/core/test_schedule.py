@@ -4,12 +4,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import (
     get_holdout_interval,
     get_shard_interval,
     sum_first_epoch,
 )
+from scatterfit.core.statistics import Statistics
 
 
 def assert_partition(intervals):

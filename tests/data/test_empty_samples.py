@@ -28,7 +28,7 @@ def test_empty_batch_keeps_the_split_hashes_and_adds_its_counts(empty_index):
 def test_holdout_fraction_of_a_sampled_input_allows_a_file_without_rows(
     tmp_path, monkeypatch, empty_name
 ):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     random = np.random.default_rng(0)
     ads = random.integers(0, 300, 30_000)
     table = pa.table({"label": (random.random(len(ads)) < ads / 1000).astype(int), "ad": ads})

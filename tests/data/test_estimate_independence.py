@@ -15,10 +15,10 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.batches import select_rows
-from scatterfit.data.files.compression import decompress_blocks
-from scatterfit.data.mixing import shuffle_window
+from scatterfit.data.order.mixing import shuffle_window
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import RowOrder
+from scatterfit.data.sources.compression import decompress_blocks
 from tests.data.helpers import MemoryStorage, create_reader, list_rows, read_batches
 
 CONFIG = DataConfig(train=(), label="clicked", numeric=(), categorical=("id",))
@@ -74,7 +74,7 @@ def test_a_window_is_bounded_if_its_rows_were_underestimated(monkeypatch, error_
     window_size = 8000
     for name in ("plan.WINDOW_SIZE", "mixing.WINDOW_SIZE"):
         monkeypatch.setattr(f"scatterfit.data.{name}", window_size)
-    monkeypatch.setattr("scatterfit.data.mixing.MAX_WINDOW_SIZE", 2 * window_size)
+    monkeypatch.setattr("scatterfit.data.order.mixing.MAX_WINDOW_SIZE", 2 * window_size)
     storage = MemoryStorage(encode_rows(45_000, label=0), encode_rows(5000, label=1))
     dataset = create_reader(storage, config=CONFIG, order=RowOrder(file_groups=(0, 1))).dataset
     layout = replace(dataset.layout, row_size=dataset.layout.row_size * error_factor)
@@ -88,7 +88,7 @@ def test_a_window_is_bounded_if_its_rows_were_underestimated(monkeypatch, error_
 
 
 def test_a_bounded_window_does_not_depend_on_the_batch_size(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.mixing.MAX_WINDOW_SIZE", 200)
+    monkeypatch.setattr("scatterfit.data.order.mixing.MAX_WINDOW_SIZE", 200)
     lengths = np.random.default_rng(0).integers(0, 60, (100, 1), np.int32)
     rows = RowBatch(
         labels=np.arange(100, dtype=np.float32),
@@ -105,7 +105,7 @@ def test_a_bounded_window_does_not_depend_on_the_batch_size(monkeypatch):
 
 
 def test_a_shard_reads_ahead_into_a_round_in_which_it_has_no_rows(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.alignment.MIN_LARGE_FILE_SIZE", 1)
+    monkeypatch.setattr("scatterfit.data.order.alignment.MIN_LARGE_FILE_SIZE", 1)
     storage = MemoryStorage(*[gzip.compress(encode_rows(100))] * 4)
     dataset = replace(create_reader(storage, config=CONFIG).dataset, is_resident=False)
     training = ResolvedTraining(shard_count=3, round_count=6, schedule="strided")

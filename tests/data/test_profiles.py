@@ -81,7 +81,7 @@ def test_training_notes_constant_fields_and_a_shifted_holdout(
     tmp_path, caplog, monkeypatch, is_sampled
 ):
     if is_sampled:
-        monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     constants = {"country": ["DE"] * ROW_COUNT, "empty": pa.nulls(ROW_COUNT, pa.string())}
     holdout = create_columns(1) | constants | {"os": ["ios"] * ROW_COUNT}
     train_model(tmp_path, create_columns(0) | constants, holdout)

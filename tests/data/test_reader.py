@@ -36,11 +36,11 @@ def draw_contents(draw):
 @pytest.fixture(scope="module", autouse=True)
 def reduce_sizes():
     with (
-        patch("scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE", 700),
-        patch("scatterfit.data.files.content.READ_SIZE", 900),
-        patch("scatterfit.data.files.content.FIRST_READ_SIZE", 100),
-        patch("scatterfit.data.files.content.WHOLE_FILE_SIZE", 100),
-        patch("scatterfit.data.files.content.OVERLAP_SIZE", 100),
+        patch("scatterfit.data.sources.content.DECOMPRESSED_BLOCK_SIZE", 700),
+        patch("scatterfit.data.sources.content.READ_SIZE", 900),
+        patch("scatterfit.data.sources.content.FIRST_READ_SIZE", 100),
+        patch("scatterfit.data.sources.content.WHOLE_FILE_SIZE", 100),
+        patch("scatterfit.data.sources.content.OVERLAP_SIZE", 100),
     ):
         yield
 
@@ -49,7 +49,7 @@ def reduce_sizes():
 @given(draw_contents(), positions, st.integers(1, 8))
 def test_large_input_gives_each_row_once_in_order(contents, positions, shard_count):
     storage = MemoryStorage(*contents)
-    with patch("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0):
+    with patch("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0):
         reader = create_reader(storage, shard_count)
     assert list(chain(*read_intervals(reader, positions))) == EXPECTED_ROWS
 
@@ -70,7 +70,7 @@ def test_configured_field_counts(small_input_size):
     config = DataConfig(train="unused", numeric_field_count=2, categorical_field_count=1)
     lines = [b"\t".join(line.split(b"\t")[:4]) for line in LINES]
     storage = MemoryStorage(join_lines(lines[:30]), gzip.compress(join_lines(lines[30:])))
-    with patch("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size):
+    with patch("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", small_input_size):
         reader = create_reader(storage, config=helpers.fix_logarithmic_bins(config))
     assert read_intervals(reader) == [helpers.compute_expected_rows(lines, 2)]
 

@@ -4,10 +4,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from scatterfit.core.grid import create_grid
-from scatterfit.core.model import Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import ModelError
 from scatterfit.exchange.dense import DenseExchange, OuterStep
-from scatterfit.models.composite import join_payloads, split_payloads
+from scatterfit.models.interface.composite import join_payloads, split_payloads
 
 
 def merge_changes(initial_values, step, rounds):

@@ -18,7 +18,7 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.emulator.store.history import read_writes
 from scatterfit.errors import DamagedVersionError, RunEndedError
 from scatterfit.nightly.warm_start import may_warm_start
-from scatterfit.service.runs.status import RunResult
+from scatterfit.service.status import RunResult
 from simulation.checker import check_history
 from simulation.history import Damage, History, Request, StatusRead, VersionRead
 from tests.jobs import INSTANT_EMULATOR

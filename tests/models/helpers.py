@@ -4,11 +4,11 @@ import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
-from scatterfit.core.model import sum_statistics
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import select_rows
-from scatterfit.models.defaults import resolve_model
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface.defaults import resolve_model
 
 SUMMARY = InputSummary(field_count=4, numeric_count=0, row_count=1000, positive_rate=0.5)
 

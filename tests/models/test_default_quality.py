@@ -6,7 +6,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
-from tests.service.preparation.test_repeated_features import NAMES, label_rows, measure_gain
+from tests.service.submission.test_repeated_features import NAMES, label_rows, measure_gain
 
 
 def generate_rows(row_count, value_count, seed, effect):
@@ -65,7 +65,7 @@ def test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows(tmp_path, 
     expected_gain = measure_gain(rows, holdout)
     counts = rows.value_counts().reset_index().sample(frac=1, random_state=0)
     counts.assign(unused="x" * 500).to_csv(tmp_path / "counts.csv", index=False)
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     gain = measure_gain(tmp_path / "counts.csv", holdout.assign(count=1), weight="count")
     assert gain > 0.85 * expected_gain
 

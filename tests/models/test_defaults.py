@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.errors import InvalidJobError
-from scatterfit.models.defaults import resolve_model
+from scatterfit.models.interface.defaults import resolve_model
 from tests.models.helpers import SUMMARY, resolve_configs
 
 

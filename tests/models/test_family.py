@@ -54,8 +54,8 @@ def test_settings_defaults_and_sizes_import_neither_numba_nor_pytorch():
 import sys
 from scatterfit import load_job
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.defaults import resolve_model
-from scatterfit.models.family import load_family
+from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.interface.family import load_family
 
 summary = InputSummary(39, 13, 10**6, 0.03)
 for name in {list(BUILT_IN_TYPES)}:

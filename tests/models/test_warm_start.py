@@ -2,11 +2,12 @@ import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
-from scatterfit.core.model import SliceState, sum_statistics
+from scatterfit.core.model import SliceState
 from scatterfit.core.rows import InputSummary, RowBatch
-from scatterfit.models.defaults import resolve_model
+from scatterfit.core.statistics import sum_statistics
 from scatterfit.models.factory import create_model
-from scatterfit.models.warm_start import apply_warm_start
+from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.interface.warm_start import apply_warm_start
 
 SHARDS = range(2)
 

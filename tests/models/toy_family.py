@@ -6,13 +6,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.model import resolve_training
-from scatterfit.core.model import Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
-from scatterfit.models import metrics
-from scatterfit.models.composite import CompositeModel
-from scatterfit.models.family import ModelFamily
-from scatterfit.models.sizes import ModelProfile, ModelSizes
+from scatterfit.models.evaluation import metrics
+from scatterfit.models.interface.composite import CompositeModel
+from scatterfit.models.interface.family import ModelFamily
+from scatterfit.models.interface.sizes import ModelProfile, ModelSizes
 
 
 @dataclass

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly import comparison_rows
 from scatterfit.nightly.comparison_ranges import MIN_PART_COUNT
@@ -38,7 +38,7 @@ def sample_files(directory, other_values):
 def test_large_input_gives_the_same_spaced_rows_for_each_set(
     tmp_path, monkeypatch, small_input_size, limit
 ):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", small_input_size)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", small_input_size)
     monkeypatch.setattr(comparison_rows, *limit)
     first, second = (
         np.concatenate([batch.numeric_values[:, 0] for batch in batches]).tolist()
@@ -59,7 +59,7 @@ class CountingStorage(LocalStorage):
 
 def sample_directory(directory, monkeypatch):
     """Return about 5,000 rows, and the bytes that were read for them."""
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr(comparison_rows, "MAX_DECODED_ROW_COUNT", 5000)
     dataset, _ = inspect_files(list_local_files(str(directory)), CONFIG, LocalStorage(), OPTIONS)
     storage = CountingStorage()

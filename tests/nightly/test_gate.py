@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.statistics import LOSS_SCALE, Statistics
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error, list_gate_failures
 from scatterfit.protocol.manifest import Evaluation
 

@@ -18,7 +18,7 @@ from scatterfit.nightly.warm_start import find_base_run
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.outcome import record_success
-from scatterfit.service.runs.pruning import prune_run
+from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.core.model import sum_statistics
+from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.inspection.profiling import add_profiles
 from scatterfit.nightly.input_checks import describe_training_input, list_input_failures
-from tests.data.formats import encode_json_lines
 from tests.data.helpers import MemoryStorage
+from tests.data.writers import encode_json_lines
 
 SPARSE_VALUES = ["", "u1", *["NULL"] * 18]
 

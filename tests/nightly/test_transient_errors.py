@@ -20,9 +20,9 @@ from scatterfit.nightly.registry import DamagedEntry
 from scatterfit.nightly.verdicts import open_registry, read_promotion
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.service.runs.pruning import prune_run
+from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.reader import read_version
-from scatterfit.service.runs.status import read_status
+from scatterfit.service.status import read_status
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import (
     compare_stored_metrics,

@@ -13,7 +13,7 @@ from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.plans import create_plan
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.service.preparation.defaults import resolve_computation
+from scatterfit.service.submission.defaults import resolve_computation
 
 ROW_SIZE = 243
 CALDER_ROW_COUNT = 1_650_000_000

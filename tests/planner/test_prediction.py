@@ -6,18 +6,18 @@ from scatterfit.config.job import load_job
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.models.factory import create_model
-from scatterfit.models.family import load_family
-from scatterfit.models.serving_input import iterate_input_batches
+from scatterfit.models.interface.family import load_family
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.sizes import estimate_payloads
 from scatterfit.platforms.selection import describe_environment
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.service.preparation.defaults import resolve_computation
+from scatterfit.service.submission.defaults import resolve_computation
 from scatterfit.synthetic.logs import generate_text
 from scatterfit.synthetic.workload import Workload
 from tests.planner.datasets import describe_logs, describe_parquet, plan_logs

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from scatterfit.core.model import Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol import outputs
 from scatterfit.protocol.coverage import (

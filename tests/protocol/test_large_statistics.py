@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from scatterfit.core.model import Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.coverage import create_coverage
 from scatterfit.protocol.sections import Payloads, PayloadSizes, decode_object, encode_object
 from tests.protocol.test_formats import IDENTITY

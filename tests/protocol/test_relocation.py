@@ -14,7 +14,7 @@ from scatterfit.errors import BucketNotFoundError, StoreError
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.relocation import relocate_spec
 from scatterfit.service.connection import open_connection
-from scatterfit.service.training import prepare_spec
+from scatterfit.service.submission.preparation import prepare_spec
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore

@@ -5,7 +5,7 @@ import pytest
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import get_round_fraction
-from scatterfit.models.defaults import resolve_model
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.outputs import predict_payload_sizes
 from scatterfit.protocol.sections import PayloadSizes

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit import reference
 from scatterfit.data.features.columns import get_features
-from scatterfit.service.preparation import freezing
+from scatterfit.service.submission import freezing
 
 ROW_COUNT = 6000
 NUMERIC_FIELD_COUNT = 2

@@ -6,14 +6,16 @@ from random import Random
 import msgspec
 
 from scatterfit.config.job import load_job
-from scatterfit.core.model import KERNEL_VERSION, LOSS_SCALE, Metrics, Statistics
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.statistics import LOSS_SCALE, Statistics
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import FunctionError
 from scatterfit.protocol.manifest import Evaluation, Manifest
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes, encode_object
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.service.preparation.submission import start_run
+from scatterfit.service.submission.start import start_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
 

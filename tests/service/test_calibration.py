@@ -105,7 +105,7 @@ def test_shuffled_fit_sees_late_labels():
 @pytest.mark.parametrize("is_small", [False, True])
 def test_fit_sees_late_labels_in_a_directory_for_each_region(monkeypatch, tmp_path, is_small):
     if not is_small:
-        monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     rows = generate_day(7, 14 * 40_000).to_pandas()
     rows["label"] *= rows.index + np.random.default_rng(0).exponential(4e4, len(rows)) < len(rows)
     for (region, day), part in rows.groupby([rows.index % 3, rows.index // 40_000]):

@@ -23,7 +23,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.protocol.control import append_control, find_latest_control
-from scatterfit.service import training
+from scatterfit.service.api import finishing
 from scatterfit.service.connection import Connection
 from scatterfit.storage.s3 import S3Store
 from tests.jobs import write_job
@@ -70,7 +70,7 @@ def test_refused_requests_give_a_stall_with_the_run_id(job, platform, monkeypatc
 
 
 def test_store_outage_is_reported_without_another_request(job, platform, monkeypatch):
-    follow_run = training.follow_run
+    follow_run = finishing.follow_run
     late_requests = []
 
     async def fail_request(*arguments):
@@ -84,13 +84,13 @@ def test_store_outage_is_reported_without_another_request(job, platform, monkeyp
             monkeypatch.setattr(S3Store, method, fail_request)
         return replace(result, state="stalled", is_version_lower_bound=True)
 
-    monkeypatch.setattr(training, "follow_run", follow_until_outage)
+    monkeypatch.setattr(finishing, "follow_run", follow_until_outage)
     assert scatterfit.train(job, platform=platform).state == "stalled"
     assert not late_requests
 
 
 def test_overdue_store_outage_waits_for_neither_workers_nor_the_bill(job, platform, monkeypatch):
-    follow_run = training.follow_run
+    follow_run = finishing.follow_run
     has_returned = threading.Event()
     report_urls = []
     timeouts = []
@@ -106,14 +106,14 @@ def test_overdue_store_outage_waits_for_neither_workers_nor_the_bill(job, platfo
         monkeypatch.setattr(emulator_client, "fetch_report", hang_report)
         return replace(result, state="stalled", is_version_lower_bound=True)
 
-    monkeypatch.setattr(training, "follow_run", follow_until_outage)
+    monkeypatch.setattr(finishing, "follow_run", follow_until_outage)
     result = scatterfit.train(job, platform=platform)
     has_returned.set()
     assert (result.state, len(report_urls), any(timeouts)) == ("stalled", 1, False)
 
 
 def test_overdue_recorded_stall_does_not_wait_for_a_hanging_bill(job, platform, monkeypatch):
-    follow_run = training.follow_run
+    follow_run = finishing.follow_run
 
     async def read_bill_slowly(*_):
         await asyncio.sleep(30)
@@ -124,8 +124,8 @@ def test_overdue_recorded_stall_does_not_wait_for_a_hanging_bill(job, platform, 
         run.client.retry_timeout_seconds = -30
         return replace(result, state="stalled")
 
-    monkeypatch.setattr(training, "follow_run", follow_until_stall)
-    monkeypatch.setattr(training, "add_available_bill", read_bill_slowly)
+    monkeypatch.setattr(finishing, "follow_run", follow_until_stall)
+    monkeypatch.setattr(finishing, "add_available_bill", read_bill_slowly)
     assert scatterfit.train(job, platform=platform).state == "stalled"
 
 

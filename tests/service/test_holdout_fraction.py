@@ -55,7 +55,7 @@ def test_gate_compares_on_the_held_out_rows_that_the_filter_keeps(tmp_path, has_
 
 
 def test_filtered_rows_are_counted_once(tmp_path, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     indices = np.arange(4000)
     csv.write_csv(pa.table({"label": indices % 2, "index": indices}), tmp_path / "logs.csv")
     data = {"categorical": ["index"], "filter": "index % 5 > 1", "holdout_fraction": 0.25}

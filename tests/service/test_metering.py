@@ -15,7 +15,7 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet import deaths
 from scatterfit.protocol.reports import read_reports
-from scatterfit.service import training
+from scatterfit.service.api import finishing
 from scatterfit.service.connection import Connection
 from tests.jobs import write_job
 
@@ -45,14 +45,14 @@ def test_a_worker_meters_its_cold_start(job, platform):
 
 
 def test_the_bill_has_the_requests_of_an_attached_resume(job, platform, monkeypatch):
-    follow_run = training.follow_run
+    follow_run = finishing.follow_run
 
     async def list_and_follow(launcher, run, *arguments):
         for _ in range(100):
             await run.client.store.list_objects(run.keys.report_prefix)
         return await follow_run(launcher, run, *arguments)
 
-    monkeypatch.setattr(training, "follow_run", list_and_follow)
+    monkeypatch.setattr(finishing, "follow_run", list_and_follow)
     run_id = scatterfit.submit(job, platform=platform).run_id
     assert scatterfit.resume(run_id, platform=platform).requests.list >= 100
 

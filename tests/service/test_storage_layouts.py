@@ -8,7 +8,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
-from tests.data.inspection.test_sample_coverage import ENCODERS
+from tests.data.sampling.test_sample_coverage import ENCODERS
 from tests.invocations import check_no_failed_invocations
 from tests.jobs import INSTANT_EMULATOR
 
@@ -99,8 +99,8 @@ def comparison(tmp_path_factory):
 def test_layouts_with_reduced_thresholds(comparison, tmp_path, monkeypatch, encodings, label_order):
     """The client treats the input as one that is too large to be counted or resident."""
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", 1 << 20)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.MAX_DOWNLOAD_SIZE", 1 << 20)
     monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
     tables = arrange_rows(comparison.rows, label_order)
     write_logs(tmp_path / "logs", tables, encodings, token_sizes=(60, 60, 20, 4))
@@ -123,7 +123,7 @@ def test_layouts_above_the_real_thresholds(comparison, tmp_path, monkeypatch, la
 
 def test_a_run_fails_if_its_counts_contradict_the_sampled_click_rate(tmp_path, monkeypatch):
     for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
-        monkeypatch.setattr(f"scatterfit.data.inspection.sampling.{name}", value)
+        monkeypatch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)
     indices = np.arange(30_000)
     clicks = (indices % 100 == 0) | ((indices > 5000) & (indices < 10_000))
     table = pa.table({"label": clicks.astype(int), "ad": indices // 1000})

@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.errors import CorruptObjectError
+from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.lifecycle import cancel_run
-from scatterfit.service.runs.pruning import prune_run
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
 
 

@@ -18,13 +18,13 @@ from scatterfit.protocol.garbage import prune_versions
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import open_run
-from scatterfit.service.preparation.submission import start_run
+from scatterfit.service.maintenance.pruning import prune_run
+from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
-from scatterfit.service.runs.pruning import prune_run
 from scatterfit.service.runs.reader import read_version
-from scatterfit.service.runs.status import read_status
-from scatterfit.service.runs.verification import verify_run
+from scatterfit.service.status import read_status
+from scatterfit.service.submission.start import start_run
 from simulation.faults import Fault
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload

@@ -12,7 +12,7 @@ from scatterfit.protocol.manifest import add_digest
 from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.replay import Replay, ReplayRun
-from scatterfit.service.runs import repair
+from scatterfit.service.maintenance import repair
 from scatterfit.service.runs.lifecycle import resume_run
 from scatterfit.worker.rounds.tasks import TaskOperations
 from simulation.faults import Fault

@@ -15,7 +15,7 @@ from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.inputs import read_input_range
-from scatterfit.service.preparation import listing
+from scatterfit.service.submission import listing
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, ObjectInfo
 from scatterfit.storage.memory import MemoryStore

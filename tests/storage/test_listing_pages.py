@@ -14,7 +14,7 @@ from botocore.exceptions import SSLError
 from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.errors import StoreUnavailableError
-from scatterfit.service.preparation.listing import _list_directory, list_input_files
+from scatterfit.service.submission.listing import _list_directory, list_input_files
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store

@@ -6,7 +6,7 @@ from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.factory import create_model
-from scatterfit.service.preparation.defaults import resolve_computation
+from scatterfit.service.submission.defaults import resolve_computation
 from scatterfit.worker import budget
 from scatterfit.worker.prefetch import MIN_BUFFER_BYTES
 from tests.planner.datasets import describe_logs

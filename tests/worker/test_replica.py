@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock, call
 import pytest
 
 from scatterfit.core.concurrency import TaskScope
-from scatterfit.models.warm_start import apply_warm_start
+from scatterfit.models.interface.warm_start import apply_warm_start
 from scatterfit.worker import replica
 
 

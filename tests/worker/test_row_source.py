@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import scatterfit
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.protocol.topology import RoundKind
-from scatterfit.service.preparation.defaults import resolve_computation
-from scatterfit.service.preparation.inputs import inspect_inputs
+from scatterfit.service.submission.defaults import resolve_computation
+from scatterfit.service.submission.inputs import inspect_inputs
 from scatterfit.worker.row_source import StoreRowSource
 from tests.jobs import write_job
 
@@ -16,7 +16,7 @@ ROW_COUNT = 6000
 
 
 def test_download_precedes_the_kernels_and_decoding_follows_them(tmp_path, monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     path = write_job(tmp_path, ROW_COUNT, training={"shard_count": 1, "round_count": 1})
     job = scatterfit.load_job(path)
     inputs = asyncio.run(inspect_inputs(job, None))

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from scatterfit.cli.display import print_table
-from scatterfit.core.model import Metrics
+from scatterfit.core.metrics import Metrics
 
 METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration", "accuracy", "rmse")
 

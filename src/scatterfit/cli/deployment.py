@@ -91,7 +91,7 @@ def deploy_stack(
 
 def _print_template(deployment: Deployment, jobs: list[Job]) -> None:
     if jobs:
-        from scatterfit.service.deployment import check_scheduled_jobs
+        from scatterfit.service.api.deployment import check_scheduled_jobs
 
         check_scheduled_jobs(deployment, jobs)
         print("note: a template has no jobs: use `scatterfit schedule` afterwards", file=sys.stderr)

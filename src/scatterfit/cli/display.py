@@ -21,7 +21,7 @@ from scatterfit.errors import FAILED_CHECK_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
 from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
-from scatterfit.service.runs.status import RunResult, add_total_seconds
+from scatterfit.service.status import RunResult, add_total_seconds
 
 DISK_USAGE_NOTE_BYTES = 10**9
 

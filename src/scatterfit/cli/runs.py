@@ -21,7 +21,7 @@ from scatterfit.cli.display import (
 from scatterfit.cli.escaping import escape_message, print_error
 from scatterfit.errors import InvalidJobError
 from scatterfit.service.runs.logs import LogEntry
-from scatterfit.service.runs.status import RunResult
+from scatterfit.service.status import RunResult
 
 
 @app.command("status")

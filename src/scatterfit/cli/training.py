@@ -31,7 +31,7 @@ from scatterfit.cli.display import (
 from scatterfit.config.model import ModelConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.local.servers import open_local_platform
-from scatterfit.service.preparation.compilation import start_compilation
+from scatterfit.service.submission.compilation import start_compilation
 
 DEMO_ROW_COUNT = 1_000_000
 

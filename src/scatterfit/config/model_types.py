@@ -1,7 +1,7 @@
 """What the job file needs from a model type, and the lookup of a type by its name.
 
 A type is imported when it is first used. Another package adds one as an entry point in
-`ENTRY_POINT_GROUP`, whose object is a `scatterfit.models.family.ModelFamily`.
+`ENTRY_POINT_GROUP`, whose object is a `scatterfit.models.interface.family.ModelFamily`.
 """
 
 import functools
@@ -17,10 +17,10 @@ from scatterfit.errors import InvalidJobError
 
 ENTRY_POINT_GROUP = "scatterfit.model_families"
 BUILT_IN_TYPES = {
-    "fm": "scatterfit.models.fm.family:FM_FAMILY",
-    "linear": "scatterfit.models.fm.family:LINEAR_FAMILY",
-    "dcn": "scatterfit.models.dcn.family:DCN_FAMILY",
-    "torch": "scatterfit.models.pytorch.family:TORCH_FAMILY",
+    "fm": "scatterfit.models.families.fm.family:FM_FAMILY",
+    "linear": "scatterfit.models.families.fm.family:LINEAR_FAMILY",
+    "dcn": "scatterfit.models.families.dcn.family:DCN_FAMILY",
+    "torch": "scatterfit.models.families.pytorch.family:TORCH_FAMILY",
 }
 COMMON_MODEL_KEYS = ("type", "parameter_count")
 COMMON_TRAINING_KEYS = (

@@ -5,8 +5,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from scatterfit.core.model import Statistics
 from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import Statistics
 
 Item = TypeVar("Item")
 

@@ -3,8 +3,8 @@
 from collections.abc import Iterable, Sequence
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
-from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import count_rounds, sum_first_epoch
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InvalidInputError
 
 LABEL_BIT_COUNT = 24

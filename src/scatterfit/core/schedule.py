@@ -6,7 +6,7 @@ from fractions import Fraction
 from functools import cache
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.model import Statistics, sum_statistics
+from scatterfit.core.statistics import Statistics, sum_statistics
 
 Interval = tuple[Fraction, Fraction]
 

@@ -7,7 +7,7 @@ import msgspec
 
 from scatterfit.config.features import SegmentColumn
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Metrics
+from scatterfit.core.metrics import Metrics
 
 ComputeMetrics = Callable[[Sequence[Buffer]], Metrics]
 

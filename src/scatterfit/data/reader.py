@@ -12,17 +12,17 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval
-from scatterfit.data.alignment import list_file_ends, locate_task
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.files.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
-from scatterfit.data.files.reading import ReadAhead
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
-from scatterfit.data.plan import ReadPlan, Window, split_window
-from scatterfit.data.split_cursor import hash_as_one_sequence, open_split_cursor
+from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
+from scatterfit.data.order.alignment import list_file_ends, locate_task
+from scatterfit.data.order.plan import ReadPlan, Window, split_window
+from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
+from scatterfit.data.sources.reading import ReadAhead
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from scatterfit.data.mixing import ResidentRows
+    from scatterfit.data.order.mixing import ResidentRows
 
 OPEN_AHEAD_SIZE = 24 << 20
 """The stored bytes of the following ranges that a task downloads while it decodes one."""
@@ -207,7 +207,7 @@ class RowReader:
     def _mix_windows(
         self, windows: list[list[Window]], readers: list[Iterator[Iterator[RowBatch]]]
     ) -> Iterator[RowBatch]:
-        from scatterfit.data.mixing import shuffle_window
+        from scatterfit.data.order.mixing import shuffle_window
 
         for steps in windows:
             seeds = [self.dataset.order.seed, steps[0].seed]
@@ -216,7 +216,7 @@ class RowReader:
 
     def _load_resident_rows(self) -> "ResidentRows":
         from scatterfit.data.batches import collect_batches
-        from scatterfit.data.mixing import ResidentRows
+        from scatterfit.data.order.mixing import ResidentRows
 
         dataset = self.dataset
         with self._lock:

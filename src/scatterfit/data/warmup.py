@@ -2,8 +2,8 @@
 
 from scatterfit.core.rows import Columns
 from scatterfit.data.features.presence import PresenceCounter
+from scatterfit.data.formats.delimited.parser import TextParser
 from scatterfit.data.schema import create_criteo_schema
-from scatterfit.data.text.parser import TextParser
 
 _COLUMNS = Columns(field_count=2, numeric_count=1)
 
@@ -22,14 +22,14 @@ def compile_other_kernels() -> None:
 
     from scatterfit.config.data import DataConfig
     from scatterfit.config.features import FeatureSpec, HoldoutKey
-    from scatterfit.data.arrow import parquet_kernels
     from scatterfit.data.arrow.columns import hash_categories
-    from scatterfit.data.arrow.tables import TableConverter
     from scatterfit.data.features import column_kernels, lists
     from scatterfit.data.features.invalid_values import describe_invalid_text
-    from scatterfit.data.holdout_split import SplitHasher
-    from scatterfit.data.text.boundaries import RowSearch
-    from scatterfit.data.text.json_lines import JsonDecoder
+    from scatterfit.data.formats.delimited.boundaries import RowSearch
+    from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
+    from scatterfit.data.formats.parquet import parquet_kernels
+    from scatterfit.data.formats.tables import TableConverter
+    from scatterfit.data.holdout.split import SplitHasher
     from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)

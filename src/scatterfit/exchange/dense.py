@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.model import SliceState, Statistics
+from scatterfit.core.model import SliceState
+from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.partition import partition_table
 from scatterfit.kernels.arrays import check_finite, view_bytes
 

@@ -11,7 +11,8 @@ import numpy as np
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.model import SliceState, Statistics
+from scatterfit.core.model import SliceState
+from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, count_columns
 from scatterfit.exchange.delta import DeltaCodec
 from scatterfit.exchange.partition import TablePartition, split_into_blocks

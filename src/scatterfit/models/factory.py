@@ -10,12 +10,12 @@ from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.float32_rows import compile_float32_kernels
-from scatterfit.models.defaults import resolve_model
-from scatterfit.models.family import load_family
-from scatterfit.models.logit_sums import sum_totals
-from scatterfit.models.metrics import (
+from scatterfit.models.evaluation.logit_sums import sum_totals
+from scatterfit.models.evaluation.metrics import (
     compute_probabilities,
 )
+from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.interface.family import load_family
 
 
 def create_model(

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from scatterfit.core.model import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
 from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
 from scatterfit.kernels.arrays import Floats
 
 

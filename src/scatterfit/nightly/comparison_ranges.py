@@ -8,7 +8,7 @@ from random import Random
 
 from scatterfit.core.input_files import FileRange
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.plan import Stream
+from scatterfit.data.order.plan import Stream
 from scatterfit.data.reader import list_whole_ranges
 
 MAX_SKIPPED_SIZE = 4 << 30

@@ -14,15 +14,15 @@ from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.features.columns import get_columns, get_features
-from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.holdout_split import (
+from scatterfit.data.holdout.split import (
     SplitHasher,
     limit_held_out,
     select_always_held_out,
     select_held_out,
 )
 from scatterfit.data.reader import RangeReader
+from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.comparison_ranges import MAX_SKIPPED_SIZE, limit_gaps, sample_ranges
 from scatterfit.nightly.held_out_fractions import get_held_out_fraction

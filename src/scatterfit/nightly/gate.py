@@ -6,7 +6,8 @@ from statistics import fmean, stdev
 from typing import NamedTuple
 
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.core.model import LOSS_SCALE, Metrics, Statistics, sum_statistics
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.protocol.manifest import Evaluation
 
 MAX_NOISE_ALLOWANCE = 0.003

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.core.model import Statistics, sum_statistics
+from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.features.notations import VERSION_NOTATIONS, get_categorical_rules
 from scatterfit.data.schema import fold_name
 

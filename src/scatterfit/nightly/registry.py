@@ -19,7 +19,7 @@ import msgspec
 
 from scatterfit.config.job import NAME_PATTERN
 from scatterfit.core.concurrency import gather, map_concurrently
-from scatterfit.core.model import Metrics
+from scatterfit.core.metrics import Metrics
 from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.protocol.backups import (
     create_both_copies,

@@ -14,9 +14,9 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import CATALOG_URL, list_patterns
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.files.local import LocalStorage
-from scatterfit.data.files.patterns import get_listing_prefix, match_key
-from scatterfit.data.inspection.paths import Date, index_path_days
+from scatterfit.data.order.paths import Date, index_path_days
+from scatterfit.data.sources.local import LocalStorage
+from scatterfit.data.sources.patterns import get_listing_prefix, match_key
 from scatterfit.protocol.inputs import DIGEST_RANGE_SIZE, list_ranges
 
 _ETAG_PREFIX = re.compile(r"^.*(?=[0-9a-f]{16}-[0-9a-f]+\"?$)")

@@ -11,11 +11,11 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.features import Field
 from scatterfit.config.job import Job, apply_tuned_settings
-from scatterfit.core.model import KERNEL_VERSION
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidJobError
-from scatterfit.models.family import load_family
+from scatterfit.models.interface.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, read_model

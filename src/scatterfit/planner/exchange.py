@@ -3,7 +3,7 @@
 import math
 
 from scatterfit.core.grid import Grid
-from scatterfit.models.sizes import ModelProfile
+from scatterfit.models.interface.sizes import ModelProfile
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.protocol.topology import count_bundle_copies

@@ -7,13 +7,13 @@ from fractions import Fraction
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
-from scatterfit.data.alignment import list_file_ends
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.files.content import READ_SIZE, WHOLE_FILE_SIZE
-from scatterfit.data.plan import STREAM_COUNT, ReadPlan
+from scatterfit.data.order.alignment import list_file_ends
+from scatterfit.data.order.plan import STREAM_COUNT, ReadPlan
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
 from scatterfit.data.skew import Skew, assume_skew
+from scatterfit.data.sources.content import READ_SIZE, WHOLE_FILE_SIZE
 from scatterfit.protocol.inputs import Inputs
 
 CRITEO_SECONDS_PER_BYTE = 0.7e-9

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import MAX_SHARD_COUNT, ModelConfig
 from scatterfit.fleet.meter import find_limit_refusal
-from scatterfit.models.family import load_family
+from scatterfit.models.interface.family import load_family
 from scatterfit.planner.choice import predict_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile

@@ -7,7 +7,7 @@ import msgspec
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.billing import Cost, RequestCounts
-from scatterfit.models.family import load_family
+from scatterfit.models.interface.family import load_family
 from scatterfit.planner.cluster import ClusterQuote, quote_cluster
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
 from scatterfit.planner.inputs import InputProfile

@@ -23,10 +23,10 @@ from scatterfit.core.schedule import (
     is_pilot_round,
 )
 from scatterfit.core.set_aside import SAMPLE_ROW_COUNT, plan_set_aside
-from scatterfit.data.alignment import list_aligned_tasks
+from scatterfit.data.order.alignment import list_aligned_tasks
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
-from scatterfit.models.family import load_family
-from scatterfit.models.sizes import MB
+from scatterfit.models.interface.family import load_family
+from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.inputs import InputProfile

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 from scatterfit.core.grid import Grid
-from scatterfit.data.files.content import READ_SIZE
-from scatterfit.data.plan import WINDOW_SIZE
+from scatterfit.data.order.plan import WINDOW_SIZE
 from scatterfit.data.reader import CURSOR_CACHE_SIZE
-from scatterfit.models.sizes import ModelProfile
+from scatterfit.data.sources.content import READ_SIZE
+from scatterfit.models.interface.sizes import ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
 from scatterfit.worker.budget import MemoryBudget

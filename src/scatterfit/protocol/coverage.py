@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import xxhash
 
-from scatterfit.core.model import Statistics, sum_statistics
+from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.sections import Coverage, Header, PayloadSizes
 

@@ -7,8 +7,9 @@ import xxhash
 from msgspec.structs import replace
 
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.model import Metrics, ReliabilityBin, Statistics
+from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.segments import SegmentMetrics
+from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.sections import PayloadSizes
 
 

@@ -14,7 +14,7 @@ import msgspec
 import xxhash
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.records import FORMAT_VERSION
 from scatterfit.protocol.topology import Task

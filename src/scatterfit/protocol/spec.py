@@ -3,8 +3,8 @@
 import msgspec
 
 from scatterfit.config.job import PlannedJob
-from scatterfit.core.model import LAYOUT_VERSION
 from scatterfit.core.set_aside import SetAsidePlan
+from scatterfit.core.versions import LAYOUT_VERSION
 
 
 class RunSpec(msgspec.Struct, frozen=True, kw_only=True):

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 import uvloop
 
-from scatterfit.models.pytorch.user_code import has_imported_builder
+from scatterfit.models.families.pytorch.user_code import has_imported_builder
 from scatterfit.service.runtime_restart import read_interpreter_age, restart_runtime
 from scatterfit.worker import handler
 

@@ -23,20 +23,20 @@ from scatterfit.protocol.keys import RUN_INDEX_PREFIX
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.run import Run, list_index_markers, read_run
 from scatterfit.service.connection import Connection, open_connection
+from scatterfit.service.maintenance.orphans import prune_orphans
+from scatterfit.service.maintenance.pruning import PruneResult, describe_skipped_run, prune_run
+from scatterfit.service.maintenance.repair import verify_and_restore_copy
+from scatterfit.service.maintenance.verification import Verification, verify_run
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.runs.liveness import add_platform_failures, is_known_dead, wait_for_workers
 from scatterfit.service.runs.logs import LogEntry, read_logs
-from scatterfit.service.runs.orphans import prune_orphans
-from scatterfit.service.runs.pruning import PruneResult, describe_skipped_run, prune_run
 from scatterfit.service.runs.reader import (
     ModelVersion,
     list_version_numbers,
     wait_for_success,
     wait_for_version,
 )
-from scatterfit.service.runs.repair import verify_and_restore_copy
-from scatterfit.service.runs.status import RunResult, add_bill, describe_damaged_run, read_status
-from scatterfit.service.runs.verification import Verification, verify_run
+from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
 
 Result = TypeVar("Result")
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from scatterfit.config.job import ResolvedJob
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
-from scatterfit.models.family import load_family
+from scatterfit.models.interface.family import load_family
 from scatterfit.worker.prefetch import MIN_BUFFER_BYTES
 
 STEP_CONCURRENCY = 8

@@ -20,7 +20,7 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary
 from scatterfit.fleet.invoker import Event, LambdaLauncher
-from scatterfit.models.warm_start import apply_warm_start
+from scatterfit.models.interface.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run

@@ -7,7 +7,7 @@ from contextlib import suppress
 from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
 from scatterfit.core.model import Model, Replica
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
-from scatterfit.models.warm_start import remove_warm_start
+from scatterfit.models.interface.warm_start import remove_warm_start
 from scatterfit.protocol.outputs import Deltas
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import DELTA_SECTION, PARAMETER_SECTION, Task

@@ -4,7 +4,8 @@ import asyncio
 from dataclasses import dataclass
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
-from scatterfit.core.model import KERNEL_VERSION, Model
+from scatterfit.core.model import Model
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.diagnosis import store_failures

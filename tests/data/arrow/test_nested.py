@@ -12,18 +12,19 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.arrow import parquet_decoding, row_hashing
-from scatterfit.data.arrow.tables import TableConverter
+from scatterfit.data.arrow import row_hashing
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.resolution import create_feature_spec
-from scatterfit.data.files.content import WHOLE_FILE_SIZE
 from scatterfit.data.fingerprints import compute_fingerprints
+from scatterfit.data.formats.parquet import decoding as parquet_decoding
+from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.inspection import files as inspection
 from scatterfit.data.row_order import RowOrder
 from scatterfit.data.schema import MAX_LIST_LENGTH
+from scatterfit.data.sources.content import WHOLE_FILE_SIZE
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.serving_input import iterate_input_batches
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from tests.data.helpers import (
     MemoryStorage,
     create_reader,
@@ -240,7 +241,7 @@ def test_segment_is_the_exact_value_also_of_a_binned_member():
 )
 def test_input_has_the_rows_of_its_table(monkeypatch, is_small, order):
     if not is_small:
-        monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 1)
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 1)
     monkeypatch.setattr(parquet_decoding, "MIN_PAGED_ROW_COUNT", 100)
     table = generate_log(3000)
     storage = MemoryStorage(encode_parquet(table, row_group_size=700))

@@ -10,7 +10,7 @@ import pytest
 from scatterfit.data.arrow.columns import convert_numbers, hash_categories
 from scatterfit.data.features.notations import NOTATIONS
 from tests.data.helpers import hash_category, hash_token
-from tests.models.test_serving import read_python_block
+from tests.models.serving.test_serving import read_python_block
 
 SPECIFICATION = {}
 exec(read_python_block("reference/feature-hashing.md", "Specification"), SPECIFICATION)

@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from scatterfit.errors import InvalidInputError
-from tests.models.test_serving import train_model
+from tests.models.serving.test_serving import train_model
 
 ROW_COUNT = 200
 START = datetime.datetime(2026, 3, 28)

@@ -8,9 +8,9 @@ import polars as pl
 import pyarrow.csv
 import pytest
 
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from tests.data.features.test_inherited_notations import CONFIG, list_hashes
 from tests.data.features.test_value_rules import train_model, write_log

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.files.listing import list_local_files
-from scatterfit.data.files.local import LocalStorage
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.models.serving_input import iterate_input_batches
+from scatterfit.data.sources.listing import list_local_files
+from scatterfit.data.sources.local import LocalStorage
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from tests.data.features.test_value_rules import DAYS, DISTINCT_PAIRS, write_columns
 
 CONFIG = DataConfig(train=(), categorical=("value",))

@@ -2,8 +2,8 @@ import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.presence import PresenceCounter
-from tests.data.formats import encode_json_lines
 from tests.data.helpers import MemoryStorage, create_reader, read_batches
+from tests.data.writers import encode_json_lines
 
 ROWS = [
     {"label": 1, "price": 2.5, "ad": "a", "slot": "null", "tags": ["x"], "topics": []},

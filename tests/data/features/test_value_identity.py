@@ -9,8 +9,8 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from tests.data.arrow.test_expression_sources import inspect_path, read_hashes
-from tests.data.arrow.test_expression_types import write_values
+from tests.data.expressions.test_expression_sources import inspect_path, read_hashes
+from tests.data.expressions.test_expression_types import write_values
 from tests.data.features.test_canonical_values import SPECIFICATION, hash_array, hash_token
 from tests.data.features.test_inherited_notations import inspect_night, list_hashes
 from tests.data.features.test_value_rules import train_model

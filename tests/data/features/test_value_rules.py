@@ -112,7 +112,7 @@ def test_spellings_of_two_files_are_one_feature(tmp_path, pair):
 
 @pytest.mark.parametrize("suffix", FORMATS)
 def test_large_input_keeps_the_spellings_of_its_sample(tmp_path, monkeypatch, suffix):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 1000)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 1000)
     model = train_model(tmp_path, write_log(tmp_path / f"log.{suffix}", ["1.10", "1.1"], 2000))
     clicked, unclicked = model.predict({"value": ["1.10", "1.1"]})
     assert clicked > unclicked + 0.3

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tests.data.inspection.test_sample_coverage import (
+from tests.data.sampling.test_sample_coverage import (
     CONFIG,
     SAMPLING,
     encode_csv,

@@ -30,7 +30,7 @@ def test_small_input_has_an_exact_summary():
 
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_large_input_is_estimated_from_samples(monkeypatch, is_compressed):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", 16 << 20)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.MAX_DOWNLOAD_SIZE", 16 << 20)
     storage = MemoryStorage(*[(gzip.compress(TEXT) if is_compressed else TEXT) * 20] * 40)
     dataset = inspect_storage(storage)
     assert not dataset.is_exact
@@ -41,14 +41,14 @@ def test_large_input_is_estimated_from_samples(monkeypatch, is_compressed):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_an_incomplete_zstd_block_does_not_lower_the_estimate(monkeypatch, seed):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     text = generate_text(Workload(seed=seed, skew=0.5 + 0.2 * seed), 0, 20_000, 20_000)
     dataset = inspect_storage(MemoryStorage(zstandard.compress(text)))
     assert dataset.summary.row_count == pytest.approx(20_000, rel=0.04)
 
 
 def test_size_limit_applies_to_uncompressed_bytes(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", len(TEXT))
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", len(TEXT))
     assert inspect_storage(MemoryStorage(gzip.compress(TEXT))).is_exact
     assert not inspect_storage(MemoryStorage(gzip.compress(TEXT * 2))).is_exact
 
@@ -60,7 +60,7 @@ def test_empty_input_is_rejected(contents):
 
 
 def test_malformed_row_names_its_file_and_line(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.files.content.DECOMPRESSED_BLOCK_SIZE", 10_000)
+    monkeypatch.setattr("scatterfit.data.sources.content.DECOMPRESSED_BLOCK_SIZE", 10_000)
     with pytest.raises(InvalidInputError, match="day_1: line 2002: expected 40"):
         inspect_storage(MemoryStorage(TEXT, gzip.compress(TEXT + b"\n1\t2\n" + TEXT)))
 
@@ -81,6 +81,6 @@ def test_corrupt_gzip_is_rejected():
 
 
 def test_planning_of_reads_and_listing_do_not_import_numpy():
-    modules = "scatterfit.data.reader, scatterfit.data.files.local"
+    modules = "scatterfit.data.reader, scatterfit.data.sources.local"
     code = f"import sys, {modules}; print('numpy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "False"

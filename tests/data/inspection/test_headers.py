@@ -2,10 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.serving_input import iterate_input_batches
-from tests.data.formats import CONFIG, compute_expected_rows, encode_csv, generate_rows
+from scatterfit.models.serving.serving_input import iterate_input_batches
+from tests.data.formats.test_formats import read_all
 from tests.data.helpers import MemoryStorage, list_rows
-from tests.data.test_formats import read_all
+from tests.data.writers import CONFIG, compute_expected_rows, encode_csv, generate_rows
 
 ROWS = generate_rows(40)
 NAMES = ("site", "clicked", "ignored", "price", "ad_id")

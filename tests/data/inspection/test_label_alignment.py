@@ -9,10 +9,10 @@ import scatterfit
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
-from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage
 from tests.data.inspection import test_order_choice as logs
 from tests.data.inspection.test_order_choice import LABEL, sort_rows
+from tests.data.writers import encode_table
 
 CONFIG = replace(logs.CONFIG, categorical=("campaign", "ad", "site", "hour"))
 DAY_COUNT = 3
@@ -23,8 +23,8 @@ HOUR = 4
 
 @pytest.fixture(autouse=True)
 def read_by_range(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 200)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 200)
     monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.inspection.label_scan.PART_COUNT", 1)
     monkeypatch.setattr("scatterfit.data.inspection.label_scan.MIN_FILE_PART_COUNT", 64)
@@ -83,7 +83,7 @@ def test_both_labels_of_a_round_have_the_same_hours(template, encoding, jitter):
 @pytest.mark.parametrize("size_limit", [0, 10**8], ids=["ranges", "resident"])
 def test_label_directories_train_as_well_as_mixed_logs(tmp_path, monkeypatch, size_limit):
     monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", size_limit)
-    monkeypatch.setattr("scatterfit.data.plan.WINDOW_SIZE", 4000)
+    monkeypatch.setattr("scatterfit.data.order.plan.WINDOW_SIZE", 4000)
 
     def compute_loss(name, files):
         for path, rows in files.items():
@@ -131,8 +131,8 @@ def test_shuffled_blocks_of_one_label_and_one_hour_are_refused():
 
 
 def test_time_is_found_if_only_one_row_group_of_a_period_is_sampled(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.MAX_DOWNLOAD_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 128)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.MAX_DOWNLOAD_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 128)
     storage = MemoryStorage()
     for name, rows in separate_labels("label={label}/day_{day}/part", row_count=240_000).items():
         table = pa.table(list(rows.T), ["label", *CONFIG.categorical])

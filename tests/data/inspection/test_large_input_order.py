@@ -4,9 +4,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from tests.data.inspection import test_sample_coverage
 from tests.data.inspection.test_order_choice import read_rounds
-from tests.data.inspection.test_sample_coverage import (
+from tests.data.sampling import test_sample_coverage
+from tests.data.sampling.test_sample_coverage import (
     ENCODERS,
     ORDER_CHOICE,
     generate_table,

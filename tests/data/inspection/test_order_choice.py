@@ -12,12 +12,12 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
+from scatterfit.data.order.paths import list_partition_values, parse_path_dates
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.errors import InvalidInputError
-from tests.data.formats import encode_table
 from tests.data.helpers import MemoryStorage
+from tests.data.writers import encode_table
 
 CONFIG = DataConfig(train="unused", categorical=("campaign", "ad", "site"))
 ROW_COUNT = 48_000
@@ -103,8 +103,8 @@ def replace_ads(rows, generation_count):
 )
 def encoding(request, monkeypatch):
     name, size_limit = request.param
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", size_limit)
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SAMPLE_ROW_COUNT", 200)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", size_limit)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 200)
     return name
 
 
@@ -258,7 +258,7 @@ def test_partitions_by_time_are_no_groups():
 
 
 def test_orders_that_cannot_be_undone_are_refused(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
     rows = generate_rows()
     with pytest.raises(InvalidInputError, match="sorted by the label and by another column"):
@@ -300,7 +300,7 @@ def test_dates_in_paths(paths, expected):
 def test_sorted_logs_train_as_well_as_mixed_ones(
     tmp_path, caplog, monkeypatch, shard_count, size_limit
 ):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", size_limit)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", size_limit)
     monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", size_limit)
     (tmp_path / "holdout").write_bytes(encode_rows(generate_rows(20_000, seed=1)))
     data = {"train": str(tmp_path / "train"), "holdout": str(tmp_path / "holdout")}
@@ -325,7 +325,7 @@ def test_sorted_logs_train_as_well_as_mixed_ones(
 
 @pytest.mark.parametrize("kept_days", [[13], [3, 4], [6, 13]])
 def test_every_round_has_rows_if_a_filter_keeps_few_days(monkeypatch, kept_days):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     rows = generate_rows(140_000)
     rows[:, SITE] = np.arange(len(rows)) // 10_000
     config = replace(CONFIG, filter=" OR ".join(f"site = {day}" for day in kept_days))

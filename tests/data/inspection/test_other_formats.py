@@ -9,11 +9,11 @@ import pyarrow as pa
 import pytest
 from pyarrow import feather, orc
 
-from scatterfit.data.text.other_formats import check_format
+from scatterfit.data.formats.text.other_formats import check_format
 from scatterfit.errors import InvalidInputError
-from tests.data.formats import encode_csv, generate_rows
+from tests.data.formats.test_formats import read_all
 from tests.data.helpers import MemoryStorage
-from tests.data.test_formats import read_all
+from tests.data.writers import encode_csv, generate_rows
 
 ROWS = generate_rows(30)
 TEXT = encode_csv(ROWS)

@@ -7,8 +7,8 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.service.preparation.defaults import resolve_computation
-from scatterfit.service.preparation.freezing import freeze_inputs
+from scatterfit.service.submission.defaults import resolve_computation
+from scatterfit.service.submission.freezing import freeze_inputs
 
 SEVERAL_FIELDS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="copies may differ in only one field"
@@ -28,7 +28,7 @@ SEVERAL_FIELDS = pytest.mark.xfail(
     ],
 )
 def test_default_pilot_round(tmp_path, monkeypatch, seed_count, user_count, columns, has_pilot):
-    monkeypatch.setattr("scatterfit.data.inspection.sampling.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     for index in range(16):
         values = np.random.default_rng(index % seed_count).integers(0, [2, user_count], (40_000, 2))
         (directory := tmp_path / f"logs/region={index}").mkdir(parents=True)

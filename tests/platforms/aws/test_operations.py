@@ -69,7 +69,7 @@ def test_deploy_writes_the_platform_file_and_schedules_jobs(
 ):
     scheduled = []
     monkeypatch.setattr(
-        "scatterfit.service.deployment.schedule", lambda job, platform: scheduled.append(job)
+        "scatterfit.service.api.deployment.schedule", lambda job, platform: scheduled.append(job)
     )
     expect_states(stubber, state)
     expect_change_set(stubber, change_set_type)
@@ -154,7 +154,7 @@ def test_policy_above_the_iam_limit_is_refused_before_any_request(stubber):
 def test_job_on_a_catalog_table_is_scheduled(stubber, monkeypatch):
     scheduled = []
     monkeypatch.setattr(
-        "scatterfit.service.deployment.schedule", lambda job, platform: scheduled.append(job)
+        "scatterfit.service.api.deployment.schedule", lambda job, platform: scheduled.append(job)
     )
     expect_states(stubber, None)
     expect_change_set(stubber, "CREATE")

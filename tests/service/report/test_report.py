@@ -13,7 +13,7 @@ from scatterfit.config.job import load_job
 from scatterfit.core.billing import AWS_PRICES, RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
-from scatterfit.models.metrics import compute_reliability, evaluate_logits
+from scatterfit.models.evaluation.metrics import compute_reliability, evaluate_logits
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, Fleet
 from scatterfit.protocol.manifest import Manifest
@@ -24,7 +24,7 @@ from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.page import render_page
 from scatterfit.service.report.steps import Cause, compute_step_table, format_step_table
 from scatterfit.service.report.timelines import sort_rounds_by_duration
-from scatterfit.service.runs.status import RunResult, add_bill
+from scatterfit.service.status import RunResult, add_bill
 from tests.jobs import run_command, run_json_command, write_job
 
 ACTIVITIES = ["compute contribution", "write contribution", "read for slice", "read deltas"]

@@ -9,9 +9,9 @@ from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.garbage import remove_active_markers
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.service.maintenance.pruning import STALE_WORKER_SECONDS, prune_run
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
-from scatterfit.service.runs.pruning import STALE_WORKER_SECONDS, prune_run
-from scatterfit.service.runs.status import read_status
+from scatterfit.service.status import read_status
 from scatterfit.storage.memory import MemoryStore
 from tests.service.idle_runs import RecordingLauncher, start_idle_run
 

@@ -11,10 +11,10 @@ from scatterfit.fleet.watchdog import check_run
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.records import encode_record
+from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.export import export_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
-from scatterfit.service.runs.pruning import prune_run
-from scatterfit.service.runs.status import read_status
+from scatterfit.service.status import read_status
 from tests.service.idle_runs import (
     InterleavingStore,
     RecordingLauncher,

@@ -6,10 +6,10 @@ import pytest
 
 from scatterfit.nightly.manual_entries import promote_manually
 from scatterfit.protocol.model_copies import open_model, read_model
+from scatterfit.service.maintenance.repair import restore_registry_copies
+from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.lifecycle import resume_run
 from scatterfit.service.runs.reader import read_version
-from scatterfit.service.runs.repair import restore_registry_copies
-from scatterfit.service.runs.verification import verify_run
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import promote_night
 from tests.service.idle_runs import RecordingLauncher

@@ -12,7 +12,7 @@ from scatterfit.emulator.store.seeding import link_file
 from scatterfit.errors import RepairError
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.service.connection import Connection
-from scatterfit.service.preparation.uploads import restore_inputs
+from scatterfit.service.submission.uploads import restore_inputs
 from scatterfit.storage.interface import Location
 from tests.minio import create_s3_client, start_minio
 from tests.released.sample_store import EMULATOR, create_job
@@ -101,7 +101,7 @@ def test_unconfirmed_log_is_not_evaluated_if_the_result_is_lost_in_a_repair(tmp_
         await restore_inputs(connection, run, replay)
         await run.client.delete(run.get_manifest_copies(run.topology.result_round_index))
 
-    monkeypatch.setattr("scatterfit.service.training.restore_inputs", restore_and_delete)
+    monkeypatch.setattr("scatterfit.service.api.training.restore_inputs", restore_and_delete)
     with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
         result, content = train_damaged_run(tmp_path, platform, has_opaque_etag=True)
         write_log(platform, content)
@@ -122,7 +122,7 @@ def test_repair_reads_a_restored_log_despite_a_concurrent_prune(tmp_path, monkey
         await run.find_latest_commit()
         await sweep_finished_run(run)
 
-    monkeypatch.setattr("scatterfit.service.training.restore_inputs", restore_and_sweep)
+    monkeypatch.setattr("scatterfit.service.api.training.restore_inputs", restore_and_sweep)
     with start_minio(tmp_path / "minio") as (store, credentials):
         platform = PlatformConfig(store=store, credentials=credentials)
         expected, content = train_damaged_run(tmp_path, platform)

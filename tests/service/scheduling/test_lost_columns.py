@@ -37,6 +37,6 @@ def test_lost_column_is_refused(tmp_path, platform, lost_values, data):  # noqa:
 def test_column_that_the_sample_lacks_is_not_refused(tmp_path, platform, monkeypatch):  # noqa: F811
     assert train_night(tmp_path, platform, 0, ["u1"] * nights.ROW_COUNT).is_promoted
     for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
-        monkeypatch.setattr(f"scatterfit.data.inspection.sampling.{name}", value)
+        monkeypatch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)
     users = np.where(np.arange(nights.ROW_COUNT) < nights.ROW_COUNT / 3, "u1", "")
     assert train_night(tmp_path, platform, 1, users).failures == ()

@@ -1,1 +1,1 @@
-"""The conversion of Parquet files, Arrow tables and data frames to rows."""
+"""Selects, converts and hashes Arrow columns, for every format that is read through Arrow."""

@@ -13,8 +13,8 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.arrow.column_selection import FieldPath
 from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
-from scatterfit.data.files.snapshots import ICEBERG_KEY
 from scatterfit.data.schema import ColumnFinder, fold_name, parse_partitions
+from scatterfit.data.sources.snapshots import ICEBERG_KEY
 from scatterfit.errors import InvalidInputError
 
 FIELD_ID_KEY = b"PARQUET:field_id"

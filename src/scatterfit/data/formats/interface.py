@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.files.content import Content
+from scatterfit.data.sources.content import Content
 
 FORMATS = {
     # Text can start with PAR1 or PARE too, but not followed by a page header or a binary length.
-    "scatterfit.data.formats.parquet": re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]"),
-    "scatterfit.data.formats.text": re.compile(b""),
+    "scatterfit.data.formats.parquet.cursor": re.compile(
+        b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]"
+    ),
+    "scatterfit.data.formats.text.cursor": re.compile(b""),
 }
 """Each format's module, and the pattern of its first bytes. The first match applies. A module has
 an `open_cursor` with the signature of the one here, and is imported only if a file needs it."""

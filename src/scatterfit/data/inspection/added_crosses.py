@@ -13,7 +13,7 @@ from scatterfit.data.features.lists import cross_hashes
 from scatterfit.data.features.profiles import profile_fields
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection.profiling import subsample_rows
-from scatterfit.data.inspection.summary import measure_skew
+from scatterfit.data.sampling.summary import measure_skew
 
 
 def append_crosses(rows: RowBatch, crosses: Sequence[Sequence[int]]) -> RowBatch:

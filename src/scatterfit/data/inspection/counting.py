@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from scatterfit.core.input_files import FileRange, FileSource
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.files.content import FIRST_READ_SIZE
-from scatterfit.data.files.reading import map_ahead
-from scatterfit.data.inspection import sampling
 from scatterfit.data.inspection.label_scan import SCANNER_COUNT
 from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, is_concentrated
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.sampling import sampler as sampling
+from scatterfit.data.sources.content import FIRST_READ_SIZE
+from scatterfit.data.sources.reading import map_ahead
 
 
 class _Totals(NamedTuple):

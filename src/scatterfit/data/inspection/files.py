@@ -13,12 +13,12 @@ from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.counting import count_rows, is_countable
-from scatterfit.data.inspection.features import inspect_features
 from scatterfit.data.inspection.order_choice import choose_order
-from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
-from scatterfit.data.inspection.sampling import Sampler
-from scatterfit.data.inspection.summary import measure_skew, summarize_samples
 from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.sampling.features import inspect_features
+from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
+from scatterfit.data.sampling.sampler import Sampler
+from scatterfit.data.sampling.summary import measure_skew, summarize_samples
 
 SKEW_ROW_COUNT = 50_000
 

@@ -19,7 +19,7 @@ from scatterfit.data.inspection.label_scan import (
     hash_times,
     scan_files,
 )
-from scatterfit.data.inspection.sampling import Sampler
+from scatterfit.data.sampling.sampler import Sampler
 from scatterfit.errors import InvalidInputError
 
 MAX_LAG = 0.05

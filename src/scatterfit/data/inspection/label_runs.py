@@ -16,17 +16,17 @@ from numpy.typing import NDArray
 from scatterfit.core.input_files import FileRange, FileSource
 from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.inspection.label_scan import (
     MAX_SCANNED_SIZE,
     MIN_FILE_PART_COUNT,
     SCANNER_COUNT,
 )
-from scatterfit.data.inspection.sample_scales import RowSample
 from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT
-from scatterfit.data.plan import Stream, split_range
+from scatterfit.data.order.plan import Stream, split_range
 from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
+from scatterfit.data.sampling.sample_scales import RowSample
+from scatterfit.data.sources.reading import map_ahead
 
 MIN_ODDS_RATIO = 6
 MIN_RUN_RATE = 1 / 8

@@ -12,10 +12,10 @@ from scatterfit.core.input_files import FileRange, FileSource
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, compute_field_hashes
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.files.reading import map_ahead
 from scatterfit.data.inspection.sortedness import is_concentrated
-from scatterfit.data.plan import split_range
+from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import RangeReader
+from scatterfit.data.sources.reading import map_ahead
 
 MAX_SCANNED_SIZE = 16 << 30
 PART_COUNT = 8192

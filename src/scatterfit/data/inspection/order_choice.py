@@ -22,9 +22,7 @@ from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
 from scatterfit.data.inspection.label_alignment import align_labels
 from scatterfit.data.inspection.label_runs import RunSeparator
 from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_files
-from scatterfit.data.inspection.paths import list_partition_values, parse_path_dates
 from scatterfit.data.inspection.repeats import is_aggregated
-from scatterfit.data.inspection.sample_scales import RowSample, exclude_probes
 from scatterfit.data.inspection.sortedness import (
     BLOCK_ROW_COUNT,
     are_labels_sorted,
@@ -32,9 +30,11 @@ from scatterfit.data.inspection.sortedness import (
     has_label_gap,
     is_concentrated,
 )
-from scatterfit.data.plan import Stream
+from scatterfit.data.order.paths import list_partition_values, parse_path_dates
+from scatterfit.data.order.plan import Stream
 from scatterfit.data.reader import list_whole_ranges
 from scatterfit.data.row_order import RowOrder
+from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidInputError
 

@@ -7,8 +7,8 @@ from scatterfit.data.batches import collect_batches
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.repeats import count_repeats, identify_copies
-from scatterfit.data.inspection.sample_reads import UnitRead, read_parts
-from scatterfit.data.inspection.sampling import ROW_GROUP_CONCURRENCY
+from scatterfit.data.sampling.sample_reads import UnitRead, read_parts
+from scatterfit.data.sampling.sampler import ROW_GROUP_CONCURRENCY
 
 PARTITION_COUNT = 16
 HEAD_ROW_COUNT = 4096

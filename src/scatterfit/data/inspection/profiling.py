@@ -11,7 +11,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
 from scatterfit.data.features.profiles import profile_fields
 from scatterfit.data.features.segments import choose_segments
-from scatterfit.data.inspection.paths import is_time_name
+from scatterfit.data.order.paths import is_time_name
 
 MAX_PROFILE_ROW_COUNT = 16_384
 

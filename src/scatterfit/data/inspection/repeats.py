@@ -7,9 +7,9 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.copies import CopyHasher, count_copies, find_original_rows
 from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
-from scatterfit.data.holdout_split import (
+from scatterfit.data.holdout.copies import CopyHasher, count_copies, find_original_rows
+from scatterfit.data.holdout.split import (
     MAX_INDEPENDENT_REPEAT_SHARE,
     count_expected_conflicts,
     has_independent_repeats,

@@ -10,15 +10,15 @@ from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.fingerprints import Fingerprints
-from scatterfit.data.holdout_split import SplitHasher, select_held_out
+from scatterfit.data.holdout.split import SplitHasher, select_held_out
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.repeats import (
     count_repeats,
     identify_copies,
     identify_copies_among_repeats,
 )
-from scatterfit.data.inspection.sample_scales import RowSample
-from scatterfit.data.mixing import order_rows
+from scatterfit.data.order.mixing import order_rows
+from scatterfit.data.sampling.sample_scales import RowSample
 
 MIN_KEPT_FRACTION = 1 / 4
 """A filter that keeps less gives a smaller sample, instead of a longer wait."""

@@ -19,13 +19,13 @@ from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, allocate_rows, view_read_only
 from scatterfit.kernels.decorators import kernel
-from scatterfit.models.defaults import resolve_model
-from scatterfit.models.fm.initialization import compute_bias, initialize_values
-from scatterfit.models.fm.logits import compute_logits
-from scatterfit.models.fm.shape import LINEAR_SHAPE, create_fm_shape
-from scatterfit.models.fm.step_sizes import derive_step_settings
-from scatterfit.models.fm.training import train_batch
-from scatterfit.models.fm.undo_log import create_undo_log
+from scatterfit.models.families.fm.initialization import compute_bias, initialize_values
+from scatterfit.models.families.fm.logits import compute_logits
+from scatterfit.models.families.fm.shape import LINEAR_SHAPE, create_fm_shape
+from scatterfit.models.families.fm.step_sizes import derive_step_settings
+from scatterfit.models.families.fm.training import train_batch
+from scatterfit.models.families.fm.undo_log import create_undo_log
+from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.row_weights import compute_relative_weights
 
 BLOCK_COUNT = 10

@@ -14,7 +14,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.operations import read_billed_status
 from scatterfit.service.runs.claims import read_claims
 from scatterfit.service.runs.manifests import read_manifests
-from scatterfit.service.runs.status import RunResult
+from scatterfit.service.status import RunResult
 
 
 @dataclass(frozen=True, kw_only=True)

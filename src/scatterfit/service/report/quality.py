@@ -3,7 +3,7 @@
 import math
 from xml.etree.ElementTree import Element
 
-from scatterfit.core.model import ReliabilityBin
+from scatterfit.core.metrics import ReliabilityBin
 from scatterfit.service.report.history import RunHistory
 from scatterfit.service.report.markup import Axis, Chart, create_legend, create_note
 

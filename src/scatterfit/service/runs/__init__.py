@@ -1,1 +1,1 @@
-"""What the client does with an existing run: follow, read, resume, verify, export and prune."""
+"""What the client does with an existing run: follow, read, resume and export."""

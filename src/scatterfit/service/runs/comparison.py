@@ -8,16 +8,16 @@ import numpy as np
 
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.model import Metrics
+from scatterfit.core.metrics import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.errors import ObjectMissingError
-from scatterfit.models.composite import get_intercept_learner
-from scatterfit.models.family import get_row_options
-from scatterfit.models.intercept import solve_holdout_offset
-from scatterfit.models.logit_sums import sum_totals
-from scatterfit.models.metrics import derive_metrics
-from scatterfit.models.pytorch.user_code import check_comparable_sources
+from scatterfit.models.evaluation.intercept import solve_holdout_offset
+from scatterfit.models.evaluation.logit_sums import sum_totals
+from scatterfit.models.evaluation.metrics import derive_metrics
+from scatterfit.models.families.pytorch.user_code import check_comparable_sources
+from scatterfit.models.interface.composite import get_intercept_learner
+from scatterfit.models.interface.family import get_row_options
 from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
 from scatterfit.nightly.comparison_rows import describe_incumbent_split, sample_same_rows
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error

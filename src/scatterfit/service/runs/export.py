@@ -6,11 +6,12 @@ from pathlib import Path
 
 from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Metrics, Replica
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.model import Replica
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
-from scatterfit.models.composite import apply_intercept
-from scatterfit.models.export import export_model
+from scatterfit.models.interface.composite import apply_intercept
+from scatterfit.models.serving.export import export_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict

@@ -30,7 +30,7 @@ from scatterfit.protocol.control import (
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.replay import apply_replay, is_replay_open
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.status import (
+from scatterfit.service.status import (
     RunResult,
     correct_wall_seconds,
     derive_stall,

@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.section import ConfigSection
-from scatterfit.core.model import KERNEL_VERSION
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import FunctionError, InvalidJobError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import Invoke, relaunch_fleet
@@ -26,7 +26,7 @@ from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.repair import prepare_repair
+from scatterfit.service.maintenance.repair import prepare_repair
 from scatterfit.service.runs.usage_margins import reduce_usage_margins
 
 ACTIVITY_POLL_COUNT = 12

@@ -14,7 +14,7 @@ from scatterfit.protocol.control import Control, find_last_control_record, find_
 from scatterfit.protocol.failures import list_latest_messages
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.status import RunResult
+from scatterfit.service.status import RunResult
 
 EXIT_TIMEOUT_SECONDS = 30.0
 UNMETERED_EXIT_SECONDS = 2.0

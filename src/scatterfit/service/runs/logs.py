@@ -15,7 +15,7 @@ from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.claims import read_claims
 from scatterfit.service.runs.manifests import read_manifests
-from scatterfit.service.runs.status import has_original_times
+from scatterfit.service.status import has_original_times
 from scatterfit.storage.interface import Location
 
 

@@ -15,7 +15,7 @@ from scatterfit.protocol.outcome import has_succeeded, read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
-from scatterfit.service.runs.status import read_status
+from scatterfit.service.status import read_status
 
 POLL_INTERVAL_SECONDS = 0.25
 POLLS_PER_STATUS = 20

@@ -8,8 +8,8 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import Model, Replica
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.composite import apply_intercept
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
 

@@ -18,7 +18,7 @@ from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import list_run_ids, map_runs, read_listed_status
-from scatterfit.service.runs.status import RunResult, State
+from scatterfit.service.status import RunResult, State
 
 HISTORY_DATE_COUNT = 14
 SECONDS_PER_DAY = 86_400

@@ -22,9 +22,9 @@ from scatterfit.protocol.records import (
 )
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
-from scatterfit.service.preparation.submission import activate_run, store_run
 from scatterfit.service.scheduling.history import find_superseding_run
-from scatterfit.service.training import prepare_spec
+from scatterfit.service.submission.preparation import prepare_spec
+from scatterfit.service.submission.start import activate_run, store_run
 
 
 async def submit_scheduled_job(connection: Connection, name: str, date: datetime.date) -> str:

@@ -4,8 +4,9 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Replica, Statistics
+from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InputUnavailableError
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.topology import Step, Task
@@ -15,8 +16,8 @@ from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import iterate_set_aside
 
 if TYPE_CHECKING:
-    from scatterfit.data.set_aside import SetAsideRows
-    from scatterfit.models.final_evaluation import Evaluator
+    from scatterfit.data.holdout.set_aside import SetAsideRows
+    from scatterfit.models.evaluation.final_evaluation import Evaluator
 
 
 class EvaluationRound(Round):
@@ -61,8 +62,8 @@ class EvaluationRound(Round):
     def _combine_evaluations(
         self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
     ) -> Evaluation:
-        from scatterfit.models.composite import apply_intercept  # Loads Numba.
-        from scatterfit.models.final_evaluation import sum_present_counts
+        from scatterfit.models.evaluation.final_evaluation import sum_present_counts
+        from scatterfit.models.interface.composite import apply_intercept  # Loads Numba.
 
         evaluator = self._create_evaluator()
         metrics, bins, segments, intercept = evaluator.combine_shards(self._worker.model, payloads)
@@ -71,7 +72,7 @@ class EvaluationRound(Round):
         return Evaluation(digest, metrics, bins, skipped_row_count, segments, intercept, counts)
 
     def _create_evaluator(self) -> "Evaluator":
-        from scatterfit.models.final_evaluation import Evaluator  # Loads Numba.
+        from scatterfit.models.evaluation.final_evaluation import Evaluator  # Loads Numba.
 
         spec = self._worker.run.spec
         return Evaluator(spec.job.data, spec.job.training, spec.set_aside, self._history)

@@ -6,16 +6,16 @@ from typing import TYPE_CHECKING
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather
-from scatterfit.core.model import Statistics
 from scatterfit.core.schedule import is_pilot_round
 from scatterfit.core.set_aside import MAX_TASK_SIZE
+from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.set_aside import read_set_aside, write_set_aside
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.prefetch import RowKey
 
 if TYPE_CHECKING:
-    from scatterfit.data.set_aside import RowSplitter, SetAsideRows
+    from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows
 
 MAX_READ_COUNT = 32
 
@@ -24,7 +24,7 @@ def create_splitter(
     spec: RunSpec, shard_index: int, history: Sequence[Statistics]
 ) -> "RowSplitter":
     """Return the splitter of the task that follows the rounds of `history`."""
-    from scatterfit.data.set_aside import RowSplitter  # Loads Numba.
+    from scatterfit.data.holdout.set_aside import RowSplitter  # Loads Numba.
 
     assert spec.set_aside is not None
     return RowSplitter(spec.set_aside, spec.job.data, shard_index, history)
@@ -48,7 +48,7 @@ async def iterate_set_aside(
     worker: WorkerContext, shard_index: int, history: Sequence[Statistics]
 ) -> AsyncIterator["SetAsideRows"]:
     """Yield the rows of each round in order. The caller holds `worker.row_lock`."""
-    from scatterfit.data.set_aside import decode_set_aside  # Loads Numba.
+    from scatterfit.data.holdout.set_aside import decode_set_aside  # Loads Numba.
 
     if (plan := worker.run.spec.set_aside) is None:
         return

@@ -8,8 +8,9 @@ from typing import Any, TypeVar
 from scatterfit.core.advances import observe_advances
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.dropped_rows import DroppedRowCounter
-from scatterfit.core.model import Replica, Statistics
+from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import Statistics
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.coverage import check_complete, create_coverage, sum_coverage

@@ -1,0 +1,171 @@
+"""Finds comparisons that succeed in the engine, but not with their apparent meaning."""
+
+import re
+from collections.abc import Sequence
+from datetime import UTC, datetime
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from scatterfit.config.sql.analysis import (
+    Comparison,
+    find_text_columns,
+    list_comparisons,
+    list_prefix_comparisons,
+)
+from scatterfit.config.sql.syntax import Expression
+from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
+from scatterfit.data.expressions.conversion import decode_strings, get_value_type
+from scatterfit.data.expressions.queries import TypedArray
+
+_ISO_DATE = r"^\d{4}-\d\d-\d\d"
+_ISO_TIME = rf"{_ISO_DATE}([T ]\d.*|[T ]|[-_/]\d\d)?$"
+_ISO_LITERAL = re.compile(rf"{_ISO_TIME}|\d{{4}}-\d\d$")
+_AFTER_YEAR = r"(0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])\d*)?)?"
+_COMPACT_DATE = re.compile(rf"(19|20)\d\d|(19|20)?\d\d{_AFTER_YEAR}")
+_DATE_WITH_CENTURY = re.compile(rf"(19|20)\d\d{_AFTER_YEAR}")
+_LONG_INTEGER = re.compile(r"\d{6,}")
+"""Shorter numbers of one width may well have another width outside the sample."""
+_MONTH_NAME = (
+    "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+    "|oct(ober)?|nov(ember)?|dec(ember)?)"
+)
+_ANY_DATE = (
+    r"^(\d{1,4}[-/._ ]\d\d?[-/._ ]\d"  # 03/17/2026
+    r"|(19|20)\d\d[01]\d[0-3]\d"  # 20260317
+    r"|[12]\d{9}(\d{3})*(\.\d*)?$"  # Since the Unix epoch.
+    rf"|([a-z]+,? )?(\d\d?[-/. ]*{_MONTH_NAME}|{_MONTH_NAME})[-/., ]+\d)"  # Tue, 17 Mar 2026
+)
+_UNPADDED_DATE = r"^\d{4}/(\d/\d\d?|\d\d/\d)( |$)"
+_OFFSET_TIME = re.compile(rf"{_ISO_DATE}[T ][\d:.]+ ?[+-][0:]*[1-9][\d:]*")
+
+
+def has_numeric_comparison(expression: Expression, name: str, samples: Sequence[pa.Array]) -> bool:
+    """Return whether `expression` needs the numeric order of `name`, or compares it with a date.
+
+    Long integers of one width have the same order as strings, and a literal such as 20260317 may
+    be the start of a compact time.
+    """
+    comparisons = list_column_comparisons(expression, name)
+    if any(_ISO_LITERAL.match(text) for other in comparisons for text in other.strings):
+        return True
+    if not (orderings := [other for other in comparisons if other.is_ordering]):
+        return False
+    texts: set[str] = set()
+    for array in samples:
+        values = decode_strings(array) if get_value_type(array) in STRING_TYPES else array
+        texts.update(map(str, values.drop_null().unique().to_pylist()))
+    widths = set(map(len, texts))
+    texts.update(text for ordering in orderings for text in ordering.strings)
+    if all(map(_COMPACT_DATE.fullmatch, texts)):
+        return len(widths) > 1
+    return len(set(map(len, texts))) > 1 or not all(map(_LONG_INTEGER.fullmatch, texts))
+
+
+def is_used_as_text(expression: Expression, name: str) -> bool:
+    """Return whether `name` is compared only with string literals, or else becomes text."""
+    if comparisons := list_column_comparisons(expression, name):
+        return all(comparison.strings for comparison in comparisons)
+    return name in (expression.column_names[i] for i in find_text_columns(expression.sql))
+
+
+def list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
+    """Return the comparisons of `expression` that have the column `name` as an operand."""
+    comparisons = list_comparisons(expression.sql)
+    return [other for other in comparisons if expression.column_names[other.column_index] == name]
+
+
+def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray]) -> None:
+    """Raise `ColumnTypeError` if a literal date meets a column that cannot be compared with it."""
+    for index, is_ordering, strings, _ in list_prefix_comparisons(expression.sql):
+        array = arguments[index].array
+        if get_value_type(array) in STRING_TYPES or pa.types.is_integer(array.type):
+            for literal in strings:
+                _check_date_notation(expression.column_names[index], array, literal, is_ordering)
+    for index, is_ordering, strings, _ in list_comparisons(expression.sql):
+        name = expression.column_names[index]
+        array = arguments[index].array
+        is_local_time = pa.types.is_timestamp(array.type) and array.type.tz is None
+        for literal in strings:
+            if get_value_type(array) in STRING_TYPES:
+                _check_date_notation(name, array, literal, is_ordering, needs_padding=is_ordering)
+            elif is_ordering and pa.types.is_integer(array.type):
+                _check_digit_count(name, array, literal)
+            elif is_local_time and _OFFSET_TIME.fullmatch(literal):
+                raise ColumnTypeError(
+                    f"column {name!r} has no time zone, so the offset of {literal!r} would be "
+                    'ignored; remove it, or give the column the type "timestamp" if it is in UTC'
+                )
+
+
+def _check_digit_count(name: str, array: pa.Array, literal: str) -> None:
+    """Refuse to order 20260228235959 and '20260301' as numbers. Text is then read as strings."""
+    lower, upper = map(str, pc.min_max(array).as_py().values())
+    are_dates = all(
+        _DATE_WITH_CENTURY.fullmatch(text) and len(text) % 2 == 0
+        for text in (lower, upper, literal)
+    )
+    are_dates &= literal[:2] in (lower[:2], upper[:2])  # An identifier may resemble a date.
+    if are_dates and len(lower) == len(upper) != len(literal):
+        raise ColumnTypeError(
+            f"{lower} in column {name!r} and the date {literal!r} have different numbers of "
+            "digits, and would be compared as numbers; write the date as the column does"
+        )
+
+
+def _list_texts(array: pa.Array) -> pa.Array:
+    """Return the distinct strings or integers of `array` as strings."""
+    values = array.unique()
+    return values.cast(pa.string()) if pa.types.is_integer(values.type) else decode_strings(values)
+
+
+def _format_day_pattern(iso_time: str) -> str:
+    """Return a pattern that the other notations of a day contain, or "" if it is no day."""
+    try:
+        time = datetime.fromisoformat(iso_time[:10]).replace(tzinfo=UTC)
+    except ValueError:
+        return ""
+    name = _MONTH_NAME.removeprefix("(").split("|")[time.month - 1][:3]
+    month = f"(0?{time.month}|{name}[a-z]*)"
+    day = f"0?{time.day}"
+    # The first five digits of a Unix time change every 28 hours, and its zone is unknown.
+    epochs = "|".join(str(int(time.timestamp()) // 10**5 + offset) for offset in range(-1, 3))
+    parts = f"{month}[-/._, ]+{day}|{day}[-/._ ]+{month}|{day}{name}[a-z]*"
+    return rf"(?i)^{time:%Y%m%d}|^({epochs})\d{{5}}|(^|\D)({parts})(\D|$)"
+
+
+def _check_date_notation(
+    name: str, array: pa.Array, literal: str, is_ordering: bool, needs_padding: bool = False
+) -> None:
+    """Refuse dates of which either the values or the literal, but not both, follow ISO 8601.
+
+    A test of equality is wrong only if they are the same day. With `needs_padding`, also refuse
+    values such as `2026/3/7`, which sorts after `2026/3/10`.
+    """
+    if _ISO_LITERAL.match(literal):
+        values = _list_texts(array)
+        values = values.filter(pc.invert(pc.match_substring_regex(values, _ISO_DATE)))
+        if not is_ordering:
+            day_pattern = _format_day_pattern(literal)
+            values = values.filter(pc.match_substring_regex(values, day_pattern))
+        pattern = _ANY_DATE
+    elif re.match(_ANY_DATE, literal, re.IGNORECASE) and not re.match(_ISO_DATE, literal):
+        values = _list_texts(array)
+        if not is_ordering:
+            values = values.filter(pc.match_substring_regex(values, _ISO_TIME))
+            days = pc.utf8_slice_codeunits(values, 0, 10)
+            matches = [
+                day
+                for day in days.unique().to_pylist()
+                if re.search(_format_day_pattern(day), literal)
+            ]
+            values = values.filter(pc.is_in(days, pa.array(matches, days.type)))
+        pattern = f"{_ISO_TIME}|{_UNPADDED_DATE}" if needs_padding else _ISO_TIME
+    else:
+        return
+    if len(values := values.filter(pc.match_substring_regex(values, pattern, ignore_case=True))):
+        raise ColumnTypeError(
+            f"{values[0].as_py()!r:.40} in column {name!r} and the date {literal!r:.40} have "
+            "different notations, and would be compared as strings; write the date as the column "
+            "does, or parse the column with strptime"
+        )

@@ -1,0 +1,76 @@
+"""Finds the SQL type of a column: the one that its source declares, or else that of its text."""
+
+from typing import Literal
+
+import duckdb
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from scatterfit.config.features import InputType
+from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
+from scatterfit.data.arrow.lists import is_list_type
+from scatterfit.data.arrow.maps import flatten_map
+from scatterfit.data.expressions.conversion import (
+    convert_column,
+    decode_strings,
+    get_value_type,
+)
+from scatterfit.data.expressions.queries import get_type_name, parse_type
+
+Origin = Literal["declared", "text", "partition", "json"]
+"""Where a column comes from. Text is that of a delimited file."""
+TEXT_ORIGINS = frozenset(("text", "partition"))
+
+NULL_TYPE = '"NULL"'
+"""The type of text that has had no value yet."""
+
+_INTEGER = r"-?(0|[1-9]\d*)"
+_DATE = r"\d{4}-\d\d?-\d\d?"
+_NUMBER_PATTERNS = {
+    "BIGINT": _INTEGER,
+    "HUGEINT": r"-?(0|[1-9]\d{0,37})",
+    "VARCHAR": _INTEGER,
+    "DOUBLE": rf"({_INTEGER}(\.\d*)?|-?\.\d+)(e[+-]?\d+)?|-?inf(inity)?",
+    "BOOLEAN": "true|false|t|f",
+}
+_TIME_PATTERNS = {
+    "DATE": _DATE,
+    "TIMESTAMP": rf"{_DATE}([T ][\d:.]+)?",
+    "TIMESTAMP WITH TIME ZONE": rf"{_DATE}.*",
+    "TIME": r"([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?",
+}
+
+
+def detect_type(array: pa.Array, origin: Origin) -> str:
+    """Return the type with which DuckDB reads the values of `array` from their file."""
+    kind = get_value_type(array)
+    if pa.types.is_map(kind):
+        keys, values = (detect_type(entries, origin) for entries in flatten_map(array)[1:])
+        return f"MAP({keys}, {values})"
+    if is_list_type(kind):
+        return f"{detect_type(array.flatten(), origin)}[]"
+    if pa.types.is_struct(kind):
+        types = [parse_type(detect_type(field, origin)) for field in array.flatten()]
+        return str(duckdb.struct_type(dict(zip(kind.names, types, strict=True))))
+    if origin != "declared" and kind in STRING_TYPES:
+        return _detect_text_type(array, is_quoted=origin == "json" and kind == pa.string())
+    if pa.types.is_timestamp(kind) and kind.unit != "ns":
+        kind = pa.timestamp("us", kind.tz)
+    elif pa.types.is_decimal256(kind):
+        kind = pa.decimal128(kind.precision, kind.scale) if kind.precision <= 38 else pa.float64()
+    return get_type_name(pa.float32() if kind == pa.float16() else kind)
+
+
+def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:
+    strings = decode_strings(array).drop_null().unique()
+    if not len(strings):
+        return NULL_TYPE
+    strings = pc.ascii_trim_whitespace(strings)
+    for name, pattern in (({} if is_quoted else _NUMBER_PATTERNS) | _TIME_PATTERNS).items():
+        if not pc.match_substring_regex(strings, f"^({pattern})$", ignore_case=True).false_count:
+            try:
+                convert_column(strings, InputType(name))
+            except ColumnTypeError:
+                continue
+            return name
+    return "VARCHAR"

@@ -1,0 +1,294 @@
+"""Applies the filter and the derived columns to the columns of a batch."""
+
+import dataclasses
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import compress
+from typing import NamedTuple
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from scatterfit.config.data import Format
+from scatterfit.config.features import FeatureSpec, InputType
+from scatterfit.config.sql.analysis import distribute_negations, list_conjuncts
+from scatterfit.config.sql.program import Step, list_input_names
+from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
+from scatterfit.data.arrow.column_selection import filter_rows
+from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
+from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
+from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
+from scatterfit.data.expressions.absences import AbsenceTracer, BoundStep, Mask
+from scatterfit.data.expressions.comparisons import check_date_comparisons
+from scatterfit.data.expressions.conversion import convert_column
+from scatterfit.data.expressions.detection import TEXT_ORIGINS, Origin, detect_type
+from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
+from scatterfit.data.features.columns import ExpressionError
+from scatterfit.data.schema import is_optional
+from scatterfit.errors import InvalidInputError
+
+MAX_SLICE_SIZE = 128 << 20
+"""Rows are evaluated in slices whose size bound is below this. A single row must fit."""
+
+_ORIGINS: dict[Format, Origin] = {"parquet": "declared", "jsonl": "json"}
+
+
+class EvaluatedRows(NamedTuple):
+    """The rows that the filter keeps of consecutive rows."""
+
+    arrays: dict[str, pa.Array]
+    """The given columns and the derived ones."""
+    row_indices: NDArray[np.int64]
+    """The index of each row in the given columns, and then that of the next given row."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Evaluator:
+    """Evaluates `steps` on the batches of one file or table."""
+
+    steps: Sequence[Step]
+    features: FeatureSpec
+    file_name: str
+    origins: Mapping[str, Origin]
+    """For each input column."""
+    optional_names: Collection[str]
+    """The input columns that the file may lack."""
+    added_names: Collection[str] = ()
+    """The columns that the file lacks because it is older than they are in its table."""
+
+    def evaluate_rows(self, arrays: Arrays, rows: range) -> Iterator[EvaluatedRows]:
+        """Yield the results for `rows` of `arrays`, in at least one slice and in bounded memory.
+
+        Raises `ExpressionError` if an expression fails, or if the values contradict the
+        provisional types of inspection.
+        """
+        for state, inputs in self._split_rows(arrays, rows):
+            yield self._run_steps(state, inputs)
+
+    def find_dropping_names(
+        self, arrays: Arrays, absences: Mapping[str, Mask], substitutes: Mapping[str, Mask]
+    ) -> set[str]:
+        """Return the columns for lack of which the filter drops a row.
+
+        `AbsenceTracer` describes the masks. `evaluate_rows` must have succeeded on all rows.
+        """
+        names: set[str] = set()
+        for state, _ in self._split_rows(arrays, range(len(next(iter(absences.values()))))):
+            bound_steps = []
+            for step in self.steps:
+                types = self.features.get_input_types(step.key, step.input_names)
+                sql, arguments = state.bind_step(step, types)
+                bound_steps.append(BoundStep(step, sql, arguments))
+                if step.name is None:
+                    break
+                state.derived[step.name] = run_query(sql, arguments, state.row_count)
+            is_kept = _evaluate_condition(sql, arguments, state.row_count)
+            rows = state.row_indices[:-1]
+            masks = {name: mask[rows] for name, mask in absences.items()}
+            presences = {name: mask[rows] for name, mask in substitutes.items()}
+            trace = AbsenceTracer(bound_steps, masks, presences).trace_step(None, "is_true")
+            dropped_trace = trace[:, ~is_kept.to_numpy(zero_copy_only=False)]
+            names.update(compress(masks, map(np.any, dropped_trace)))
+        return names
+
+    def _split_rows(self, arrays: Arrays, rows: range) -> Iterator[tuple["_Slice", Arrays]]:
+        """Yield each slice with its input columns."""
+        columns = {name: array[rows.start : rows.stop] for name, array in arrays.items()}
+        inputs = {name: columns[name] for name in list_input_names(self.steps)}
+        value_sizes = {name: _measure_values(array) for name, array in inputs.items()}
+        step_sizes = [_bound_row_size(step, value_sizes) for step in self.steps]
+        if sum(step_sizes) * len(rows) <= MAX_SLICE_SIZE:
+            yield _Slice(columns, rows, self), inputs
+        elif len(rows) > 1:
+            for half in (rows[: len(rows) // 2], rows[len(rows) // 2 :]):
+                yield from self._split_rows(arrays, half)
+        else:
+            key = self.steps[step_sizes.index(max(step_sizes))].key
+            raise InvalidInputError(
+                f"{self.file_name}: {key}: a row could take {sum(step_sizes)} bytes, more than "
+                f"the limit of {MAX_SLICE_SIZE}"
+            )
+
+    def _run_steps(self, state: "_Slice", inputs: Arrays) -> EvaluatedRows:
+        absent_names = {name for name in self.optional_names if inputs[name].type == pa.null()}
+        absent_names.update(self.added_names)
+        for step in self.steps:
+            types = self.features.get_input_types(step.key, step.input_names)
+            try:
+                if self.features.is_provisional:
+                    self._check_sampled_types(step, inputs)
+                sql, arguments = state.bind_step(step, types)
+                # Serving computes a derived column as training did, whatever it compares.
+                if step.name is None or self.features.is_provisional:
+                    check_date_comparisons(step.expression, arguments)
+                if step.name is not None:
+                    state.derived[step.name] = run_query(sql, arguments, state.row_count)
+                    continue
+                if absent_names:
+                    self._check_absent_columns(step, arguments, absent_names)
+                state.keep_rows(_evaluate_condition(sql, arguments, state.row_count))
+            except (ColumnTypeError, duckdb.Error, pa.ArrowInvalid) as error:
+                sample = {name: (array, self.origins[name]) for name, array in inputs.items()}
+                message = f"{self.file_name}: {step.key}: {_describe_error(error, types)}"
+                raise ExpressionError(message, sample) from None
+        derived = {name: result.array for name, result in state.derived.items()}
+        return EvaluatedRows(state.arrays | derived, state.row_indices)
+
+    def _check_sampled_types(self, step: Step, inputs: Arrays) -> None:
+        """A conversion may succeed although these values would have led to another type."""
+        for name in step.direct_input_names:
+            sampled = self.features.column_types.get(name)
+            detected = detect_type(inputs[name], self.origins[name])
+            if sampled is None or unify_types(sampled, detected) != sampled:
+                raise ColumnTypeError(f"column {name!r} has the type {detected}")
+
+    def _check_absent_columns(
+        self, step: Step, arguments: Sequence[TypedArray], absent_names: set[str]
+    ) -> None:
+        """Refuse a filter that no row of this file can pass, if only the conditions on absent
+        columns drop a row."""
+        sources = {other.name: set(other.input_names) for other in self.steps}
+        columns = zip(step.expression.column_names, step.derived_names, strict=True)
+        names = [{name} if derived is None else sources[derived] for name, derived in columns]
+        absent = {index for index, inputs in enumerate(names) if inputs and inputs <= absent_names}
+        nulls = {i for i in absent if arguments[i].array.null_count == len(arguments[i].array)}
+        row_count = len(arguments[0].array) if arguments else 0
+        failed_names: set[str] = set()
+        other_conditions = ["true"]
+        for sql, indices, strict_indices, is_null_test in list_conjuncts(step.expression.sql):
+            if is_null_test and all(names[i].issubset(self.added_names) for i in indices):
+                other_conditions.append(sql)
+            elif strict_indices & nulls or (
+                indices
+                and indices <= absent
+                and not _evaluate_condition(sql, arguments, row_count).true_count
+            ):
+                failed_names.update(*(names[index] for index in indices & absent))
+            else:
+                other_conditions.append(sql)
+        remainder = " AND ".join(f"({sql})" for sql in other_conditions)
+        if failed_names and _evaluate_condition(remainder, arguments, row_count).true_count:
+            name = min(failed_names)
+            raise InvalidInputError(
+                f"{self.file_name}: data.filter drops every row, because the file lacks the "
+                f"optional column {name!r}. Give it a default with coalesce({name}, ...), or "
+                "remove such files from the input"
+            )
+
+
+def create_evaluator(
+    steps: Sequence[Step],
+    context: HashingContext,
+    sources: Mapping[str, object],
+    file_format: Format,
+) -> Evaluator:
+    """`sources` has a string for each column that a partition directory gives."""
+    origin = _ORIGINS.get(file_format, "text")
+    names = list_input_names(steps)
+    origins: dict[str, Origin] = {
+        name: "partition" if isinstance(sources[name], str) else origin for name in names
+    }
+    optional_names = [name for name in names if is_optional(name, context.config)]
+    return Evaluator(steps, context.features, context.file_name, origins, optional_names)
+
+
+class _Slice:
+    """The state of consecutive rows between two steps."""
+
+    def __init__(self, arrays: Arrays, rows: range, evaluator: Evaluator) -> None:
+        self.arrays = dict(arrays)
+        self._origins = evaluator.origins
+        self._is_exact = evaluator.features.version >= 4
+        self.derived: dict[str, TypedArray] = {}
+        self.row_indices = np.arange(rows.start, rows.stop + 1)
+        self._converted: dict[tuple[str, InputType], TypedArray] = {}
+
+    @property
+    def row_count(self) -> int:
+        return len(self.row_indices) - 1
+
+    def bind_step(self, step: Step, types: Mapping[str, InputType]) -> tuple[str, list[TypedArray]]:
+        """Return the SQL of `step` and its arguments."""
+        expression = step.expression
+        columns = zip(
+            expression.column_names, step.derived_names, expression.needs_time_zone, strict=True
+        )
+        arguments = [
+            self.derived[derived] if derived else self._convert_input(name, types, needs_time_zone)
+            for name, derived, needs_time_zone in columns
+        ]
+        if any(input_type.is_version_2 for input_type in types.values()):
+            return rewrite_for_version_2(expression.sql), arguments
+        return expression.sql, arguments
+
+    def keep_rows(self, is_kept: pa.Array) -> None:
+        if is_kept.true_count == self.row_count:
+            return
+        indices = pc.indices_nonzero(is_kept).to_numpy().astype(np.int64)
+        self.row_indices = self.row_indices[np.append(indices, -1)]
+        self.arrays = {name: filter_rows(array, is_kept) for name, array in self.arrays.items()}
+        self.derived = {
+            name: result._replace(array=result.array.filter(is_kept))
+            for name, result in self.derived.items()
+        }
+        self._converted.clear()
+
+    def _convert_input(
+        self, name: str, types: Mapping[str, InputType], needs_time_zone: bool
+    ) -> TypedArray:
+        if name not in types:
+            raise ColumnTypeError(f"the feature spec has no type for column {name!r}")
+        input_type = types[name]
+        if self._is_exact and self._origins[name] in TEXT_ORIGINS:
+            input_type = replace(input_type, is_text=True)
+        if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
+            input_type = replace(input_type, name="TIMESTAMP")
+        if (name, input_type) not in self._converted:
+            try:
+                self._converted[name, input_type] = convert_column(
+                    self.arrays[name], input_type, self._is_exact
+                )
+            except ColumnTypeError as error:
+                raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
+        return self._converted[name, input_type]
+
+
+def _evaluate_condition(sql: str, arguments: Sequence[TypedArray], row_count: int) -> pa.Array:
+    """As in a WHERE clause, an operand of AND only sees the rows that passed the earlier ones."""
+    sql = distribute_negations(sql)
+    return run_query(f"CASE WHEN {sql} THEN true ELSE false END", arguments, row_count).array
+
+
+def _describe_error(error: Exception, types: Mapping[str, InputType]) -> str:
+    # The engine's further lines quote the generated query.
+    cause = str(error).partition("\n")[0][:300].removesuffix(".")
+    columns = ", ".join(f"{name!r} as {input_type.name}" for name, input_type in types.items())
+    return f"{cause}. It reads {columns}; see data.column_types" if columns else cause
+
+
+def _bound_row_size(step: Step, value_sizes: Mapping[str, int]) -> int:
+    value_size = max((value_sizes[name] for name in step.input_names), default=0)
+    return step.size_bound.growth_factor * value_size + step.size_bound.constant_size
+
+
+def _measure_values(array: pa.Array) -> int:
+    """Return an upper bound on the bytes of one value."""
+    if pa.types.is_dictionary(array.type):
+        if array.dictionary.type not in STRING_TYPES:
+            return MIN_VALUE_SIZE
+        sizes = pc.binary_length(array.dictionary.cast(pa.large_binary())).take(array.indices)
+    elif array.type in STRING_TYPES:
+        sizes = pc.binary_length(array.cast(pa.large_binary()))
+    elif is_list_type(array.type):
+        length = int(get_list_lengths(array).max(initial=0))
+        return MIN_VALUE_SIZE + length * _measure_values(array.flatten())
+    elif pa.types.is_map(array.type):
+        return _measure_values(array.cast(pa.list_(array.type.field(0))))
+    elif pa.types.is_struct(array.type):
+        return sum(map(_measure_values, array.flatten()))
+    else:
+        return MIN_VALUE_SIZE
+    return MIN_VALUE_SIZE + (pc.max(sizes).as_py() or 0)

@@ -1,0 +1,286 @@
+"""Chooses the types with which each expression reads its columns.
+
+A declared type stays. Text has the type that DuckDB detects in the samples, and another one only
+in an expression that fails with it. A number is never ordered as a string instead. In a
+warm start, a feature keeps the types of the base, because they decide its values.
+"""
+
+import re
+from collections import deque
+from collections.abc import Collection, Iterable, Mapping
+from functools import reduce
+from itertools import islice, product
+
+import duckdb
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec, InputType
+from scatterfit.config.sql.program import Step, list_input_names, list_steps
+from scatterfit.config.sql.syntax import rewrite_for_version_2
+from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.arrow.lists import is_list_type
+from scatterfit.data.expressions.comparisons import has_numeric_comparison, is_used_as_text
+from scatterfit.data.expressions.conversion import (
+    decode_strings,
+    get_value_type,
+    resolve_column_type,
+)
+from scatterfit.data.expressions.detection import NULL_TYPE, TEXT_ORIGINS, Origin, detect_type
+from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
+from scatterfit.data.expressions.partition_values import (
+    check_version_order,
+    needs_numeric_equality,
+)
+from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
+from scatterfit.data.features.columns import ExpressionError, get_features
+from scatterfit.data.schema import find_partition_values, list_job_steps
+from scatterfit.errors import InvalidInputError
+
+MAX_TRIAL_COUNT = 256
+"""The combinations of types that are tried for one expression."""
+COMPARED_ROW_COUNT = 64
+"""The rows of a sample on which other types must give a feature the values of the base."""
+
+Sample = Mapping[str, tuple[pa.Array, Origin]]
+
+_INSTANT = "TIMESTAMP WITH TIME ZONE"
+_WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
+_NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
+_NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
+_ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
+
+
+def infer_types(
+    features: FeatureSpec,
+    config: DataConfig,
+    base: DataConfig | None,
+    failures: list[ExpressionError],
+    file_names: Iterable[str] = (),
+) -> FeatureSpec:
+    """Return `features` with types that hold the samples of `failures`, and with which the
+    expressions succeed on them if there are any such types."""
+    steps = list_job_steps(config, has_label=True)
+    column_types: dict[str, str] = {}
+    candidates = {}
+    for name in list_input_names(steps):
+        samples = [failure.sample[name] for failure in failures]
+        column_types[name] = reduce(unify_types, (detect_type(*sample) for sample in samples))
+        if name in config.column_types:
+            declared = resolve_column_type(config.column_types[name])
+            candidates[name] = [
+                replace(declared, name=declared.name.replace("TIMESTAMP", _INSTANT))
+            ]
+        else:
+            candidates[name] = _list_candidates(column_types[name], samples)
+    features = replace(features, column_types=column_types, expression_types={})
+    directories = {name[: name.rfind("/") + 1] for name in file_names}
+    partitions = [find_partition_values(directory, candidates) for directory in directories]
+    for count, step in enumerate(steps, 1):
+        options = {
+            name: _rank_string_type(candidates[name], name, step, failures, partitions)
+            for name in step.direct_input_names
+        }
+        inherited = _inherit_types(step, options, config, base)
+        trials = [
+            replace(features, expression_types=features.expression_types | {step.key: types})
+            for types in [*filter(None, [inherited]), *_list_choices(step, options, base)]
+        ]
+        needed = list_steps(config, filter(None, [step.name]), has_filter=True)
+        needed = [other for other in steps[:count] if other in needed]
+        valid_trials = (trial for trial in trials if _is_valid(needed, trial, failures))
+        features = next(valid_trials, trials[0]) if len(trials) > 1 else trials[0]
+        if inherited and features != trials[0]:
+            _check_equal_values(needed, trials[0], features, failures)
+    return _widen_types(steps, features, failures, config.column_types) if base else features
+
+
+def _widen_types(
+    steps: list[Step],
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+    fixed_names: Collection[str],
+) -> FeatureSpec:
+    """Replace inherited types by wider declared ones, if no sampled derived value changes."""
+
+    def compute_values(spec: FeatureSpec) -> list[list[object]]:
+        samples = (failure.sample for failure in failures)
+        slices = (rows for s in samples for rows in _evaluate_sample(steps, spec, s, _list_rows(s)))
+        return [rows.arrays[s.name].to_pylist() for rows in slices for s in steps if s.name]
+
+    for step, name in ((s, name) for s in steps if s.name for name in s.direct_input_names):
+        types = features.expression_types[step.key]
+        declared = features.column_types[name]
+        samples = (failure.sample[name] for failure in failures)
+        if (
+            types[name].name in (declared, "FLOAT")  # An equal DOUBLE can have another hash.
+            or name in fixed_names
+            or not all(map(_NUMBER_TYPE.fullmatch, (types[name].name, declared)))
+            or not all(origin == "declared" and len(a) > a.null_count for a, origin in samples)
+            or unify_types(types[name].name, declared) != declared
+        ):
+            continue
+        widened = {step.key: types | {name: replace(types[name], name=declared)}}
+        trial = replace(features, expression_types=features.expression_types | widened)
+        if any(values := compute_values(features)) and values == compute_values(trial):
+            features = trial
+    return features
+
+
+def _rank_string_type(
+    candidates: list[InputType],
+    name: str,
+    step: Step,
+    failures: list[ExpressionError],
+    partitions: list[dict[str, str]],
+) -> list[InputType]:
+    """Return the `candidates` of a column of numbers with VARCHAR removed, first or unchanged."""
+    detected, *others = candidates
+    if not others or detected.name not in _NUMBER_TYPES:
+        return candidates
+    arrays, origins = zip(*(failure.sample[name] for failure in failures), strict=True)
+    values = {partition[name] for partition in partitions if name in partition}
+    if step.name is None and "partition" in origins:
+        check_version_order(step.expression, name, values)
+    # Any comparison of strings succeeds, so it would turn a failed cast into wrong rows.
+    if has_numeric_comparison(step.expression, name, arrays):
+        return [candidate for candidate in candidates if candidate.name != "VARCHAR"]
+    may_be_version = detected.name == "DOUBLE" and "partition" in origins  # `2.1` is not `2.10`.
+    may_be_version &= not needs_numeric_equality(step.expression, name, values)
+    if may_be_version and is_used_as_text(step.expression, name):
+        return sorted(candidates, key=lambda candidate: candidate.name != "VARCHAR")
+    return candidates
+
+
+def _inherit_types(
+    step: Step, options: Mapping[str, list[InputType]], config: DataConfig, base: DataConfig | None
+) -> dict[str, InputType]:
+    """Return the types with which `base` has computed `step` for a feature, or else none."""
+    if base is None or step not in list_job_steps(base, has_label=False):
+        return {}
+    features = get_features(base)
+    base_types = features.get_input_types(step.key, step.input_names)
+    if any(input_type.is_version_2 for input_type in base_types.values()):
+        return {}
+    types = {}
+    for name, candidates in options.items():
+        is_open = name in config.column_types or NULL_TYPE in features.column_types[name]
+        # The width of a number changes no value, and rows outside the sample may need it.
+        type_names = candidates[0].name, base_types[name].name
+        if len({_WIDTH.sub("", type_name) for type_name in type_names}) == 1:
+            is_open |= unify_types(*type_names) != base_types[name].name
+        matches = (other for other in candidates if is_open or other.name == base_types[name].name)
+        types[name] = next(matches, base_types[name])
+    return types
+
+
+def _list_choices(
+    step: Step, options: Mapping[str, list[InputType]], base: DataConfig | None
+) -> list[dict[str, InputType]]:
+    """Return the types to try for the inputs of `step`, the preferred ones first."""
+    combinations = islice(product(*options.values()), MAX_TRIAL_COUNT)
+    choices = [dict(zip(options, types, strict=True)) for types in combinations]
+    if base is None or step not in list_job_steps(base, has_label=True):
+        return choices
+    # A warm start continues an expression that only the rules of feature version 2 accept, or in
+    # which they give AT TIME ZONE another meaning.
+    base_types = get_features(base).get_input_types(step.key, step.input_names)
+    if not any(input_type.is_version_2 for input_type in base_types.values()):
+        return choices
+    sql = step.expression.sql
+    return [*choices, base_types] if rewrite_for_version_2(sql) == sql else [base_types, *choices]
+
+
+def _is_valid(steps: list[Step], features: FeatureSpec, failures: list[ExpressionError]) -> bool:
+    return all(_evaluate_sample(steps, features, f.sample, _list_rows(f.sample)) for f in failures)
+
+
+def _check_equal_values(
+    steps: list[Step],
+    inherited: FeatureSpec,
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+) -> None:
+    """Refuse types that change the last of `steps` for a row that `inherited` can read too."""
+    step = steps[-1]
+    for sample in (failure.sample for failure in failures):
+        for row in _list_rows(sample)[:COMPARED_ROW_COUNT]:
+            values = [
+                rows.arrays[str(step.name)].to_pylist()
+                for spec in (inherited, features)
+                for rows in _evaluate_sample(steps, spec, sample, range(row, row + 1))
+            ]
+            if len(values) == 2 and all(values) and _has_other_text(*values):
+                raise InvalidInputError(
+                    f"{step.key}: the columns {', '.join(map(repr, step.direct_input_names))} do "
+                    "not fit the types of the warm start's base, and with other types the value "
+                    f"{values[0][0]!r:.40} becomes {values[1][0]!r:.40} and loses its weights; "
+                    "correct the input, or rename the derived column to train it as a new feature"
+                )
+
+
+def _has_other_text(value: object, other: object) -> bool:
+    """Numbers have one hash in every type, but a string that was built from them does not."""
+    if isinstance(value, list) and isinstance(other, list):
+        return any(map(_has_other_text, value, other))
+    return isinstance(value, str) and isinstance(other, str) and value != other
+
+
+def _list_rows(sample: Sample) -> range:
+    return range(max((len(array) for array, _ in sample.values()), default=1))
+
+
+def _evaluate_sample(
+    steps: list[Step], features: FeatureSpec, sample: Sample, rows: range
+) -> list[EvaluatedRows]:
+    """Return the last slice of the results, or none if an expression fails."""
+    arrays = {name: array for name, (array, _) in sample.items()}
+    origins = {name: origin for name, (_, origin) in sample.items()}
+    evaluator = Evaluator(steps, replace(features, is_provisional=False), "", origins, ())
+    try:
+        return list(deque(evaluator.evaluate_rows(arrays, rows), maxlen=1))
+    except ExpressionError:
+        return []
+
+
+def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> list[InputType]:
+    """Return the types to try for a column whose samples have the type `type_name`."""
+    origins = {origin for array, origin in samples if not pa.types.is_null(array.type)}
+    arrays = [] if "BLOB" in type_name else [array for array, _ in samples]
+    strings = [texts for array in arrays if (texts := _get_strings(array)) is not None]
+    names = [type_name.replace(NULL_TYPE, "VARCHAR")]
+    if origins != {"declared"} or NULL_TYPE in type_name:
+        suffix = "[]" * type_name.count("[]")
+        names += [name + suffix for name in _ALTERNATIVE_TYPES]
+        names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
+        if "json" in origins:
+            names += [name + suffix for name in _detect_object_types(strings)]
+    # Reading these strings as numbers changes them.
+    pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
+    is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
+    is_text = bool(origins) and origins <= TEXT_ORIGINS
+    return [
+        InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"))
+        for name in dict.fromkeys(names)
+    ]
+
+
+def _get_strings(array: pa.Array) -> pa.Array | None:
+    """Return the strings of a column of strings, or of lists of them."""
+    while is_list_type(array.type):
+        array = array.flatten()
+    return decode_strings(array) if get_value_type(array) in STRING_TYPES else None
+
+
+def _detect_object_types(strings: list[pa.Array]) -> list[str]:
+    """Return the struct type of strings that are JSON objects."""
+    try:
+        argument = [TypedArray(pa.concat_arrays(strings or [pa.nulls(0, pa.string())]))]
+        structure = run_query("json_group_structure(c0::JSON)", argument, 0).array[0].as_py()
+        literal = str(structure).replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
+        name = run_query(f"from_json('{{}}', '{literal}')", [], 1).type_name
+    except duckdb.Error:
+        return []
+    return [name.replace(NULL_TYPE, "VARCHAR")] if name and name.startswith("STRUCT") else []

@@ -1,0 +1,1 @@
+"""Data frames, dicts and other rows in memory."""

@@ -1,0 +1,315 @@
+"""Converts data frames to Arrow. Only imported for such input."""
+
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from datetime import date, time, timedelta
+from functools import cache
+from itertools import accumulate
+from types import NoneType
+from typing import Any
+from uuid import UUID
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from scatterfit.config.data import DataConfig, Format
+from scatterfit.config.features import FeatureSpec
+from scatterfit.data.arrow.column_selection import ColumnSelector
+from scatterfit.data.arrow.lists import is_list_type
+from scatterfit.data.arrow.maps import flatten_map, is_map_type
+from scatterfit.data.features.columns import ObjectPathError, get_features
+from scatterfit.data.features.notations import NULL_MARKERS
+from scatterfit.data.formats.frames.json_objects import (
+    find_replacing_keys,
+    has_value,
+    list_object_keys,
+    select_members,
+)
+from scatterfit.data.schema import (
+    ColumnFinder,
+    fold_name,
+    format_names,
+    is_optional,
+    list_job_steps,
+    list_source_names,
+)
+from scatterfit.data.sources.local import translate_os_errors
+from scatterfit.errors import InvalidInputError
+
+TABLE_NAME = "the table"
+
+_LIST_TYPES = (list, tuple, set, np.ndarray)
+_NULL_WORDS = pa.array([word for word in NULL_MARKERS if word != rb"\N"], pa.large_string())
+"""pandas reads these as null, and an expression as strings."""
+
+
+@contextmanager
+def translate_conversion_errors(name: str) -> Iterator[None]:
+    """Raise Arrow's error about the values of the frame `name` as an `InvalidInputError`."""
+    try:
+        yield
+    except (
+        pa.ArrowInvalid,
+        pa.ArrowTypeError,
+        pa.ArrowNotImplementedError,
+        OverflowError,
+    ) as error:
+        raise InvalidInputError(f"{name} cannot be converted to Arrow: {error}") from None
+
+
+def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa.RecordBatchReader:
+    """Return the job's columns of a data frame, an Arrow stream or a mapping of columns."""
+
+    def select_names(names: list[str]) -> list[str]:
+        selected_names = list_source_names(config, has_label)
+        # If no column is needed, one still gives the number of rows.
+        return ColumnSelector(names, name, config, selected_names).column_names or names[:1]
+
+    paths = get_features(config).object_paths
+    if _is_data_frame(frame, "polars"):
+        return _convert_polars_frame(frame[select_names(frame.columns)], paths).to_reader()
+    if _is_data_frame(frame, "pandas"):
+        index_names = [key for key in frame.index.names if key and key not in frame]
+        frame = frame.reset_index(index_names) if index_names else frame
+    elif not isinstance(frame, Mapping):
+        reader = pa.RecordBatchReader.from_stream(frame)
+        names = select_names(reader.schema.names)
+        schema = pa.schema(map(reader.schema.field, names))
+        return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
+    # Other columns may hold objects that Arrow cannot convert.
+    names = select_names(list(map(str, frame)))
+    arrays: dict[str, pa.Array] = {}
+    for key in frame:
+        if str(key) in names:
+            members = _convert_members(frame[key], str(key), names, config, has_label)
+            arrays |= members or {str(key): _convert_column(frame[key], _select_paths(paths, key))}
+    if _is_data_frame(frame, "pandas"):
+        _check_null_markers(arrays, name, config)
+    return pa.table(arrays).to_reader()
+
+
+def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
+    """Write the columns that the job trains on to the Parquet file `path`."""
+    with translate_conversion_errors(name), translate_os_errors(name):
+        table = read_frame(frame, name, config, has_label=True).read_all()
+        # Row groups affect the digest of a large input, so they are those of `to_parquet`.
+        pq.write_table(table, path)
+
+
+def check_object_paths(
+    batch: pa.RecordBatch, features: FeatureSpec, has_expressions: bool, file_format: Format
+) -> None:
+    """Raise `ObjectPathError` if `batch` has an entry of `object_paths` that `features` lacks."""
+    paths = set(_iterate_object_paths(batch.to_struct_array()))
+    # NaN is a missing value of a feature, so only an expression tells it from null.
+    paths = {path for path in paths if has_expressions or path.endswith("MAP")}
+    if file_format != "parquet":
+        paths.update(_iterate_text_paths(batch, features, is_json=file_format == "jsonl"))
+    if not paths.issubset(features.object_paths):
+        raise ObjectPathError(paths)
+
+
+def _iterate_text_paths(
+    batch: pa.RecordBatch, features: FeatureSpec, is_json: bool
+) -> Iterator[str]:
+    """Yield the columns that may have JSON objects, or else that write null as a word."""
+    types = {fold_name(name): kind for name, kind in features.column_types.items()}
+    for name, array in zip(map(fold_name, batch.schema.names), batch.columns, strict=True):
+        is_string = types.get(name, "").startswith("VARCHAR")
+        if is_json and (is_string or "." in name):
+            yield f"{name.partition('.')[0]}.JSON"
+        elif is_string and pc.is_in(array, _NULL_WORDS).true_count > array.null_count:
+            yield f"{name}.NULL"
+
+
+def _check_null_markers(arrays: Mapping[str, pa.Array], name: str, config: DataConfig) -> None:
+    features = get_features(config)
+    string_keys = {
+        key
+        for step in list_job_steps(config, has_label=False)
+        for key, kind in features.get_input_types(step.key, step.input_names).items()
+        if kind.name == "VARCHAR" and "NULL" in _select_paths(features.object_paths, key)
+    }
+    for key, array in arrays.items():
+        if array.null_count and fold_name(key) in map(fold_name, string_keys):
+            raise InvalidInputError(
+                f"{name}: column {key!r} has missing values, which pandas may have read from "
+                "strings such as 'NULL' or 'NA' that an expression saw in training; read the file "
+                "with keep_default_na=False, or write a missing value as an empty string"
+            )
+
+
+def _convert_members(
+    values: Any, key: str, keys: list[str], config: DataConfig, has_label: bool
+) -> dict[str, pa.Array]:
+    """Return the job's columns in the Python objects `values` if training read JSON, or none."""
+    features = get_features(config)
+    has_objects = isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object"
+    if not has_objects or "JSON" not in _select_paths(features.object_paths, key):
+        return {}
+    required_names = {profile.name for profile in features.profiles if not profile.missing_share}
+    finder = ColumnFinder(keys, TABLE_NAME)
+    get_object_keys = cache(lambda: list_object_keys(values))
+    arrays = {}
+    for name in list_source_names(config, has_label):
+        if (path := finder.find_path(name)) and keys[path.column_index] == key:
+            is_list = features.column_types.get(name, "").endswith("[]")
+            known_keys = features.json_keys.get(name.removesuffix(f".{path.field_name}"), ())
+            members = select_members(values, path.field_name, is_list, known_keys)
+            is_absent = all(member is None for member in members)
+            if is_absent and (name in required_names or any(map(_is_json_text, values))):
+                # The selector raises an error for a renamed key, and for unparsed objects.
+                batch = pa.record_batch({key: _convert_column(values, [])})
+                ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
+            field = path.field_name or ""
+            if field in known_keys and not (has_value(members) or is_optional(name, config)):
+                _check_renamed_key(name, find_replacing_keys(get_object_keys(), field, known_keys))
+            arrays[name] = _convert_objects(members, [])
+    return arrays
+
+
+def _check_renamed_key(name: str, new_keys: list[str]) -> None:
+    if new_keys:
+        raise InvalidInputError(
+            f"{TABLE_NAME}: no column is named {name!r}, and its parent has the keys "
+            f"{format_names(new_keys)}, which the sampled training rows lack. If it was not "
+            "renamed, pass it as None in some row, or train with it in data.optional_columns"
+        )
+
+
+def _is_json_text(value: Any) -> bool:
+    return isinstance(value, str | bytes) and value.lstrip()[:1] in ("{", "[", b"{", b"[")
+
+
+def _is_data_frame(frame: Any, library: str) -> bool:
+    """This imports nothing. Another thread may be in the middle of importing `library`."""
+    return isinstance(frame, getattr(sys.modules.get(library), "DataFrame", ()))
+
+
+def _convert_polars_frame(frame: Any, paths: Sequence[str]) -> pa.Table:
+    # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
+    table = frame.to_arrow()
+    for index, column in enumerate(frame.get_columns()):
+        if column.dtype == sys.modules["polars"].Object:  # Polars exports their addresses.
+            array = _convert_column(column.to_list(), _select_paths(paths, column.name))
+            table = table.set_column(index, column.name, array)
+    return table
+
+
+def _iterate_object_paths(array: pa.Array) -> Iterator[str]:
+    children = []
+    if pa.types.is_floating(array.type) and pc.is_nan(array.cast(pa.float64())).true_count:
+        yield "NaN"
+    elif is_map_type(array.type):
+        yield "MAP"
+        children = [("value", flatten_map(array)[2])]
+    elif is_list_type(array.type):
+        children = [("[]", array.flatten())]
+    elif pa.types.is_struct(array.type):
+        children = list(zip(array.type.names, array.flatten(), strict=True))
+    for name, child in children:
+        yield from (f"{fold_name(name)}.{path}" for path in _iterate_object_paths(child))
+
+
+def _select_paths(paths: Sequence[str], key: object) -> list[str]:
+    prefix = f"{fold_name(str(key))}."
+    return [path.removeprefix(prefix) for path in paths if path.startswith(prefix)]
+
+
+def _convert_column(values: Any, paths: list[str]) -> pa.Array:
+    if isinstance(values, Mapping):  # The columns of a struct.
+        fields = [_convert_column(values[key], _select_paths(paths, key)) for key in values]
+        return pa.table(fields, list(map(str, values))).to_struct_array()
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
+    is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
+        getattr(values, "dtype", object) != np.dtype(object)
+    )
+    if type(values).__module__.partition(".")[0] == "pandas":  # NaN is its notation for null.
+        paths = [path for path in paths if path != "NaN"]
+    if is_typed:
+        return pa.array(values, from_pandas="NaN" not in paths)
+    return _convert_objects(values.tolist() if np.ma.isMaskedArray(values) else list(values), paths)
+
+
+def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
+    """Convert each value as if it were alone. Values of several types become their text.
+
+    Arrow would infer one type from the first values, and so round an integer among floats, cut
+    a datetime among dates, and split a string among lists into its characters.
+    """
+    kinds = set(map(type, values)) - {NoneType}
+    is_nan_null = "NaN" not in paths
+    if len(kinds) > 1 or "MAP" in paths:
+        values = [None if _is_missing(value, is_nan_null) else value for value in values]
+        kinds = set(map(type, values)) - {NoneType}
+    has_pairs = kinds == {list} and any(values)  # pandas has lists of pairs for maps.
+    if ("MAP" in paths or has_pairs) and all(map(_is_map, values)):
+        return _convert_maps(values, _select_paths(paths, "value"))
+    if kinds == {np.ndarray}:
+        dtypes = {value.dtype for value in values if value is not None}
+        if len(dtypes) == 1 and np.dtype(object) not in dtypes:
+            return pa.array(values, from_pandas="[].NaN" not in paths)
+    if any(issubclass(kind, _LIST_TYPES) for kind in kinds):
+        lists = [v if isinstance(v, _LIST_TYPES) else [v] * (v is not None) for v in values]
+        elements = [element for value in lists for element in value]
+        array = _convert_objects(elements, _select_paths(paths, "[]"))
+        offsets = [0, *accumulate(map(len, lists))]
+        return pa.LargeListArray.from_arrays(offsets, array, mask=_find_nulls(values))
+    if kinds and all(issubclass(kind, Mapping) for kind in kinds):
+        keys = list(dict.fromkeys(key for value in values for key in value or ()))
+        if not keys:  # Without a field, `from_arrays` has no length.
+            return pa.array([None if value is None else {} for value in values], pa.struct([]))
+        fields = [
+            _convert_objects([(v or {}).get(key) for v in values], _select_paths(paths, key))
+            for key in keys
+        ]
+        return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
+    if kinds == {np.datetime64}:  # Arrow converts days only in a typed array.
+        return pa.array(np.array([np.datetime64(value) for value in values]), from_pandas=True)
+    if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):
+        return pa.array(values, pa.float64())
+    if len(kinds) <= 1:
+        with suppress(OverflowError):  # An identifier can exceed int64.
+            return pa.array(values, from_pandas=is_nan_null)
+    return pa.array(list(map(_format_value, values)), pa.large_string())
+
+
+def _is_map(value: Any) -> bool:
+    if isinstance(value, list):
+        return all(isinstance(pair, tuple) and len(pair) == 2 for pair in value)
+    return value is None or isinstance(value, Mapping)
+
+
+def _convert_maps(values: list[Any], value_paths: list[str]) -> pa.Array:
+    """Convert dicts or lists of pairs. A struct would lose each row's key order and null values."""
+    maps = [value.items() if isinstance(value, Mapping) else value or () for value in values]
+    keys = _convert_objects([key for pairs in maps for key, _ in pairs], [])
+    items = _convert_objects([item for pairs in maps for _, item in pairs], value_paths)
+    offsets = [0, *accumulate(map(len, maps))]
+    keys = keys if len(keys) else pa.array([], pa.string())  # Keys cannot have the null type.
+    return pa.MapArray.from_arrays(offsets, keys, items, mask=_find_nulls(values))
+
+
+def _is_missing(value: Any, is_nan_null: bool) -> bool:
+    is_nan = is_nan_null and isinstance(value, float | np.floating) and value != value
+    return bool(is_nan or type(value).__name__ in ("NAType", "NaTType"))
+
+
+def _find_nulls(values: list[Any]) -> pa.Array:
+    return pa.array([value is None for value in values], pa.bool_())
+
+
+def _format_value(value: Any) -> str | bytes | None:
+    if value is None or isinstance(value, str | bytes):
+        return value
+    if isinstance(value, timedelta):
+        return str(value.total_seconds())
+    if type(value) is int or isinstance(value, date | time | UUID):
+        return str(value)
+    if isinstance(value, np.timedelta64):
+        return str(value / np.timedelta64(1, "s"))
+    return str(pa.scalar(value).cast(pa.string()))

@@ -1,0 +1,247 @@
+"""Decodes JSON records to Arrow.
+
+Every scalar becomes text, as in CSV. So a value does not depend on the JSON types of the other
+rows in its batch, and identifiers keep all their digits. journal/json-decoding.md has the design.
+"""
+
+import re
+from collections.abc import Collection, Mapping, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.data.formats.delimited.parser import DecodedRows, TextParser, view_bytes
+from scatterfit.data.formats.jsonl import json_kernels
+from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
+from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
+from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
+from scatterfit.errors import InvalidInputError
+
+MAX_SPAN_COUNT = 1 << 20
+"""Bounds the rows of a batch times its keys."""
+
+_LINE_FEED = re.compile(b"\n")
+_COMPLETE_LINES = re.compile(b"(?s:.*\n)?")
+
+
+class _KeyTree:
+    """The keys to look up in an object. `paths` has the rest of each column's dotted name."""
+
+    def __init__(self, paths: Mapping[str, str], first_keys: Sequence[str] = ()) -> None:
+        self.paths = paths
+        groups: dict[str, dict[str, str]] = {}
+        for name, path in paths.items():
+            key, dot, rest = path.partition(".")
+            if dot:
+                groups.setdefault(key, {})[name] = rest
+        self.children = {key: _KeyTree(group) for key, group in groups.items()}
+        self.keys = list(dict.fromkeys([*first_keys, *paths.values(), *groups]))
+        encoded_keys = [key.encode(errors="surrogatepass") for key in self.keys]
+        self._key_text = view_bytes(b"".join([*encoded_keys, PADDING]))
+        offsets = np.cumsum([0, *map(len, encoded_keys)])
+        self.table = json_kernels.create_key_table(self._key_text, offsets)
+
+
+class JsonDecoder:
+    """Decodes JSON records. A name is a key, or a path of keys such as `device.os`.
+
+    A column has lists if its batch has an array. `input_types` has the type of each column that an
+    expression reads, or "" until it is inferred. Such a column has lists whenever its type does,
+    has an object as JSON text, and uses `pa.string()` if all its values are JSON strings. A column
+    of `absent_names` has the null type in a batch without a value.
+    """
+
+    def __init__(
+        self,
+        file_name: str,
+        names: Sequence[str],
+        input_types: Mapping[str, str],
+        absent_names: Collection[str] = (),
+        hashed_keys: Sequence[str] = (),
+        parser: TextParser | None = None,
+        watched_names: Collection[str] = (),
+        number_names: Collection[str] = (),
+    ) -> None:
+        """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
+
+        In `number_names`, an object or an array stays text, which makes only its row invalid.
+        """
+        self._number_names = number_names
+        self._parser = parser
+        self._file_name = file_name
+        self._tree = _KeyTree({name: name for name in names}, hashed_keys)
+        self._defaults = find_partition_values(file_name, names)
+        self._input_names = set(input_types)
+        self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
+        self._absent_names = absent_names
+        self._watched_names = [name for name in names if name in watched_names]
+        self._unquoted_names: set[str] = set()
+        """The columns of the current batch that have a value other than a JSON string."""
+        self._absences: dict[str, NDArray[np.bool_]] = {}
+
+    def decode_text(
+        self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
+    ) -> tuple[DecodedRows, dict[str, pa.Array]]:
+        """See `table_parser.Decoder`."""
+        keys = self._tree.keys
+        for window_size in (stop + MAX_ROW_SIZE, MAX_JSON_ROW_SIZE):
+            window = view_bytes(b"".join((text[:window_size], PADDING)))
+            is_whole = len(text) <= window_size
+            capacity = min(MAX_SPAN_COUNT // (len(keys) + 1), len(window) // 2)
+            spans = np.empty((len(keys), capacity), np.int64)
+            offsets = np.empty(capacity, np.int64)
+            count, skipped_count, size, error_offset = json_kernels.scan_records(
+                window,
+                stop,
+                is_final and is_whole,
+                max_skipped_count,
+                self._tree.table,
+                spans,
+                offsets,
+            )
+            error = None if error_offset < 0 else _create_syntax_error(text, size, error_offset)
+            if size or error or is_whole:
+                break
+        else:
+            raise OverlongRowError(0, MAX_JSON_ROW_SIZE)
+        parser = self._parser
+        hashes = np.empty((count, parser.columns.field_count if parser else 0), np.uint32)
+        if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes):
+            raise InvalidValueError(0, "a member is not a valid scalar")
+        columns = self._decode_columns(window, dict(zip(keys, spans[:, :count], strict=True)))
+        return DecodedRows(offsets[:count], hashes, skipped_count, size, error), columns
+
+    def get_absences(self) -> Mapping[str, NDArray[np.bool_]]:
+        """Return for each of `watched_names` which records of the last batch lack it."""
+        return self._absences
+
+    def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
+        self._unquoted_names = set(self._defaults)
+        columns = self._decode_members(text, members, self._tree, self._list_names)
+        for name in self._watched_names:
+            is_null = columns[name].is_null().to_numpy(zero_copy_only=False)
+            self._absences[name] = is_null & _find_absences(text, members, self._tree, name)
+        for name, value in self._defaults.items():
+            defaults = pc.if_else(members[name] == 0, pa.scalar(value, pa.large_string()), None)
+            columns[name] = _coalesce_arrays(columns[name], defaults)
+        for name in self._list_names:
+            columns[name] = _convert_to_lists(columns[name])
+        for name in self._input_names - self._unquoted_names:
+            columns[name] = columns[name].cast(_get_quoted_type(columns[name].type))
+        for name in self._absent_names:
+            if columns[name].null_count == len(columns[name]):
+                columns[name] = pa.nulls(len(columns[name]))
+        return columns
+
+    def _decode_members(
+        self, text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, list_names: set[str]
+    ) -> dict[str, pa.Array]:
+        """A key that contains dots takes precedence over the path that it spells."""
+        columns: dict[str, pa.Array] = {}
+        for key, child in tree.children.items():
+            columns |= self._decode_parents(text, members[key], child, list_names)
+        for name, path in tree.paths.items():
+            if name not in columns:
+                columns[name] = self._decode_values(text, members[path], name)
+            elif members[path].any():
+                values = self._decode_values(text, members[path], name)
+                columns[name] = _coalesce_arrays(values, columns[name])
+        return columns
+
+    def _decode_parents(
+        self, text: Bytes, parents: Integers, tree: _KeyTree, list_names: set[str]
+    ) -> dict[str, pa.Array]:
+        """The member of an array of objects is a list.
+
+        PHP writes an empty object as `[]`, so that alone is a list only in `list_names`.
+        """
+        offsets, elements, is_array = json_kernels.split_arrays(text, parents)
+        if np.diff(offsets)[is_array].any():
+            columns = self._decode_parents(text, elements, tree, set())
+            return {name: _create_lists(offsets, item, is_array) for name, item in columns.items()}
+        spans = np.empty((len(tree.keys), len(parents)), np.int64)
+        json_kernels.scan_objects(text, parents, tree.table, spans)
+        members = dict(zip(tree.keys, spans, strict=True))
+        columns = self._decode_members(text, members, tree, list_names)
+        for name in list_names.intersection(columns):
+            empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
+            columns[name] = _coalesce_arrays(columns[name], empty_lists)
+        return columns
+
+    def _decode_values(self, text: Bytes, values: Integers, name: str) -> pa.Array:
+        *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(text, values)
+        if name in self._number_names:
+            has_arrays = has_objects = False
+        if has_objects and name not in self._input_names:
+            raise InvalidInputError(
+                f"{self._file_name}: column {name!r} has a JSON object, expected a value or an "
+                f"array of values; name one of its members, as in '{name}.id'"
+            )
+        if has_arrays:
+            offsets, elements, is_array = json_kernels.split_arrays(text, values)
+            return _create_lists(offsets, self._decode_values(text, elements, name), is_array)
+        if has_unquoted:
+            self._unquoted_names.add(name)
+        return pa.Array.from_buffers(pa.large_string(), len(values), [*map(pa.py_buffer, buffers)])
+
+
+def _find_absences(
+    text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, name: str
+) -> NDArray[np.bool_]:
+    """Return which objects lack the column `name`, unless it is inside an array."""
+    path = tree.paths[name]
+    is_absent: NDArray[np.bool_] = members[path] == 0
+    key, dot, _ = path.partition(".")
+    if dot:
+        child = tree.children[key]
+        spans = np.empty((len(child.keys), len(is_absent)), np.int64)
+        json_kernels.scan_objects(text, members[key], child.table, spans)
+        is_absent &= _find_absences(text, dict(zip(child.keys, spans, strict=True)), child, name)
+    return is_absent
+
+
+def find_lines_end(text: Buffer, stop: int, is_final: bool) -> int:
+    """Return the end of the complete lines that start before offset `stop`, which is positive."""
+    if line_feed := _LINE_FEED.search(text, stop - 1):
+        return line_feed.end()
+    end = _COMPLETE_LINES.match(text, 0, stop).end()  # type: ignore[union-attr]
+    if len(text) - end > MAX_JSON_ROW_SIZE:
+        raise OverlongRowError(end, MAX_JSON_ROW_SIZE)
+    return len(text) if is_final else end
+
+
+def _get_quoted_type(kind: pa.DataType) -> pa.DataType:
+    is_list = pa.types.is_large_list(kind)
+    return pa.large_list(_get_quoted_type(kind.value_type)) if is_list else pa.string()
+
+
+def _create_lists(offsets: Integers, items: pa.Array, is_array: NDArray[np.bool_]) -> pa.Array:
+    """A value that is not an array is a list of one, unless it is null."""
+    is_null = ~is_array
+    is_null[is_null] = items.is_null().to_numpy(zero_copy_only=False)[offsets[:-1][is_null]]
+    return pa.LargeListArray.from_arrays(offsets, items, mask=pa.array(is_null))
+
+
+def _convert_to_lists(array: pa.Array) -> pa.Array:
+    if pa.types.is_large_list(array.type):
+        return array
+    return _create_lists(np.arange(len(array) + 1), array, np.zeros(len(array), np.bool_))
+
+
+def _coalesce_arrays(first: pa.Array, second: pa.Array) -> pa.Array:
+    """Return `first`, with the values of `second` where it is null."""
+    if first.type != second.type:
+        first, second = _convert_to_lists(first), _convert_to_lists(second)
+    if first.type != second.type:  # No job can read lists of lists, which the caller reports.
+        return max(first, second, key=lambda array: len(str(array.type)))
+    return pc.coalesce(first, second)
+
+
+def _create_syntax_error(text: Buffer, offset: int, error_offset: int) -> MalformedRowError:
+    excerpt = bytes(text[error_offset : error_offset + 20]).partition(b"\n")[0]
+    found = repr(excerpt.decode(errors="replace")) if excerpt else "end of line"
+    cause = f"expected a JSON object: unexpected {found} at byte {error_offset - offset} of the row"
+    return MalformedRowError(offset, cause)

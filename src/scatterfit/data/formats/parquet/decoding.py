@@ -1,0 +1,321 @@
+"""Decodes Parquet row groups in bounded memory, however far their strings expand.
+
+The footer does not tell the decoded size of a column: dictionary and delta encodings store a
+repeated string once. So a string column is either left as a dictionary or decoded in small steps.
+"""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.formats.parquet.footer import (
+    Footer,
+    Leaf,
+    RandomAccessFile,
+    get_stored_schema,
+    open_reader,
+)
+from scatterfit.data.formats.parquet.page_sizes import check_page_sizes, measure_whole_pages
+from scatterfit.data.formats.parquet.pages import (
+    MAX_UNCHECKED_CHUNK_SIZE,
+    InvalidEntryError,
+    PageDecoder,
+    PlainField,
+    get_entry_type,
+)
+from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
+from scatterfit.data.sources.reading import FileReader, map_ahead
+from scatterfit.errors import InvalidInputError
+from scatterfit.kernels.arrays import Indices
+from scatterfit.kernels.transposition import transpose_matrix
+
+MAX_STRING_BATCH_SIZE = 8 << 20
+"""A batch ends when its decoded strings reach this size."""
+MAX_STEP_ROW_COUNT = 1024
+"""Bounds the one step in which strings suddenly become longer."""
+MIN_PAGED_ROW_COUNT = 2000
+"""pyarrow decodes smaller row groups faster, because its batches span several of them."""
+MAX_DICTIONARY_SIZE_PER_VALUE = 4
+"""With more uncompressed bytes, a nested leaf has too many distinct values for a dictionary."""
+MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
+"""Lists are decoded in steps if one batch could have more values than this."""
+
+_MIN_LARGE_PAGE_SIZE = 8 << 20
+_MEASURED_SIZE = 64 << 10
+_STEP_GROWTH_FACTOR = 16
+_MAX_FIXED_BIT_WIDTH = 256
+_PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
+
+Chunks = Sequence[pq.ColumnChunkMetaData]
+"""One column of consecutive row groups."""
+
+
+class Span(NamedTuple):
+    """Row groups that are downloaded together."""
+
+    group_indices: list[int]
+    reader: FileReader
+    buffer_size: int
+    """The bytes that are read of each column at a time, or 0 if `reader` holds them all."""
+
+
+class DecodedRows(NamedTuple):
+    """Consecutive rows, of which each leaf is in `batch` or in `hashes`."""
+
+    batch: pa.RecordBatch
+    hashed_names: tuple[str, ...]
+    hashes: Indices | None
+    """Like `RowBatch.hashes`. Only the fields of `hashed_names` are filled."""
+
+
+def split_span(span: Span, footer: Footer, leaves: Sequence[Leaf]) -> list[Span]:
+    """Return the parts of `span` that one `SpanDecoder` each can decode."""
+    indices = span.group_indices
+    row_count = sum(footer.metadata.row_group(index).num_rows for index in indices)
+    # Arrow cannot join the dictionaries of two row groups inside a struct or a list.
+    has_dictionary = any(pa.types.is_dictionary(leaf.kind) for leaf in leaves)
+    if has_dictionary or row_count >= MIN_PAGED_ROW_COUNT * len(indices):
+        return [span._replace(group_indices=[index]) for index in indices]
+    return [span]
+
+
+class SpanDecoder:
+    """Decodes ascending ranges of rows. `PageDecoder` takes the leaves that it supports."""
+
+    def __init__(
+        self,
+        span: Span,
+        footer: Footer,
+        leaves: Sequence[Leaf],
+        batch_size: int,
+        plain_fields: Mapping[str, PlainField],
+        field_count: int,
+    ) -> None:
+        """`plain_fields` are by the name of their stored column."""
+        groups = list(map(footer.metadata.row_group, span.group_indices))
+        row_counts = [group.num_rows for group in groups]
+        self._row_count = sum(row_counts)
+        self._batch_size = min(batch_size, self._row_count)
+        self._field_count = field_count
+        self._openers: dict[str, Callable[[], PageDecoder]] = {}
+        is_paged = len(groups) == 1 and self._row_count >= MIN_PAGED_ROW_COUNT
+        schema = get_stored_schema(footer.metadata)
+        other_chunks = {}
+        few_valued = []
+        for leaf in leaves:
+            chunks = [group.column(leaf.leaf_index) for group in groups]
+            _check_value_size(span.reader.file.name, leaf, chunks, row_counts)
+            column = schema.column(leaf.leaf_index)
+            entry_type = _choose_entry_type(leaf, column, chunks[0], self._row_count)
+            entry_type = entry_type if is_paged else None
+            for chunk in chunks:
+                check_page_sizes(span.reader, chunk, splits_data_pages=entry_type is not None)
+            if entry_type is not None:
+                arguments = (entry_type, column.max_definition_level > 0, span.buffer_size)
+                opener = partial(PageDecoder, span.reader, chunks[0], *arguments)
+                self._openers[leaf.column_name] = opener
+                continue
+            other_chunks[leaf] = chunks
+            is_plain = is_paged and column.logical_type.type in _PLAIN_TYPES
+            if is_plain and _has_few_strings(leaf, chunks[0]):
+                few_valued.append(leaf)
+        self._batches = _read_batches(
+            span, footer, other_chunks, few_valued, row_counts, self._batch_size
+        )
+        self._batch = pa.record_batch({})
+        self._batch_start = self._row_index = 0
+        self._open_decoders(plain_fields)
+
+    def decode_rows(self, first: int, last: int) -> DecodedRows:
+        """Return at least one and up to `batch_size` of the rows `first` to `last`."""
+        while self._batch_start + len(self._batch) <= first:
+            self._batch_start += len(self._batch)
+            if (batch := next(self._batches, None)) is None:
+                raise pa.ArrowInvalid("a row group has fewer rows than the footer declares")
+            self._batch = batch
+        row_count = min(last, self._row_count, self._batch_start + len(self._batch)) - first
+        row_count = min(row_count, self._batch_size)
+        for name, decoder in self._decoders.items():
+            decoder.skip_rows(first - self._row_index)
+            if name not in self._plain_fields:
+                row_count = decoder.load_rows(row_count)
+        try:
+            hashes = self._hash_rows(row_count) if self._plain_fields else None
+        except InvalidEntryError:
+            self._open_decoders({})
+            return self.decode_rows(first, last)
+        self._row_index = first + row_count
+        batch = self._batch.slice(first - self._batch_start, row_count)
+        if names := [name for name in self._decoders if name not in self._plain_fields]:
+            arrays = batch.columns + [self._decoders[name].decode_rows(row_count) for name in names]
+            batch = pa.RecordBatch.from_arrays(arrays, batch.schema.names + names)
+        hashed_names = tuple(plain.field.name for plain in self._plain_fields.values())
+        return DecodedRows(batch, hashed_names, hashes)
+
+    def _open_decoders(self, fields: Mapping[str, PlainField]) -> None:
+        self._decoders = {name: open_decoder() for name, open_decoder in self._openers.items()}
+        self._plain_fields = {name: fields[name] for name in self._decoders if name in fields}
+        self._row_index = 0
+
+    def _hash_rows(self, row_count: int) -> Indices:
+        # With a power of two as their stride, the columns would compete for cache sets.
+        columns = np.empty((self._field_count, row_count | 16), np.uint32)
+        for name, field in self._plain_fields.items():
+            self._decoders[name].hash_rows(field, columns[field.field_index, :row_count])
+        hashes = np.empty((row_count, self._field_count), np.uint32)
+        transpose_matrix(columns.view(np.float32), hashes.view(np.float32))
+        return hashes
+
+
+def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) -> int:
+    """Return `Layout.page_size`, from the start of each leaf in the first row group."""
+    if not footer.metadata.num_row_groups:
+        return 0
+    group = footer.metadata.row_group(0)
+    schema = get_stored_schema(footer.metadata)
+    calls = []
+    for leaf in leaves:
+        chunk = group.column(leaf.leaf_index)
+        if chunk.total_uncompressed_size >= _MIN_LARGE_PAGE_SIZE:
+            kind = _choose_entry_type(leaf, schema.column(leaf.leaf_index), chunk, group.num_rows)
+            calls.append(partial(measure_whole_pages, reader, chunk, kind is not None))
+    sizes = map_ahead(lambda measure_pages: measure_pages(_MEASURED_SIZE), calls)
+    return sum(size for size in sizes if size >= _MIN_LARGE_PAGE_SIZE)
+
+
+def _choose_entry_type(
+    leaf: Leaf, column: pq.ColumnSchema, chunk: pq.ColumnChunkMetaData, row_count: int
+) -> pa.DataType | None:
+    """Return the type of the entries of a `PageDecoder`, or None if that cannot decode `leaf`."""
+    # For other annotations, such as JSON, pyarrow has an extension type that `kind` lacks.
+    is_flat = not leaf.is_nested and chunk.num_values == row_count
+    is_supported = is_flat and column.logical_type.type in _PLAIN_TYPES
+    return get_entry_type(leaf.kind, chunk) if is_supported else None
+
+
+def _read_batches(
+    span: Span,
+    footer: Footer,
+    chunks: Mapping[Leaf, Chunks],
+    few_valued: list[Leaf],
+    row_counts: list[int],
+    batch_size: int,
+) -> Iterator[pa.RecordBatch]:
+    """Yield the leaves that pyarrow decodes. Those of `few_valued` can remain dictionaries."""
+    if not chunks:
+        yield pa.record_batch([pa.nulls(sum(row_counts))], [""]).select([])
+        return
+    stepped_names = {
+        leaf.column_name
+        for leaf in chunks
+        if not (leaf in few_valued or _is_compact(leaf.kind) or _is_tiny(chunks[leaf]))
+        or _bound_list_values(chunks[leaf], row_counts, batch_size) > MAX_UNSTEPPED_VALUE_COUNT
+    }
+    stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
+    compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
+    group_indices, reader, buffer_size = span
+    with RandomAccessFile(reader) as source:
+        indices = [leaf.leaf_index for leaf in few_valued if leaf.column_name not in stepped_names]
+        file = open_reader(source, footer.metadata, buffer_size, indices)
+        batches = file.iter_batches(batch_size, group_indices, compact_indices, use_threads=False)
+        if stepped_indices:
+            stepped = _SteppedReader(file, group_indices, stepped_indices)
+            batches = stepped.extend_batches(batches, batch_size)
+        yield from batches
+
+
+def _bound_list_values(chunks: Chunks, row_counts: list[int], batch_size: int) -> int:
+    """Return how many values beyond one per row a batch can have, from the groups that it spans."""
+    counts = [chunk.num_values - count for chunk, count in zip(chunks, row_counts, strict=True)]
+    return int(sum(sorted(counts)[-2 - batch_size // min(row_counts) :]))
+
+
+def _is_compact(kind: pa.DataType) -> bool:
+    """Return whether a decoded row takes a few bytes, besides a dictionary."""
+    if pa.types.is_fixed_size_binary(kind):  # Includes decimals.
+        return bool(kind.bit_width <= _MAX_FIXED_BIT_WIDTH)
+    return bool(pa.types.is_primitive(kind) or pa.types.is_dictionary(kind))
+
+
+def _has_few_strings(leaf: Leaf, chunk: pq.ColumnChunkMetaData) -> bool:
+    is_small = chunk.total_uncompressed_size <= MAX_DICTIONARY_SIZE_PER_VALUE * chunk.num_values
+    has_delta = any("DELTA" in encoding for encoding in chunk.encodings)
+    return leaf.kind in STRING_TYPES and chunk.has_dictionary_page and is_small and not has_delta
+
+
+def _is_tiny(chunks: Chunks) -> bool:
+    """No decoded value is larger than its chunk."""
+    size = sum(chunk.num_values * chunk.total_uncompressed_size for chunk in chunks)
+    return bool(size <= MAX_STRING_BATCH_SIZE // 8)
+
+
+def _check_value_size(file_name: str, leaf: Leaf, chunks: Chunks, row_counts: list[int]) -> None:
+    """pyarrow decompresses a page as a whole, and writers put 1,024 rows of any size into one."""
+    for chunk, row_count in zip(chunks, row_counts, strict=True):
+        size = chunk.total_uncompressed_size
+        value_count = chunk.num_values
+        if value_count > max(MAX_UNSTEPPED_VALUE_COUNT, MAX_LIST_LENGTH * row_count):
+            excess = f"{value_count} list values"
+            limit = f"{MAX_LIST_LENGTH} values"
+        elif size > max(MAX_UNCHECKED_CHUNK_SIZE, MAX_ROW_SIZE * row_count):
+            excess = f"{size} uncompressed bytes"
+            limit = f"{MAX_ROW_SIZE} bytes"
+        else:
+            continue
+        raise InvalidInputError(
+            f"{file_name}: column {leaf.name!r} has {excess} in a row group of {row_count} rows, "
+            f"more than the limit of {limit} per row"
+        )
+
+
+class _SteppedReader:
+    """Decodes columns in steps whose row count follows the size of the previous rows."""
+
+    def __init__(
+        self, file: pq.ParquetReader, group_indices: list[int], leaf_indices: list[int]
+    ) -> None:
+        self._file = file
+        self._steps = file.iter_batches(1, group_indices, leaf_indices, use_threads=False)
+        self._step_row_count = 1
+
+    def extend_batches(
+        self, batches: Iterator[pa.RecordBatch], batch_size: int
+    ) -> Iterator[pa.RecordBatch]:
+        """Add the columns to `batches` of the same row groups, and split those that get large.
+
+        All iterators of a file share one batch size, so `batch_size` is restored for `batches`.
+        """
+        for batch in batches:
+            start = 0
+            while start < batch.num_rows:
+                added = self._read_rows(batch.num_rows - start)
+                yield pa.RecordBatch.from_arrays(
+                    batch.slice(start, added.num_rows).columns + added.columns,
+                    batch.schema.names + added.schema.names,
+                )
+                start += added.num_rows
+            self._file.set_batch_size(batch_size)
+
+    def _read_rows(self, max_row_count: int) -> pa.RecordBatch:
+        steps = []
+        row_count = size = 0
+        while row_count < max_row_count and size < MAX_STRING_BATCH_SIZE:
+            self._file.set_batch_size(min(self._step_row_count, max_row_count - row_count))
+            step = next(self._steps, None)
+            if step is None:
+                raise pa.ArrowInvalid("the columns of a row group have different lengths")
+            step_size = step.get_total_buffer_size()
+            steps.append(step)
+            row_count += step.num_rows
+            size += step_size
+            self._step_row_count = min(
+                MAX_STEP_ROW_COUNT,
+                self._step_row_count * _STEP_GROWTH_FACTOR,
+                1 + step.num_rows * MAX_STRING_BATCH_SIZE // (1 + step_size),
+            )
+        return pa.Table.from_batches(steps).combine_chunks().to_batches()[0]

@@ -1,0 +1,180 @@
+"""Converts Arrow tables and data frames to rows. Only imported for such input."""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig, Format
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.column_selection import ColumnSelector
+from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.parquet_projection import list_added_names
+from scatterfit.data.arrow.row_hashing import (
+    Arrays,
+    HashingContext,
+    RowHasher,
+    check_list_columns,
+    split_rows,
+)
+from scatterfit.data.arrow.segment_names import name_segment_values
+from scatterfit.data.arrow.value_samples import sample_values
+from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.formats.frames.conversion import (
+    TABLE_NAME,
+    check_object_paths,
+    read_frame,
+    translate_conversion_errors,
+)
+from scatterfit.data.formats.frames.lossy_types import check_lossy_types
+from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import list_job_steps, list_source_names
+
+BATCH_VALUE_COUNT = 1 << 20
+
+Indices = NDArray[np.int64]
+Hashes = NDArray[np.uint32]
+
+
+class TableConverter:
+    """Converts the record batches of one table or file, whose columns are `names`."""
+
+    def __init__(
+        self,
+        names: Sequence[str],
+        name: str,
+        config: DataConfig,
+        columns: Columns,
+        has_label: bool,
+        file_format: Format = "parquet",
+        hashed_names: Collection[str] = (),
+    ) -> None:
+        """`hashed_names` are some of `list_plain_names`, which the caller hashes and validates."""
+        self._name = name
+        self._config = config
+        self._format = file_format
+        selected = [key for key in list_source_names(config, has_label) if key not in hashed_names]
+        self.selector = ColumnSelector(names, name, config, selected)
+        features = columns.declared_features or get_features(config)
+        self._context = HashingContext(
+            config, columns, features, has_label, name, self.selector.describe_column, EntryCache()
+        )
+        self._evaluator = None
+        if steps := list_job_steps(config, has_label):
+            from scatterfit.data.expressions.evaluation import create_evaluator
+
+            sources = self.selector.sources
+            self._evaluator = create_evaluator(steps, self._context, sources, file_format)
+        self.column_names = self.selector.column_names
+        """The top-level columns that `convert_batches` needs."""
+        self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
+
+    def convert_batches(
+        self, batches: Iterable[pa.RecordBatch], first_row: int, max_skipped_count: int
+    ) -> Iterator[RowBatch]:
+        """Yield the rows of `batches`, the first of which is row `first_row` of the source."""
+        for batch in batches:
+            for start in range(0, batch.num_rows, self.batch_row_count):
+                try:
+                    part = batch.slice(start, self.batch_row_count)
+                    for rows in self.iterate_rows(part, max_skipped_count):
+                        max_skipped_count -= rows.skipped_row_count
+                        yield rows
+                except MalformedRowError as error:
+                    position = f"{self._name}: row {first_row + start + error.offset + 1}"
+                    raise create_row_error(position, error, self._config) from None
+            first_row += batch.num_rows
+
+    def convert_batch(
+        self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
+    ) -> RowBatch:
+        """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them.
+
+        `hashes` is like `RowBatch.hashes`, and has the fields of `hashed_names`. It is overwritten.
+        """
+        return concatenate_batches(list(self.iterate_rows(batch, max_skipped_count, hashes)))
+
+    def iterate_rows(
+        self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
+    ) -> Iterator[RowBatch]:
+        """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
+        offset = 0
+        for arrays, source_rows in self._select_rows(batch):
+            row_count = len(source_rows) - 1
+            check_list_columns(arrays, self._context)
+            for rows in split_rows(arrays, row_count, self._context.features):
+                indices = source_rows[rows]
+                part = {name: array[rows] for name, array in arrays.items()}
+                kept_hashes = hashes
+                if hashes is not None and len(indices) < len(hashes):
+                    kept_hashes = hashes.take(indices, axis=0)
+                try:
+                    converted = self._hash_rows(part, len(indices), kept_hashes, max_skipped_count)
+                except MalformedRowError as error:
+                    error.offset = int(indices[error.offset])
+                    raise
+                max_skipped_count -= converted.skipped_row_count
+                end = int(source_rows[rows.stop])
+                yield replace(converted, excluded_row_count=end - offset - len(indices))
+                offset = end
+
+    def find_dropping_names(
+        self,
+        batch: pa.RecordBatch,
+        absences: Mapping[str, NDArray[np.bool_]],
+        substitutes: Mapping[str, NDArray[np.bool_]],
+    ) -> set[str]:
+        """See `Evaluator.find_dropping_names`."""
+        assert self._evaluator is not None
+        arrays = self.selector.select_columns(batch)
+        return self._evaluator.find_dropping_names(arrays, absences, substitutes)
+
+    def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
+        """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
+        if self._context.features.is_provisional:
+            check_object_paths(batch, self._context.features, bool(self._evaluator), self._format)
+        arrays = self.selector.select_columns(batch)
+        source_rows = np.arange(len(batch) + 1)
+        if self._evaluator is None:
+            yield arrays, source_rows
+            return
+        evaluator = replace(self._evaluator, added_names=list_added_names(batch, arrays))
+        for evaluated in evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
+            yield evaluated.arrays, source_rows[evaluated.row_indices]
+
+    def _hash_rows(
+        self, arrays: Arrays, row_count: int, hashes: Hashes | None, max_skipped_count: int
+    ) -> RowBatch:
+        hasher = RowHasher(arrays, row_count, self._context)
+        batch = hasher.hash_rows(hashes)
+        if self._context.columns.has_segment_names and batch.segment_hashes is not None:
+            segment_arrays = [arrays[name] for name in self._config.segments]
+            names = name_segment_values(segment_arrays, batch.segment_hashes)
+            batch = replace(batch, segment_names=names)
+        if self._context.features.is_provisional:
+            samples = sample_values(arrays, self.selector.sources, self._context, self._format)
+            batch = replace(batch, value_samples=tuple(samples))
+        is_valid = np.ones(row_count, np.bool_)
+        for failure in hasher.failures:
+            is_valid[failure.rows] = False
+        malformed_rows = np.flatnonzero(~is_valid)
+        if len(malformed_rows) <= max_skipped_count:
+            kept_rows = is_valid if len(malformed_rows) else slice(None)
+            return select_rows(batch, kept_rows, len(malformed_rows))
+        row = int(malformed_rows[max_skipped_count])
+        rows, describe = next(failure for failure in hasher.failures if row in failure.rows)
+        raise MalformedRowError(row, describe(int(rows.searchsorted(row))))
+
+
+def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:
+    """Yield every row of a data frame, an Arrow stream or a mapping of columns, without labels."""
+    with translate_conversion_errors(TABLE_NAME):
+        batches = read_frame(table, TABLE_NAME, config, has_label=False)
+        converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
+        if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
+            batches = check_lossy_types(batches, config, type(table).__module__.partition(".")[0])
+        yield from converter.convert_batches(batches, 0, 0)

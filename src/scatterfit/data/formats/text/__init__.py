@@ -1,0 +1,1 @@
+"""What delimited text and JSON lines share: detection, ranges and the cursor."""

@@ -1,0 +1,1 @@
+"""The rows that evaluation uses: the split, the overlap check and set-aside rows."""

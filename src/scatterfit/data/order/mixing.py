@@ -1,0 +1,125 @@
+"""The order of rows in memory: within a window, or in all of a resident input.
+
+`RandomState` is the generator whose output NumPy guarantees never to change.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from operator import itemgetter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.core.schedule import Interval
+from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
+from scatterfit.data.order.plan import WINDOW_SIZE
+from scatterfit.data.row_order import RowOrder
+
+BATCH_ROW_COUNT = 1 << 15
+MAX_WINDOW_SIZE = 2 * WINDOW_SIZE
+
+StreamBatch = tuple[int, RowBatch]
+"""Rows and the index of their stream."""
+
+
+def shuffle_window(
+    steps: Iterable[Iterable[StreamBatch]], columns: Columns, seeds: list[int]
+) -> Iterator[RowBatch]:
+    """Yield the rows of a window in an order that does not depend on their division into batches.
+
+    The size of a window is an estimate. So rows are permuted as soon as whole steps have
+    `WINDOW_SIZE` bytes, and within a step at the row that exceeds `MAX_WINDOW_SIZE`.
+    """
+    pending: list[StreamBatch] = []
+    size = 0
+    for step in steps:
+        for stream_index, batch in step:
+            while size + batch.size > MAX_WINDOW_SIZE:
+                count = 1 + _count_fitting_rows(batch, MAX_WINDOW_SIZE - size)
+                head = count_dropped_rows(select_rows(batch, slice(count)), batch)
+                pending.append((stream_index, head))
+                yield _drain_shuffled(pending, columns, seeds)
+                batch = select_rows(batch, slice(count, None))
+                size = 0
+            if batch.row_count:
+                pending.append((stream_index, batch))
+                size += batch.size
+            else:
+                yield batch
+        if size >= WINDOW_SIZE:
+            yield _drain_shuffled(pending, columns, seeds)
+            size = 0
+    yield _drain_shuffled(pending, columns, seeds)
+
+
+def _count_fitting_rows(batch: RowBatch, max_size: int) -> int:
+    """Return how many of the first rows have at most `max_size` bytes together."""
+    sizes = np.full(batch.row_count, (batch.size - 4 * batch.list_value_count) // batch.row_count)
+    if batch.list_lengths is not None:
+        sizes += 4 * batch.list_lengths.sum(axis=1)
+    return int(np.searchsorted(sizes.cumsum(), max_size, side="right"))
+
+
+def _drain_shuffled(pending: list[StreamBatch], columns: Columns, seeds: list[int]) -> RowBatch:
+    """Empty `pending`, and return its rows in the order of `seeds`."""
+    rows = collect_batches([batch for _, batch in sorted(pending, key=itemgetter(0))], columns)
+    pending.clear()
+    shuffled = select_rows(rows, _create_generator(seeds).permutation(rows.row_count))
+    return count_dropped_rows(shuffled, rows)
+
+
+class ResidentRows:
+    """All rows of an input, of which row i of n is at position i / n."""
+
+    def __init__(self, rows: RowBatch, file_row_counts: Sequence[int], order: RowOrder) -> None:
+        self._rows = rows
+        self._indices = order_rows(rows, file_row_counts, order) if order.is_mixed else None
+
+    def read_rows(self, interval: Interval) -> Iterator[RowBatch]:
+        """Yield the rows of `interval`. The one at position 0 reports the dropped rows."""
+        first, last = (math.ceil(position * self._rows.row_count) for position in interval)
+        if interval[0] == 0:
+            yield count_dropped_rows(select_rows(self._rows, slice(0)), self._rows)
+        for start in range(first, last, BATCH_ROW_COUNT):
+            rows = slice(start, min(start + BATCH_ROW_COUNT, last))
+            yield select_rows(self._rows, rows if self._indices is None else self._indices[rows])
+
+
+def order_rows(
+    rows: RowBatch, file_row_counts: Sequence[int], order: RowOrder
+) -> NDArray[np.uint32]:
+    """Return the index of each row in training order."""
+    periods, groups = (
+        np.repeat(values or [0] * len(file_row_counts), file_row_counts)
+        for values in (order.file_periods, order.file_groups)
+    )
+    if order.interleaves_labels:
+        groups = 2 * groups + (rows.labels != 0)
+    if order.final_run_length:
+        groups[-order.final_run_length :] += groups.max() + 1
+    generator = _create_generator([order.seed])
+    indices = np.argsort(periods, kind="stable").astype(np.uint32)
+    for period in np.split(indices, np.bincount(periods).cumsum()):
+        if order.shuffles_blocks:
+            generator.shuffle(period)
+        else:
+            period[:] = period[_interleave_groups(groups[period])]
+    if order.final_run_length and order.file_periods:
+        is_in_run = indices >= len(indices) - order.final_run_length
+        indices = indices[_interleave_groups(is_in_run.astype(np.int64))]
+    return indices
+
+
+def _interleave_groups(groups: NDArray[np.int64]) -> NDArray[np.intp]:
+    """Return a permutation that spreads each group evenly, and keeps the order within it."""
+    positions = np.empty(len(groups))
+    for group in np.unique(groups):
+        is_member = groups == group
+        count = np.count_nonzero(is_member)
+        positions[is_member] = (np.arange(count) + 0.5) / count
+    return np.argsort(positions, kind="stable")
+
+
+def _create_generator(seeds: Sequence[int]) -> np.random.RandomState:
+    return np.random.RandomState([seed % 2**32 for seed in seeds])

@@ -1,0 +1,1 @@
+"""Samples of an input, and the estimates, bins and value rules that follow from them."""

@@ -1,0 +1,105 @@
+"""Resolves the feature spec from the rows that inspection reads anyway."""
+
+import dataclasses
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec
+from scatterfit.core.rows import RowOptions
+from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.columns import (
+    ExpressionError,
+    ListColumnError,
+    ObjectPathError,
+    get_columns,
+    get_features,
+)
+from scatterfit.data.features.resolution import create_feature_spec
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.sampling.bin_choice import choose_bins
+from scatterfit.data.sampling.json_members import list_json_keys
+from scatterfit.data.sampling.rule_choice import choose_value_rules
+from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
+from scatterfit.data.sampling.sampler import Sampler
+
+
+def inspect_features(
+    sampler: Sampler, config: DataConfig, options: RowOptions, base: DataConfig | None
+) -> tuple[DataConfig, list[RowSample]]:
+    """Return `config` with `features`, and the samples as those hash them."""
+    if config.features is not None:
+        return config, _read_samples(sampler, config, options)
+    numeric_options = replace(options, has_numeric_values=True)
+    config, samples = _sample_with_lists(sampler, config, numeric_options, base)
+    provisional = get_features(config)
+    batches = [sample.rows for sample in samples]
+    features, is_affected = choose_value_rules(provisional, batches, _join_values(samples, config))
+    features = choose_bins(
+        features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
+    )
+    features = replace(features, json_keys=list_json_keys(sampler, config))
+    if config.quoting != "standard":
+        features = replace(features, delimiters=sampler.list_delimiters())
+    config = replace(config, features=features)
+    pairs = enumerate(zip(provisional.fields, features.fields, strict=True))
+    rebinned = {index: new for index, (old, new) in pairs if new.boundaries != old.boundaries}
+    if is_affected or (rebinned and config.crosses):
+        return config, _read_samples(sampler, config, options)
+    for index, field in rebinned.items():
+        for rows in batches:
+            assert rows.numeric_values is not None
+            values = rows.numeric_values[:, index].astype(np.float64)
+            rows.hashes[:, index] = hash_numeric_field(field, values)
+    return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
+
+
+def _join_values(samples: list[RowSample], config: DataConfig) -> NDArray[np.float32]:
+    arrays = [s.rows.numeric_values for s in samples if s.rows.numeric_values is not None]
+    return np.concatenate([np.empty((0, config.get_field_counts()[0]), np.float32), *arrays])
+
+
+def _read_samples(sampler: Sampler, config: DataConfig, options: RowOptions) -> list[RowSample]:
+    columns = get_columns(config, options)._replace(has_segment_names=True)
+    return sampler.read_samples(RowRequest(config, columns))
+
+
+def _sample_with_lists(
+    sampler: Sampler, config: DataConfig, options: RowOptions, base: DataConfig | None
+) -> tuple[DataConfig, list[RowSample]]:
+    """Return `config` with provisional features, and the samples.
+
+    Only decoding tells the type of a JSON or a derived column. So every field starts with one
+    value per row, and inspection starts again whenever it finds lists in more columns. Likewise,
+    it starts again whenever rows suggest other types for the columns of expressions.
+    """
+    list_names: set[str] = set()
+    object_paths: set[str] = set()
+    typed = FeatureSpec(fields=())
+    failures: list[ExpressionError] = []
+    while True:
+        features = replace(
+            create_feature_spec(config, base, list_names),
+            column_types=typed.column_types,
+            expression_types=typed.expression_types,
+            object_paths=tuple(sorted(object_paths)),
+            is_provisional=True,
+        )
+        try:
+            provisional = replace(config, features=features)
+            return provisional, _read_samples(sampler, provisional, options)
+        except ListColumnError as error:
+            if list_names.issuperset(error.column_names):
+                raise
+            list_names.update(error.column_names)
+        except ObjectPathError as error:
+            object_paths.update(error.paths)
+        except ExpressionError as error:
+            from scatterfit.data.expressions.inference import infer_types
+
+            failures.append(error)
+            typed = infer_types(features, config, base, failures, (f.name for f in sampler.files))
+            if typed == features:
+                raise

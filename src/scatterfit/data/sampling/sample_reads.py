@@ -1,0 +1,136 @@
+"""The ranges that are read of each sampled unit, and their decoding."""
+
+import math
+import threading
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import nullcontext
+from dataclasses import replace
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+
+from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.formats.text.cursor import TextCursor
+from scatterfit.data.reader import RangeReader
+from scatterfit.data.sampling.sample_scales import RowSample
+from scatterfit.data.sampling.sample_units import Unit, spread_parts
+from scatterfit.data.sources.reading import map_ahead
+
+
+class UnitRead(NamedTuple):
+    """What one cursor reads."""
+
+    parts: list[tuple[FileRange, bool]]
+    """Ascending ranges, and whether each one is a probe."""
+    is_expensive: bool = False
+    row_stride: int = 1
+    """One of this many rows of each part is returned."""
+
+
+class SizeLimitError(Exception):
+    """The rows of an input are not small."""
+
+
+class SizeLimit:
+    """Thread-safe."""
+
+    def __init__(self, max_size: float) -> None:
+        self._free_size = max_size
+        self._lock = threading.Lock()
+
+    def add_size(self, size: int) -> None:
+        with self._lock:
+            self._free_size -= size
+        if self._free_size < 0:
+            raise SizeLimitError
+
+
+def list_reads(
+    units: list[Unit], sample_count: float, row_count: int, probes_end: bool
+) -> list[UnitRead]:
+    """The deep units have as many samples as all expensive draws, and a probe at either end."""
+    parts_per_draw = sample_count / sum(unit.draw_count for unit in units)
+    head_count = sum(unit.draw_count for unit in units if unit.is_head)
+    added_count = head_count / max(1, sum(unit.is_deep for unit in units))
+    reads = []
+    for index, unit in enumerate(units):
+        bounds = unit.bounds
+        size = math.ceil(row_count * unit.layout.row_size)
+        reaches_end = unit.is_deep or (probes_end and unit is units[-1])
+        probe_size = size if bounds.size >= 3 * size else bounds.size // 3 * unit.is_expensive
+        head = bounds._replace(end=bounds.start + probe_size * unit.is_deep)
+        tail = bounds._replace(start=bounds.end - probe_size * reaches_end)
+        inner = unit._replace(bounds=bounds._replace(start=head.end, end=tail.start))
+        count = math.ceil(parts_per_draw * (unit.draw_count + unit.is_deep * added_count))
+        parts = [(part, not count) for part in list_parts(inner, max(1, count), size, index)]
+        parts = [pair for pair in ((head, True), *parts, (tail, True)) if pair[0].size]
+        reads.append(UnitRead(parts, reaches_end and unit.is_expensive))
+    return reads
+
+
+def list_parts(unit: Unit, count: int, size: int, index: int) -> list[FileRange]:
+    bounds = unit.bounds
+    if unit.is_head or not (unit.draw_count or unit.is_deep):
+        bounds = bounds._replace(end=min(bounds.end, bounds.start + count * size))
+    return spread_parts(bounds, count, size, index)
+
+
+def read_parts(
+    files: Sequence[InputFile],
+    source: FileSource,
+    request: RowRequest,
+    reads: Sequence[UnitRead],
+    concurrency: int,
+    max_size: float = math.inf,
+) -> list[list[RowSample]]:
+    """Cheap reads come first, because an error in them makes inspection start again."""
+    offsets = [0, *accumulate(file.size for file in files)]
+    limit = SizeLimit(max_size)
+    # A short sample takes many short calls, for which threads would only contend for the GIL.
+    text_decoders = threading.Semaphore(1 if max_size == math.inf else concurrency)
+    readers = {
+        is_expensive: RangeReader(files, request._replace(reads_heads=not is_expensive), source)
+        for is_expensive in (False, True)
+    }
+
+    def limit_batches(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
+        for batch in _subsample_rows(batches, stride) if stride > 1 else batches:
+            limit.add_size(batch.size)
+            is_excluded = batch.excluded_row_count and not batch.row_count
+            yield replace(batch, value_samples=()) if is_excluded else batch
+
+    def read_unit(read: UnitRead) -> list[RowSample]:
+        whole = read.parts[0][0]._replace(end=read.parts[-1][0].end)
+        cursor = readers[read.is_expensive].open_cursor(whole)
+        # Other formats wait for downloads while they decode.
+        decoders = text_decoders if isinstance(cursor, TextCursor) else nullcontext()
+        samples = []
+        for (file_index, start, end), is_probe in read.parts:
+            deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
+            with decoders:
+                batches = list(limit_batches(cursor.read_rows(start, end), read.row_stride))
+            position = (offsets[file_index] + start) / offsets[-1]
+            rows = collect_batches(batches, request.columns)
+            size = end - start
+            samples.append(RowSample(file_index, position, read.row_stride, rows, size, is_probe))
+        return samples
+
+    results: dict[int, list[RowSample]] = {}
+    for is_expensive in readers:
+        chosen = {i: read for i, read in enumerate(reads) if read.is_expensive == is_expensive}
+        samples = map_ahead(read_unit, chosen.values(), concurrency)
+        results.update(zip(chosen, samples, strict=True))
+    return [results[index] for index in range(len(reads))]
+
+
+def _subsample_rows(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
+    row_count = 0
+    for batch in batches:
+        indices = np.arange(-row_count % stride, batch.row_count, stride)
+        row_count += batch.row_count
+        yield count_dropped_rows(select_rows(batch, indices), batch)

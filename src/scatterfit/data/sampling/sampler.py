@@ -1,0 +1,282 @@
+"""Reads all rows of a small input, or samples that represent a large one.
+
+See journal/input-sampling.md.
+"""
+
+import logging
+import math
+import statistics
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from heapq import nlargest
+from itertools import accumulate, chain
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
+from scatterfit.data.order.plan import split_range
+from scatterfit.data.reader import list_whole_ranges
+from scatterfit.data.sampling.cursor_sizes import add_unsampled_sizes
+from scatterfit.data.sampling.sample_reads import (
+    SizeLimit,
+    SizeLimitError,
+    UnitRead,
+    list_parts,
+    list_reads,
+    read_parts,
+)
+from scatterfit.data.sampling.sample_scales import (
+    RowSample,
+    are_heads_typical,
+    average_layouts,
+    scale_samples,
+)
+from scatterfit.data.sampling.sample_units import (
+    Unit,
+    UnitLocator,
+    discount_heads,
+    draw_positions,
+    estimate_head_size,
+    weigh_units,
+)
+from scatterfit.data.sampling.strata import choose_probed_files, number_partitions
+from scatterfit.data.sources.caching import CachingSource
+from scatterfit.data.sources.content import PlainContent, open_content, read_head
+from scatterfit.data.sources.reading import CONCURRENCY, FileReader, map_ahead
+
+SMALL_INPUT_SIZE = 64 << 20
+"""An input of up to this uncompressed size is read whole."""
+PARSED_SIZE_RATIO = 4
+"""A field has at least one byte of text, and a hash of four. Only crosses and expressions, or a
+format that is denser than text, give larger rows, and the input then is not small."""
+COUNTED_SIZE_RATIO = 16
+"""Up to this multiple of `SMALL_INPUT_SIZE`, reading all rows costs little more than a sample."""
+DESCRIBED_FILE_COUNT = 16
+SAMPLE_COUNT = 128
+SAMPLE_ROW_COUNT = 512
+MAX_DOWNLOAD_SIZE = 192 << 20
+"""Limits the deep units, and the heads down to `MIN_DRAW_COUNT`."""
+MIN_DRAW_COUNT = 32
+MIN_KEPT_ROW_COUNT = 4096
+MAX_EFFORT = 8
+"""Applies if the first samples have too few rows, as under a selective filter."""
+MIN_KEPT_FRACTION = 1 / 128
+MAX_KEPT_SIZE = PARSED_SIZE_RATIO * SMALL_INPUT_SIZE
+"""If a search finds more parsed bytes, it starts again with a larger row stride."""
+SEARCH_STRIDE_FACTOR = 31
+SEARCH_CONCURRENCY = 8
+"""Each file that is read whole takes about 100 MB."""
+ROW_GROUP_CONCURRENCY = 8
+"""Each open row group holds a footer and a page of every column."""
+
+_logger = logging.getLogger(__name__)
+
+
+class Sampler:
+    """Decodes the same rows of `files` for each request."""
+
+    def __init__(self, files: Sequence[InputFile], source: FileSource, effort: float = 1) -> None:
+        """`effort` scales the samples and their download. Below 1, they are only drawn heads."""
+        self.files = files
+        self.source = CachingSource(source, 2 * MAX_DOWNLOAD_SIZE)
+        self._uncached_source = source
+        self.layout = Layout()
+        """That of a typical file, after the first call."""
+        self._offsets = [0, *accumulate(file.size for file in files)]
+        self.size = self._offsets[-1]
+        self.is_exact = self.size <= SMALL_INPUT_SIZE
+        """Whether the samples are all rows."""
+        self.has_heads = False
+        """Whether the samples are both heads and deep units, either of which may be one-sided."""
+        self._efforts = [effort, MAX_EFFORT]
+        self._file_layouts: dict[int, Layout] = {}
+        self._head_size = 1.0
+        self._are_heads_typical = True
+        self._search_stride = 1
+
+    def read_samples(self, request: RowRequest) -> list[RowSample]:
+        """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
+        is_first_call = self.size and self.layout == Layout()
+        if is_first_call:
+            self.layout = self._describe_layout(request)
+            self._head_size = max(1, estimate_head_size(self.layout))
+        if self.is_exact:
+            try:
+                if is_first_call and self.layout.expansion != 1:
+                    self._check_uncompressed_size()
+                return self._read_all_rows(request)
+            except SizeLimitError:
+                self.is_exact = False
+        while True:
+            samples = self._sample_rows(request, self._efforts[0])
+            row_count = sum(sample.rows.row_count for sample in samples if not sample.is_probe)
+            if row_count >= MIN_KEPT_ROW_COUNT * self._efforts[0]:
+                return samples
+            if len(self._efforts) == 1:
+                return self._search_kept_rows(request, samples)
+            del self._efforts[0]
+
+    def read_longer_samples(
+        self, request: RowRequest, row_count: float, are_units_sorted: bool
+    ) -> list[RowSample]:
+        """After `read_samples`, decode up to about `row_count` rows that all have one scale."""
+        units = self._choose_units(request, 1, 2 * row_count / SAMPLE_COUNT)
+        if are_units_sorted or not self._are_heads_typical:
+            units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
+        fraction = row_count * self.layout.row_size / self.size
+        reads = []
+        for index, unit in enumerate(unit for unit in units if unit.represented_size):
+            count = math.ceil(SAMPLE_COUNT * unit.represented_size / self.size)
+            size = math.ceil(fraction * unit.represented_size / count)
+            parts = list_parts(unit, count, size, index)
+            reads.append(UnitRead([(part, False) for part in parts], unit.is_deep))
+        return list(chain.from_iterable(self._read_parts(reads, request, math.inf)))
+
+    def list_delimiters(self) -> tuple[str, ...]:
+        """Return the delimiters of the files that `read_samples` has described."""
+        delimiters = {layout.delimiter for layout in self._file_layouts.values()}
+        return tuple(sorted(filter(None, delimiters)))
+
+    def measure_layout(self, request: RowRequest) -> Layout:
+        """After `read_samples`, return `layout` with the memory that unsampled files need."""
+
+        def open_reader(file: InputFile) -> FileReader:
+            if self.is_exact:  # The heads are in the cache.
+                return read_head(file, self.source)
+            return FileReader(file, self._uncached_source)
+
+        layouts = self._file_layouts
+        return add_unsampled_sizes(self.layout, self.files, layouts, request, open_reader)
+
+    def _describe_files(
+        self, file_indices: Iterable[int], request: RowRequest
+    ) -> dict[int, Layout]:
+        """Check the columns of the files, and return their layouts."""
+
+        def describe_file(file_index: int) -> Layout:
+            if file_index not in self._file_layouts:
+                content = open_content(read_head(self.files[file_index], self.source))
+                cursor = open_cursor(content, request, 0, 0)
+                self._file_layouts[file_index] = cursor.describe_layout()
+            return self._file_layouts[file_index]
+
+        indices = sorted(set(file_indices))
+        return dict(zip(indices, map_ahead(describe_file, indices, self._concurrency), strict=True))
+
+    @property
+    def _concurrency(self) -> int:
+        count = CONCURRENCY if self.is_exact or self.layout.is_streamed else ROW_GROUP_CONCURRENCY
+        return min(
+            (file.limit_concurrency(count) for file in self._file_layouts.values()), default=1
+        )
+
+    def _describe_layout(self, request: RowRequest) -> Layout:
+        """Describe evenly spaced files, which include the first and the last."""
+        offsets = select_evenly(self.size, DESCRIBED_FILE_COUNT)
+        indices = [bisect_right(self._offsets, offset) - 1 for offset in offsets]
+        self._describe_files(indices[-1:], request)  # Its footer limits the concurrency.
+        layouts = list(map(self._describe_files(indices, request).__getitem__, indices))
+        if any(layout.footer_size for layout in layouts):  # A large footer makes its file large.
+            sizes = {index: file.size for index, file in enumerate(self.files) if file.size}
+            self._describe_files(nlargest(DESCRIBED_FILE_COUNT, sizes, sizes.__getitem__), request)
+        typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
+        expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
+        typical = replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
+        return typical.copy_memory_sizes(self._file_layouts.values())
+
+    def _check_uncompressed_size(self) -> None:
+        limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
+
+        def measure_file(file: InputFile) -> None:
+            content = open_content(read_head(file, self.source))
+            if isinstance(content, PlainContent):
+                limit.add_size(file.size)
+                return
+            content.prefetch_until(file.size)
+            for block in content.iterate_blocks():
+                limit.add_size(len(block.data))
+
+        deque(map_ahead(measure_file, self.files), 0)
+
+    def _read_all_rows(self, request: RowRequest) -> list[RowSample]:
+        reads = [
+            UnitRead([(whole, False)], True)
+            for whole in list_whole_ranges(self.files)
+            if whole.size
+        ]
+        samples = self._read_parts(reads, request, PARSED_SIZE_RATIO * SMALL_INPUT_SIZE)
+        return list(chain.from_iterable(samples))
+
+    def _search_kept_rows(self, request: RowRequest, samples: list[RowSample]) -> list[RowSample]:
+        """Read all rows if `samples` have none, or almost none and that is affordable."""
+        row_count = sum(sample.rows.row_count for sample in samples)
+        excluded_count = sum(sample.rows.excluded_row_count for sample in samples)
+        read_size = self.size * self.layout.read_fraction
+        is_affordable = read_size <= COUNTED_SIZE_RATIO * SMALL_INPUT_SIZE
+        if row_count >= MIN_KEPT_FRACTION * excluded_count or (row_count and not is_affordable):
+            return samples
+        if not is_affordable:
+            _logger.warning(
+                "note: data.filter keeps none of %d sampled rows, so all %d MiB are searched",
+                excluded_count,
+                read_size / 2**20,
+            )
+        reads = []
+        for whole in filter(attrgetter("size"), list_whole_ranges(self.files)):
+            parts = split_range(whole, math.ceil(SAMPLE_COUNT * whole.size / self.size))
+            reads.append(UnitRead([(part, False) for part in parts], True))
+        count = min(self._concurrency, SEARCH_CONCURRENCY)
+        while True:
+            reads = [read._replace(row_stride=self._search_stride) for read in reads]
+            with suppress(SizeLimitError):
+                found = read_parts(self.files, self.source, request, reads, count, MAX_KEPT_SIZE)
+                return list(chain.from_iterable(found))
+            self._search_stride *= SEARCH_STRIDE_FACTOR
+
+    def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
+        units = self._choose_units(request, effort, SAMPLE_ROW_COUNT)
+        self.has_heads = any(unit.is_head and unit.draw_count for unit in units)
+        reads = list_reads(units, SAMPLE_COUNT * effort, SAMPLE_ROW_COUNT, effort >= 1)
+        unit_samples = self._read_parts(reads, request, math.inf)
+        self._are_heads_typical = are_heads_typical(units, unit_samples)
+        if not self._are_heads_typical:
+            units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
+        unit_samples = scale_samples(units, unit_samples)
+        typical = average_layouts(self.layout, units, unit_samples)
+        self.layout = typical.copy_memory_sizes(self._file_layouts.values())
+        return list(chain.from_iterable(unit_samples))
+
+    def _choose_units(self, request: RowRequest, effort: float, row_count: float) -> list[Unit]:
+        """`row_count` is that of one sample."""
+        files = self.files
+        sample_count = math.ceil(SAMPLE_COUNT * effort)
+        affordable_count = MAX_DOWNLOAD_SIZE * effort / self._head_size
+        count = int(min(sample_count, max(MIN_DRAW_COUNT * min(1, effort), affordable_count)))
+        positions = draw_positions(files, count)
+        indices = {file_index for file_index, _ in positions}
+        first_index, last_index = (bisect_right(self._offsets, i) - 1 for i in (0, self.size - 1))
+        strata: Sequence[int] = [0] * len(files)
+        if effort >= 1:
+            strata = range(len(files)) if len(files) <= count else number_partitions(files, count)
+            indices.update(choose_probed_files(files, strata, indices, count // 4))
+            indices.update((first_index, last_index))
+        layouts = self._describe_files(indices, request)
+        locator = UnitLocator(files, layouts, row_count * sample_count / count)
+        ends = [(first_index, 0.0), (last_index, 1.0)] if effort >= 1 else []
+        units = locator.choose_units(positions, ends, MAX_DOWNLOAD_SIZE * effort)
+        return weigh_units(units, files, strata)
+
+    def _read_parts(
+        self, reads: Sequence[UnitRead], request: RowRequest, max_size: float
+    ) -> list[list[RowSample]]:
+        return read_parts(self.files, self.source, request, reads, self._concurrency, max_size)
+
+
+def select_evenly(item_count: int, max_count: int) -> list[int]:
+    """Return up to `max_count` evenly spaced indices, which include the first and the last."""
+    count = min(item_count, max_count)
+    return [index * (item_count - 1) // max(count - 1, 1) for index in range(count)]

@@ -1,0 +1,57 @@
+"""The figures from which the defaults and the planner's estimates follow."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.rows import Columns, InputSummary, RowBatch
+from scatterfit.data.features.profiles import list_field_hashes
+from scatterfit.data.sampling.sample_scales import RowSample
+from scatterfit.data.sampling.weights import WeightProfile, profile_weights
+from scatterfit.data.skew import FieldSkew, Skew
+
+
+def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSummary:
+    """Extrapolate from `samples`, of which one has a row. A whole input gives exact sums."""
+    row_counts = [sample.rows.row_count for sample in samples]
+    scales = np.repeat([float(sample.scale) for sample in samples], row_counts)
+    labels = np.concatenate([sample.rows.labels for sample in samples])
+    row_count = weight_sum = math.fsum(s.scale * s.rows.row_count for s in samples)
+    profile = WeightProfile()
+    if arrays := [sample.rows.weights for sample in samples if sample.rows.weights is not None]:
+        weights = np.concatenate(arrays)
+        profile = profile_weights(labels, weights, scales)
+        scales *= weights
+        weight_sum = math.fsum(scales.tolist())
+    list_value_count = math.fsum(s.scale * s.rows.list_value_count for s in samples)
+    mean_label = math.fsum((scales * labels)[labels != 0].tolist()) / (weight_sum or 1)
+    label_variance = 0.0
+    if columns.options.has_real_labels:
+        squares = np.square(labels.astype(np.float64) - mean_label)
+        label_variance = math.fsum((scales * squares).tolist()) / (weight_sum or 1)
+    return InputSummary(
+        field_count=columns.field_count,
+        numeric_count=columns.numeric_count,
+        row_count=max(1, round(row_count)),
+        positive_rate=mean_label,
+        list_count=columns.list_count,
+        mean_list_value_count=list_value_count / row_count,
+        mean_weight=weight_sum / row_count,
+        label_variance=label_variance,
+        **profile._asdict(),
+    )
+
+
+def measure_skew(rows: RowBatch) -> Skew:
+    """Count the distinct values of each field in one or more rows."""
+    fields = (_count_values(h, rows.row_count) for h in list_field_hashes(rows) if len(h))
+    return Skew(rows.row_count, tuple(fields))
+
+
+def _count_values(hashes: NDArray[np.uint32], row_count: int) -> FieldSkew:
+    """A list with n values per row counts as n fields that divide its distinct values."""
+    counts = np.unique(hashes, return_counts=True)[1]
+    field_count = len(hashes) / row_count
+    return FieldSkew(len(counts) / field_count, int(np.sum(counts == 1)) / field_count, field_count)

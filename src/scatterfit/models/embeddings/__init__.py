@@ -1,0 +1,1 @@
+"""What the merge rules of all embedding tables share, for any row layout."""

@@ -1,0 +1,1 @@
+"""Metrics, the intercept and the divergence guard."""

@@ -1,0 +1,1 @@
+"""What a model type implements, and what the other layers ask of it."""

@@ -1,0 +1,47 @@
+"""The defaults that all model types share. Imports no kernel."""
+
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.core.rows import InputSummary
+from scatterfit.errors import InvalidJobError
+from scatterfit.models.interface.family import load_family
+
+MAX_HASH_BUCKET_COUNT = 2**31
+MIN_CHECK_ROW_COUNT = 20_000
+MAX_CHECK_ROW_COUNT = 100_000
+CHECK_POSITIVE_COUNT = 200
+
+
+def resolve_model(
+    model: ModelConfig, training: TrainingConfig, summary: InputSummary
+) -> tuple[ModelConfig, ResolvedTraining]:
+    """Return both tables with the defaults of `model.type`. An open shard count becomes 1.
+
+    Raises `InvalidJobError` for a setting that is out of range for `model.type`.
+    """
+    shard_count = training.shard_count or 1
+    model, training = load_family(model).resolve_defaults(model, training, summary, shard_count)
+    if training.epoch_count > training.round_count:
+        raise InvalidJobError(
+            f"training.epoch_count is {training.epoch_count}, but each epoch needs one of the "
+            f"{training.round_count} rounds; raise training.round_count"
+        )
+    return model, training
+
+
+def resolve_parameter_count(model: ModelConfig, width: int, default_count: int) -> int:
+    """Return the checked parameter count of a table with `width` parameters per hash bucket."""
+    if model.parameter_count is None:
+        return default_count
+    if not width <= model.parameter_count <= width * MAX_HASH_BUCKET_COUNT:
+        raise InvalidJobError(
+            f"model.parameter_count is {model.parameter_count}, but type {model.type!r} requires "
+            f"{width} to {width * MAX_HASH_BUCKET_COUNT}"
+        )
+    return model.parameter_count
+
+
+def choose_check_fraction(summary: InputSummary) -> float:
+    """Return the default of `training.divergence_check_fraction`."""
+    row_count = CHECK_POSITIVE_COUNT / max(summary.positive_rate, 1e-9)
+    row_count = min(max(row_count, MIN_CHECK_ROW_COUNT), MAX_CHECK_ROW_COUNT)
+    return min(1.0, row_count / max(summary.row_count, 1))

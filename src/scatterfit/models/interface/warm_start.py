@@ -1,0 +1,73 @@
+"""A model whose version 0 is the last version of an earlier run. Imports no kernel."""
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Protocol
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.metrics import Metrics, ReliabilityBin
+from scatterfit.core.model import Model, ProbabilisticModel, Replica, SliceState
+from scatterfit.core.statistics import Statistics
+
+READ_THREAD_COUNT = 16
+
+
+class BaseVersion(Protocol):
+    """Blocking, thread-safe access to the slices that a warm start begins with."""
+
+    slice_count: int
+
+    def read_parameters(self, slice_index: int) -> Buffer: ...
+
+    def read_state(self, slice_index: int) -> SliceState:
+        """Return buffers that are read-only or belong to the caller, which may overwrite them."""
+
+
+def apply_warm_start(model: Model, base: BaseVersion | None) -> Model:
+    """Return `model` with `base` as its version 0. Both must have the same slice layout."""
+    if base is None:
+        return model
+    if isinstance(model, ProbabilisticModel):
+        return _WarmProbabilisticModel(model, base)
+    return _WarmModel(model, base)
+
+
+def remove_warm_start(model: Model) -> Model:
+    """Invert `apply_warm_start`, for a replica that loads a later version anyway."""
+    return model.inner if isinstance(model, _WarmModel) else model
+
+
+class _WarmModel:
+    def __init__(self, model: Model, base: BaseVersion) -> None:
+        self.inner = model
+        self._base = base
+
+    def create_replica(self) -> Replica:
+        replica = self.inner.create_replica()
+        indices = range(self._base.slice_count)
+        with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
+            for index, parameters in enumerate(executor.map(self._base.read_parameters, indices)):
+                replica.load_slice(index, parameters)
+        return replica
+
+    def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
+        return self.inner.sum_sections(slice_group_index, sections)
+
+    def merge_slice(
+        self,
+        slice_index: int,
+        parent: SliceState | None,
+        sections: Sequence[Buffer],
+        history: Sequence[Statistics],
+    ) -> tuple[SliceState, Buffer]:
+        parent = parent or self._base.read_state(slice_index)
+        return self.inner.merge_slice(slice_index, parent, sections, history)
+
+    def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
+        return self.inner.compute_metrics(evaluations)
+
+
+class _WarmProbabilisticModel(_WarmModel):
+    def compute_reliability(self, evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
+        assert isinstance(self.inner, ProbabilisticModel)
+        return self.inner.compute_reliability(evaluations)

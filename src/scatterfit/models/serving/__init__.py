@@ -1,0 +1,1 @@
+"""The export format, and predictions from an export."""

@@ -1,0 +1,1 @@
+"""The public functions that plan, run and deploy jobs."""

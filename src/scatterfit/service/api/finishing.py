@@ -1,0 +1,99 @@
+"""What an attached client does after the start: follow, gate, export and bill."""
+
+import asyncio
+import math
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.errors import StoreError
+from scatterfit.fleet.deaths import DeathWatcher
+from scatterfit.protocol.run import Run
+from scatterfit.service.connection import Connection
+from scatterfit.service.operations import add_available_bill
+from scatterfit.service.runs.follow import (
+    ProgressCallback,
+    follow_run,
+)
+from scatterfit.service.runs.liveness import (
+    add_platform_failures,
+    wait_for_workers,
+)
+from scatterfit.service.status import (
+    RunResult,
+)
+
+OUTAGE_EXIT_MARGIN_SECONDS = 22.0
+"""How long after the stall timeout a client awaits its workers. The stall is due after 30 s."""
+OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
+"""The bill may come from the store, whose outage must not delay the report of a stall."""
+
+OutputDirectory = str | os.PathLike[str] | None
+
+
+async def finish_run(
+    connection: Connection,
+    run: Run,
+    output_directory: OutputDirectory,
+    on_progress: ProgressCallback | None,
+    watcher: DeathWatcher | None = None,
+) -> RunResult:
+    """Follow `run` to its end, add its bill and export its model."""
+    from scatterfit.service.runs.export import export_run, preload_final_version
+    from scatterfit.service.runs.promotion import repair_and_promote
+
+    on_progress = on_progress or (lambda _: None)
+    launcher = connection.platform.create_launcher()
+    version_times = {0: get_monotonic_time()}
+
+    def report_progress(status: RunResult) -> None:
+        version_times.setdefault(status.version, get_monotonic_time())
+        on_progress(status)
+
+    async with TaskScope() as scope:
+        if output_directory is not None:
+            preload = scope.start(preload_final_version(run, connection.client))
+        result = await follow_run(launcher, run, report_progress, watcher)
+        stall_time = max(version_times.values()) + run.client.retry_timeout_seconds
+        deadline = (
+            stall_time + OUTAGE_EXIT_MARGIN_SECONDS if result.is_version_lower_bound else math.inf
+        )
+        run.client = connection.client
+        if result.state == "stalled" and not result.is_version_lower_bound:
+            with suppress(StoreError):
+                fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
+                result = await add_platform_failures(run, result, fleet)
+        on_progress(result)
+        exits = scope.start(wait_for_workers(connection.platform, run, deadline))
+        if result.state == "succeeded" and run.spec.job.registry is not None:
+            await exits
+            with _add_run_note(run, "its gate"):
+                result = replace(result, promotion=await repair_and_promote(launcher, run))
+            # The gate may have started a replay, whose invocations belong to the bill.
+            exits = scope.start(wait_for_workers(connection.platform, run))
+        if result.state == "succeeded" and output_directory is not None:
+            with _add_run_note(run, "its export"):
+                await export_run(run, Path(output_directory), await preload)
+        await exits
+    bill_deadline = get_monotonic_time() + OUTAGE_BILL_TIMEOUT_SECONDS
+    if not result.is_version_lower_bound:  # A recorded stall may be due to a hanging bucket too.
+        bill_deadline = max(bill_deadline, stall_time + OUTAGE_EXIT_MARGIN_SECONDS)
+    with suppress(TimeoutError):
+        async with asyncio.timeout_at(bill_deadline if result.state == "stalled" else None):
+            result = await add_available_bill(connection, run, result)
+    return result
+
+
+@contextmanager
+def _add_run_note(run: Run, step: str) -> Iterator[None]:
+    """Name the run in an error that replaces its result."""
+    try:
+        yield
+    except Exception as error:
+        run_id = run.spec.run_id
+        error.add_note(f"run {run_id} has succeeded: resume it to repeat only {step}")
+        raise

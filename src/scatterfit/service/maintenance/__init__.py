@@ -1,0 +1,1 @@
+"""Verifies, repairs and prunes stored runs."""

@@ -1,0 +1,231 @@
+"""The state of a run, derived from the store alone."""
+
+import datetime
+import time
+from typing import Any, Literal
+
+import msgspec
+
+from scatterfit.config.job import describe_settings
+from scatterfit.config.model import ResolvedTraining, TunedSettings
+from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
+from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.schedule import sum_first_epoch
+from scatterfit.core.segments import SegmentMetrics
+from scatterfit.core.statistics import Statistics
+from scatterfit.errors import CorruptObjectError
+from scatterfit.fleet.diagnosis import describe_stall
+from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
+from scatterfit.fleet.watchdog import read_activity, read_write_time
+from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.outcome import has_succeeded
+from scatterfit.protocol.progress import read_clock_offset, read_stall_time
+from scatterfit.protocol.replay import read_replay_view
+from scatterfit.protocol.run import Run
+
+MAX_SPEC_DELAY_SECONDS = 10.0
+
+State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
+"""Only listings use `damaged`, for a run whose records cannot be read."""
+
+
+class RunResult(msgspec.Struct, frozen=True, kw_only=True):
+    """What `train`, `status` and `reference` report. `reference` has no run id and no bill."""
+
+    run_id: str | None = None
+    state: State
+    """`running`, `succeeded`, `stalled`, `cancelled`, `failed` or `damaged`."""
+    reason: str | None = None
+    """Why the run stalled, failed or was cancelled."""
+    version: int
+    """The latest committed version."""
+    is_version_lower_bound: bool | None = None
+    """True if the store stopped answering: `version` and the counts are the last that were read."""
+    round_count: int
+    model_digest: str | None = None
+    """The hash of the final model. Equal digests mean identical models."""
+    row_count: int
+    """The rows that the committed rounds trained on. Each counts once, whatever the epochs."""
+    positive_count: int
+    """The rows among `row_count` that have a positive label."""
+    skipped_row_count: int = 0
+    """The malformed training rows that the committed rounds left out."""
+    holdout_skipped_row_count: int = 0
+    filtered_row_count: int = 0
+    """The rows of `data.train` that `data.filter` dropped in the committed rounds."""
+    metrics: Metrics | None = None
+    """The quality of the final model on the holdout."""
+    segment_metrics: tuple[SegmentMetrics, ...] = ()
+    """The same for the 20 most frequent values of each column of `data.segments`, and the rest."""
+    intercept: InterceptFit | None = None
+    """The `offset` that the last step added to every logit, and the calibration before it."""
+    tuned: TunedSettings | None = None
+    """The `crosses` and the keys of `[training]` that tuning has chosen, if it applies."""
+    progressive_losses: tuple[float | None, ...] = ()
+    """For each round, the mean loss of its rows before they were trained on."""
+    wall_seconds: float | None = None
+    """The time from the submission of the run to its end, or until now."""
+    total_seconds: float | None = None
+    """The duration of the command or call that trained, with inspection, uploads and the export."""
+    invocation_count: int | None = None
+    requests: RequestCounts | None = None
+    """The number of store requests of each kind."""
+    cost_usd: Cost | None = None
+    """The bill at list prices, by cause and as `total`."""
+    date: datetime.date | None = None
+    warm_start_run: str | None = None
+    """The id of the run whose model this run continued from."""
+    promotion: Promotion | None = None
+    """The gate's outcome for a job with a registry or, unless `is_final`, why it is open."""
+    settings: dict[str, Any] | None = None
+    """The tables of the job, with every default filled in."""
+    exit_status: int
+    """The exit status of the command for this result."""
+
+    def get_fields(self) -> dict[str, object]:
+        """Return the fields that apply to this run."""
+        fields = msgspec.structs.asdict(self)
+        return {key: value for key, value in fields.items() if value is not None}
+
+    def encode_json(self) -> bytes:
+        return msgspec.json.encode(self.get_fields())
+
+
+def summarize_history(
+    history: tuple[Statistics, ...], training: ResolvedTraining, state: State, exit_status: int = 0
+) -> RunResult:
+    totals = sum_first_epoch(history, training)
+    return RunResult(
+        state=state,
+        version=len(history),
+        round_count=training.round_count,
+        row_count=totals.row_count,
+        positive_count=totals.positive_count,
+        skipped_row_count=totals.skipped_row_count,
+        filtered_row_count=totals.filtered_row_count,
+        tuned=training.tuned,
+        progressive_losses=tuple(
+            part.loss_sum / part.weight_sum if part.weight_sum else None for part in history
+        ),
+        exit_status=exit_status,
+    )
+
+
+def add_total_seconds(result: RunResult, start_time: float) -> RunResult:
+    """Return `result` with the time since `start_time`, a value of `time.monotonic`."""
+    return msgspec.structs.replace(result, total_seconds=round(time.monotonic() - start_time, 3))
+
+
+def describe_run(run: Run, control: Control, now: float) -> RunResult:
+    """Return the status that follows from `control` and the latest commit that `run` has seen."""
+    manifest = run.latest and run.latest.manifest
+    evaluation = manifest.evaluation if manifest and has_succeeded(run, control) else None
+    state: State = "succeeded" if evaluation else control.state
+    has_ended_early = state not in ("running", "succeeded")
+    exit_status = (
+        3 if state == "stalled" else 1 + control.is_invalid_input if has_ended_early else 0
+    )
+    end_time = manifest.commit_time if manifest and evaluation else now
+    return msgspec.structs.replace(
+        summarize_history(
+            manifest.history if manifest else (), run.spec.job.training, state, exit_status
+        ),
+        run_id=run.spec.run_id,
+        date=run.spec.job.date,
+        warm_start_run=run.spec.job.warm_start_run,
+        reason=control.reason if has_ended_early else None,
+        model_digest=evaluation and evaluation.model_digest,
+        metrics=evaluation and evaluation.metrics,
+        intercept=evaluation and evaluation.intercept,
+        segment_metrics=evaluation.segments if evaluation else (),
+        settings=describe_settings(run.spec.job),
+        holdout_skipped_row_count=evaluation.skipped_row_count if evaluation else 0,
+        wall_seconds=round(
+            (control.time if has_ended_early else end_time) - run.spec.submit_time, 3
+        ),
+    )
+
+
+def describe_damaged_run(run_id: str, reason: str) -> RunResult:
+    """Return the status of a run whose records cannot be read. Its counts are unknown, and 0."""
+    return RunResult(
+        run_id=run_id,
+        state="damaged",
+        reason=reason,
+        version=0,
+        is_version_lower_bound=True,
+        round_count=0,
+        row_count=0,
+        positive_count=0,
+        exit_status=1,
+    )
+
+
+async def has_original_times(run: Run) -> bool:
+    """Return False if the store's times are those of a restore, or its own clock is wrong."""
+    submit_time = await read_write_time(run, run.keys.spec, run.spec.submit_time)
+    return abs(submit_time - run.spec.submit_time) <= MAX_SPEC_DELAY_SECONDS
+
+
+async def correct_wall_seconds(run: Run, result: RunResult) -> RunResult:
+    """Keep the clock of the worker that committed the result from distorting `wall_seconds`."""
+    if result.state != "succeeded" or run.latest is None or not await has_original_times(run):
+        return result
+    end_time = await read_write_time(run, run.keys.result, run.latest.manifest.commit_time)
+    return msgspec.structs.replace(result, wall_seconds=round(end_time - run.spec.submit_time, 3))
+
+
+def derive_stall(control: Control, now: float, reason: str) -> Control:
+    """Return the record that nobody could write."""
+    return msgspec.structs.replace(control, state="stalled", reason=reason, time=now)
+
+
+async def read_status(
+    run: Run, now: float, is_fleet_dead: bool = False, platform_start_time: float = 0.0
+) -> RunResult:
+    """Return the status without the bill. A run that makes no progress is stalled.
+
+    `is_fleet_dead` means that the platform reported no invocation just before this call. Such a
+    run counts as running while the watchdog may still restart it within the stall timeout.
+    `now` and `platform_start_time` are on the caller's clock.
+    """
+    start_time = get_monotonic_time()
+    activity = await read_activity(run)
+    control = activity.control
+    if control.replay is not None:  # `activity` has the view of its workers.
+        try:
+            await run.find_latest_commit()
+        except CorruptObjectError:
+            if control.state != "running":
+                raise
+            # The replay has yet to recreate the newest manifest.
+            result = describe_run(await read_replay_view(run, control.replay), control, now)
+            return msgspec.structs.replace(result, is_version_lower_bound=True)
+    if control.state == "running" and not has_succeeded(run, control):
+        offset = await read_clock_offset(run, now + get_monotonic_time() - start_time)
+        store_time = now + offset
+        idle_seconds = store_time - activity.last_time
+        cause = None
+        if is_fleet_dead and activity.last_time < platform_start_time + offset:
+            cause = "no worker is alive, because the emulator was stopped"
+        elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
+            cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
+        elif await read_stall_time(run, control, store_time, OBSERVER_MARGIN_SECONDS) <= store_time:
+            cause = describe_timeout(control)
+        if cause is not None:
+            reason = await describe_stall(run, control, cause)
+            control = derive_stall(control, activity.last_time - offset, reason)
+    result = await correct_wall_seconds(run, describe_run(run, control, now))
+    return msgspec.structs.replace(result, promotion=await read_latest_verdict(run))
+
+
+def add_bill(result: RunResult, usage: Usage, prices: Prices) -> RunResult:
+    return msgspec.structs.replace(
+        result,
+        invocation_count=usage.invocation_count,
+        requests=usage.requests,
+        cost_usd=compute_cost(usage, prices),
+    )

@@ -1,0 +1,60 @@
+"""Fills in what a job leaves open."""
+
+import logging
+
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job, PlannedJob, ResolvedJob
+from scatterfit.config.section import extend_section
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.dataset import Dataset
+from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.planner.choice import choose_shard_count, choose_workers
+from scatterfit.planner.environment import Environment
+from scatterfit.planner.inputs import InputProfile, profile_inputs
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.storage.client import StoreClient
+
+_logger = logging.getLogger(__name__)
+
+
+def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
+    """Return `job` with no open setting in `[model]` and `[training]`.
+
+    These never depend on `[workers]`, the holdout, the platform or this machine.
+    """
+
+    def resolve_tables(shard_count: int) -> ResolvedJob:
+        training = replace(job.training, shard_count=shard_count)
+        model, training = resolve_model(job.model, training, train.summary)
+        return extend_section(job, ResolvedJob, model=model, training=training)
+
+    return resolve_tables(
+        job.training.shard_count
+        or choose_shard_count(resolve_tables, profile_inputs(Inputs(train, None)))
+    )
+
+
+def log_unused_workers(worker_count: int | None, shard_count: int) -> None:
+    if worker_count and worker_count > shard_count:
+        _logger.warning(
+            f"note: workers.count is {worker_count}, but only {shard_count} will run, one for each "
+            "shard. training.shard_count changes the model, so it never follows workers.count: "
+            f"to use all workers, train with shard_count = {worker_count}"
+        )
+
+
+def resolve_job(
+    job: Job, inputs: Inputs, client: StoreClient | None, environment: Environment
+) -> tuple[PlannedJob, InputProfile]:
+    """Return `job` with no open setting, and the description of its input."""
+    job = resolve_computation(job, inputs.train)
+    log_unused_workers(job.workers.count, job.training.shard_count)
+
+    def needs_confirmation(file: InputFile) -> bool:
+        if client is None or not file.bucket:
+            return environment.confirms_local_files
+        return client.store.needs_confirmation(file.bucket)
+
+    profile = profile_inputs(inputs, needs_confirmation)
+    return choose_workers(job, profile, environment), profile

@@ -1,0 +1,161 @@
+"""Lists, inspects and uploads the input files of a job."""
+
+import asyncio
+import logging
+import os
+from functools import cache
+from itertools import chain
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import Job, list_patterns
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.label_counts import check_label_counts
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.sources.listing import create_repetition_error
+from scatterfit.data.sources.local import LocalStorage
+from scatterfit.data.sources.new_year import sort_across_new_year
+from scatterfit.errors import InvalidJobError
+from scatterfit.models.interface.family import get_row_options
+from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.service.submission.compilation import wait_for_imports
+from scatterfit.service.submission.listing import URL_PREFIX, list_pattern_files
+from scatterfit.storage.client import StoreClient
+
+HOLDOUT_EFFORT = 0.25
+"""Without segments, the samples of the holdout give only its size and notes."""
+
+_logger = logging.getLogger(__name__)
+
+
+class ClientStorage(LocalStorage):
+    """Reads local files and objects from threads."""
+
+    def __init__(self, client: StoreClient | None, bridge: ThreadBridge) -> None:
+        self._store_source = StoreFileSource(client, bridge) if client else None
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        if self._store_source is None or not file.bucket:
+            return super().read_file(file, start, end)
+        return self._store_source.read_file(file, start, end)
+
+
+def has_store_input(job: Job) -> bool:
+    patterns = list_patterns(job.data.train) + list_patterns(job.data.holdout)
+    return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
+
+
+class Selection(NamedTuple):
+    """The listed files of a job."""
+
+    train: list[InputFile]
+    holdout: list[InputFile]
+    table_schemas: dict[str, bytes]
+
+
+async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
+    """List the job's files. `client` may be None unless `has_store_input(job)`."""
+    table_schemas: dict[str, bytes] = {}
+    train_patterns = list_patterns(job.data.train)
+    patterns = train_patterns + list_patterns(job.data.holdout)
+    groups = await list_pattern_files(patterns, client, table_schemas)
+    groups = [
+        files if files and files[0].table_key else sort_across_new_year(files) for files in groups
+    ]
+    train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
+    holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
+    _check_disjoint_files(train, holdout)
+    return Selection(list(train.values()), list(holdout.values()), table_schemas)
+
+
+async def inspect_inputs(
+    job: Job,
+    client: StoreClient | None,
+    base: DataConfig | None = None,
+    selection: Selection | None = None,
+) -> Inputs:
+    """Freeze the job's input, which is listed now unless `selection` is given.
+
+    The holdout gets the feature spec of the training input, which continues that of `base`.
+    Without `base`, the settings that `job` leaves open are tuned.
+    """
+    selection = selection or await select_inputs(job, client)
+    with ThreadBridge() as bridge:
+        source = ClientStorage(client, bridge)
+        return await asyncio.to_thread(_inspect_selection, job, selection, source, base)
+
+
+def _inspect_selection(
+    job: Job, selection: Selection, source: FileSource, base: DataConfig | None
+) -> Inputs:
+    wait_for_imports()
+    from scatterfit.data.holdout.split import choose_holdout_key
+    from scatterfit.data.inspection.files import inspect_files, inspect_samples
+    from scatterfit.data.inspection.partition_copies import has_partition_copies
+    from scatterfit.data.inspection.profiling import add_profiles
+    from scatterfit.data.sampling.sampler import Sampler
+    from scatterfit.service.submission.tuning import tune_inputs
+
+    options = get_row_options(job.model)
+    config = replace(job.data, table_schemas=selection.table_schemas)
+    sampler = Sampler(selection.train, source)
+    inspection = inspect_samples(sampler, config, options, job.training.seed, base)
+    train, rows = inspection[:2]
+    if train.is_exact:
+        summary = train.summary
+        check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
+    if job.model.type == "fm" and not base and has_partition_copies(train, sampler.source):
+        train = replace(train, summary=replace(train.summary, has_partition_copies=True))
+    if job.data.holdout_fraction:
+        features = get_features(train.config)
+        base_features = base.features if base else None
+        key = choose_holdout_key(features, [rows], base_features, train.summary.row_count)
+        train = replace(
+            train, config=replace(train.config, features=replace(features, holdout_key=key))
+        )
+    holdout = None
+    holdout_rows = rows if job.data.holdout_fraction else None
+    if selection.holdout:
+        holdout, holdout_rows = inspect_files(
+            selection.holdout,
+            train.config,
+            source,
+            options,
+            effort=1 if job.data.segments else HOLDOUT_EFFORT,
+        )
+        # How the holdout is divided does not affect the model, and ranges download less.
+        holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
+    if job.data.shuffle is None and train.order.is_mixed:
+        _logger.warning("note: the training order is: %s", train.order.describe())
+    inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
+    return inputs if base else tune_inputs(job, inputs, inspection)
+
+
+def _index_files(files: list[InputFile]) -> dict[str, InputFile]:
+    """Return `files` by their URL or by their path without symbolic links, which must be unique."""
+    selection: dict[str, InputFile] = {}
+    resolve_path = cache(os.path.realpath)
+    for file in files:
+        name = file.name
+        if not file.bucket:
+            parent, base_name = os.path.split(file.path)
+            name = f"{resolve_path(parent).rstrip('/')}/{base_name}"
+            name = resolve_path(name) if os.path.islink(name) else name  # noqa: PTH114 (faster)
+        if name in selection:
+            raise create_repetition_error(selection[name].name, file.name)
+        selection[name] = file
+    return selection
+
+
+def _check_disjoint_files(train: dict[str, InputFile], holdout: dict[str, InputFile]) -> None:
+    """The evaluation round finds copies of training rows in other files."""
+    if names := [file.name for name, file in holdout.items() if name in train and file.size]:
+        raise InvalidJobError(
+            f"data.train also selects {len(names)} of the files of data.holdout, such as "
+            f"{names[0]}, so the metrics would overstate the model; select each file only once, "
+            "or use data.holdout_fraction"
+        )

@@ -1,0 +1,55 @@
+"""The steps of a submission, from a loaded job to a started run."""
+
+import time
+
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job
+from scatterfit.config.platform import check_function_exists
+from scatterfit.errors import InvalidJobError
+from scatterfit.fleet.deaths import DeathWatcher
+from scatterfit.nightly.missing_entries import restore_missing_entries
+from scatterfit.planner.limits import list_refusals
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.spec import RunSpec
+from scatterfit.service.connection import Connection
+from scatterfit.service.submission.compilation import (
+    fill_kernel_cache,
+    start_compilation,
+)
+from scatterfit.service.submission.defaults import (
+    resolve_job,
+)
+from scatterfit.service.submission.freezing import freeze_inputs
+from scatterfit.service.submission.start import create_run_id, create_spec, start_run
+from scatterfit.service.submission.uploads import upload_inputs
+
+
+async def submit_job(connection: Connection, job: Job, watcher: DeathWatcher | None = None) -> Run:
+    if connection.platform.shares_client_disk:
+        start_compilation(job.model)
+    spec = await prepare_spec(connection, job)
+    client = connection.create_billed_client(spec.run_id)
+    return await start_run(watcher or connection.platform.create_launcher(), client, spec)
+
+
+async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
+    """Freeze the input and every open setting under a new run id, and upload local files."""
+    if job.registry is not None:
+        await restore_missing_entries(connection.client, connection.buckets, job.name)
+    listing_time = time.time()
+    job, inputs = await freeze_inputs(job, connection)
+    environment = connection.platform.describe_environment(job.emulator)
+    job, profile = resolve_job(job, inputs, connection.client, environment)
+    if refusals := list_refusals(job, profile, environment):
+        raise InvalidJobError("; ".join(refusals))
+    function = connection.platform.function
+    check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
+    while True:
+        run_id = create_run_id(job)
+        if copies := await upload_inputs(connection, KeyLayout(run_id, connection.buckets), inputs):
+            break
+    if connection.platform.shares_client_disk:
+        fill_kernel_cache(job.model)
+    return replace(create_spec(run_id, job, copies, connection.buckets), listing_time=listing_time)

@@ -1,0 +1,91 @@
+"""Turns a resolved job into a running run."""
+
+import secrets
+import time
+
+import msgspec
+
+from scatterfit.config.job import PlannedJob
+from scatterfit.core.billing import compute_cost
+from scatterfit.core.concurrency import gather
+from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.set_aside import plan_set_aside
+from scatterfit.core.versions import KERNEL_VERSION, LAYOUT_VERSION
+from scatterfit.errors import FunctionError, StoreError
+from scatterfit.fleet.invocation import WorkerLauncher
+from scatterfit.fleet.launch import launch_fleet
+from scatterfit.protocol.control import append_control, create_control, create_first_control
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.run import Run, commit_initial_version, create_run
+from scatterfit.protocol.spec import RunSpec
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+
+
+def create_run_id(job: PlannedJob) -> str:
+    return f"{job.name}-{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
+
+
+def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str, ...]) -> RunSpec:
+    train = inputs.train
+    return RunSpec(
+        run_id=run_id,
+        submit_time=time.time(),
+        kernel_version=KERNEL_VERSION,
+        layout_version=LAYOUT_VERSION,
+        buckets=buckets,
+        job=job,
+        shard_count=job.training.shard_count,
+        round_count=job.training.round_count,
+        max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
+        inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+        set_aside=plan_set_aside(
+            job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
+        ),
+    )
+
+
+async def start_run(launcher: WorkerLauncher, client: StoreClient, spec: RunSpec) -> Run:
+    """Store the run and start its workers. From then on, it does not need the caller."""
+    run = await store_run(client, spec)
+    await activate_run(launcher, run)
+    return run
+
+
+async def store_run(client: StoreClient, spec: RunSpec) -> Run:
+    """Check the buckets and store `spec`. Nothing refers to the run before `activate_run`."""
+    probes = KeyLayout(spec.run_id, spec.buckets).list_striped_prefixes("rounds")
+    await gather(_check_conditional_writes(client, prefix) for prefix in probes)
+    return await create_run(client, spec)
+
+
+async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
+    """Write the first records. Of several callers, the author of epoch 0 starts the workers."""
+    client = run.client
+    keys = run.keys
+    now = launcher.get_wall_time()
+    control = create_first_control(run, launcher.launcher_id, now)
+    control = msgspec.structs.replace(control, spent_usd=compute_cost(client.usage).total)
+    writes = [
+        create_control(run, control),
+        client.create(keys.index_marker, b""),
+        client.create(keys.get_active_marker(0), b""),
+        commit_initial_version(run, now),
+    ]
+    stored_control = (await gather(writes))[0]
+    if stored_control != control:
+        return
+    try:
+        await launch_fleet(launcher, run, control)
+    except FunctionError as error:
+        await append_control(
+            run, control, launcher.launcher_id, now, state="stalled", reason=str(error)
+        )
+
+
+async def _check_conditional_writes(client: StoreClient, prefix: Location) -> None:
+    """Some S3-compatible servers ignore `If-None-Match`, which would void every promise."""
+    location = Location(prefix.bucket, f"{prefix.key}write-probe")
+    if all(await gather(client.create(location, body) for body in (b"first", b"second"))):
+        raise StoreError(f"bucket {prefix.bucket} does not enforce conditional writes")

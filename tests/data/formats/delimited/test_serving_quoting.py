@@ -1,0 +1,65 @@
+import csv
+
+import pandas as pd
+import pytest
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.inspection.files import inspect_files
+from tests.data.expressions.test_expression_sources import read_hashes
+from tests.data.helpers import MemoryStorage
+
+VALUES = ['27" monitor', '"desk"', '{"a": "\\u00e9"}']
+
+
+def create_config(quoting, delimiter):
+    storage = MemoryStorage(f"label{delimiter}query\n1{delimiter}a b\n".encode())
+    config = DataConfig(train=(), categorical=("query",), quoting=quoting)
+    return inspect_files(storage.files, config, storage)[0].config
+
+
+def assert_same_hashes(path, values, config):
+    assert read_hashes(path, config) == read_hashes({"query": values}, config)
+
+
+@pytest.mark.parametrize("quoting", ["none", "backslash"])
+@pytest.mark.parametrize("style", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+@pytest.mark.parametrize(("training_delimiter", "delimiter"), ["\t,", ",\t", "|,"])
+def test_file_with_another_delimiter_has_standard_quoting(
+    tmp_path, quoting, style, training_delimiter, delimiter
+):
+    values = [*VALUES, "a,\tb"]
+    frame = pd.DataFrame({"query": values})
+    frame.to_csv(tmp_path / "rows", sep=delimiter, index_label="id", quoting=style)
+    assert_same_hashes(tmp_path / "rows", values, create_config(quoting, training_delimiter))
+
+
+@pytest.mark.parametrize(
+    "values", [['"desk"', '""'], ['27" monitor', '"a""b"'], ['"a""', "b"], ['"24"" monitor"']]
+)
+@pytest.mark.parametrize("prefix", ["id\t", ""])
+def test_file_without_quoting_keeps_its_quotes(tmp_path, values, prefix):
+    (tmp_path / "rows").write_text("".join(f"{prefix}{value}\n" for value in ["query", *values]))
+    assert_same_hashes(tmp_path / "rows", values, create_config("none", "\t"))
+
+
+def test_export_without_delimiters_applies_its_quoting_to_every_file(tmp_path):
+    config = create_config("none", "\t")
+    config = replace(config, features=replace(config.features, delimiters=()))
+    (tmp_path / "rows").write_text('id,query\n1,"a""b"\n')
+    assert_same_hashes(tmp_path / "rows", ['"a""b"'], config)
+
+
+def test_file_with_backslash_quoting_is_read_as_in_training(tmp_path):
+    values = ['27"', "a\\b", "", '"']
+    options = {"quoting": csv.QUOTE_ALL, "doublequote": False, "escapechar": "\\"}
+    pd.DataFrame({"query": values}).to_csv(tmp_path / "rows", **options)
+    assert_same_hashes(tmp_path / "rows", values, create_config("backslash", ","))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an unquoted training file can have the same bytes"
+)
+def test_standard_file_with_the_training_delimiter_equals_its_frame(tmp_path):
+    pd.DataFrame({"query": VALUES}).to_csv(tmp_path / "rows", sep="\t", index_label="id")
+    assert_same_hashes(tmp_path / "rows", VALUES, create_config("none", "\t"))

@@ -1,0 +1,181 @@
+"""Numeric bins follow the sample, and do not depend on the format that it is stored in."""
+
+import decimal
+import io
+from types import SimpleNamespace
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+from pyarrow import csv, parquet
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.clocks import find_clock_names
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.resolution import create_feature_spec
+from scatterfit.data.inspection import files
+from scatterfit.data.sampling.bin_choice import choose_bins
+from scatterfit.models.serving.serving_input import iterate_input_batches
+from tests.data.helpers import MemoryStorage, create_reader, read_intervals
+
+CONFIG = DataConfig(train=(), numeric=("value",))
+FRACTIONS = np.random.default_rng(0).random(20_000)
+NARROW_SAMPLES = {
+    "latitude": 48.2 + 7 * FRACTIONS,
+    "birth_year": 1950 + np.floor(60 * FRACTIONS),
+    "epoch_seconds": 1_790_000_000 + np.floor(86_400 * FRACTIONS),
+    "negative": -122.5 + FRACTIONS / 10,
+    "rating": np.round(1 + 4 * FRACTIONS, 1),
+}
+
+
+def choose_features(values, base=None):
+    """Return the spec for a sample, in a chain that continues the spec `base`."""
+    features = create_feature_spec(CONFIG, base and replace(CONFIG, features=base))
+    return choose_bins(features, np.array(values, np.float32)[:, None])
+
+
+def hash_values(features, values):
+    return hash_numeric_field(features.fields[0], np.array(values, np.float64)).tolist()
+
+
+@pytest.mark.parametrize("name", NARROW_SAMPLES)
+def test_narrow_range_is_divided_evenly(name):
+    values = NARROW_SAMPLES[name]
+    _, counts = np.unique(hash_values(choose_features(values), values), return_counts=True)
+    assert 30 <= len(counts) <= 64
+    assert counts.max() < 0.04 * len(values)
+
+
+def test_each_rating_has_a_bin_however_rare_it_is():
+    values = [*NARROW_SAMPLES["rating"][NARROW_SAMPLES["rating"] < 3.9], 4.0, 4.9]
+    assert len(set(hash_values(choose_features(values), [4.0, 4.9]))) == 2
+
+
+def test_frequent_default_has_its_own_bin_and_leaves_the_others():
+    values = NARROW_SAMPLES["latitude"][:500]
+    features = choose_features([*values, *[0] * 19_500])
+    assert len(set(hash_values(features, values))) >= 30
+    assert hash_values(features, [0])[0] not in hash_values(features, values)
+
+
+@pytest.mark.parametrize(
+    "values", [np.floor(1 / FRACTIONS**2), FRACTIONS < 0.1, [7, np.nan, np.inf], []]
+)
+def test_counts_and_constants_keep_the_logarithmic_bins(values):
+    assert choose_features(values).fields[0].boundaries == ()
+
+
+def test_values_beyond_the_sample_join_the_outermost_bins():
+    values = NARROW_SAMPLES["epoch_seconds"]
+    features = choose_features(values)
+    first, last = hash_values(features, [values.min(), values.max()])
+    assert hash_values(features, [-np.inf, 0, 2e9, 1e300, np.inf]) == [first] * 2 + [last] * 3
+    assert hash_values(features, values).count(last) >= 200
+    assert hash_values(features, [np.nan]) == hash_values(get_features(CONFIG), [np.nan])
+
+
+def test_chain_keeps_bins_unless_they_never_distinguished_values():
+    ratings = NARROW_SAMPLES["rating"]
+    latitudes = NARROW_SAMPLES["latitude"]
+    for values, later in ((latitudes, latitudes + 2), (np.floor(1 / FRACTIONS**2), ratings)):
+        base = choose_features(values)
+        assert choose_features(later, base).fields == base.fields
+    expected = choose_features(ratings).fields
+    assert choose_features(ratings, choose_features([np.nan])).fields == expected
+    released = get_features(CONFIG)
+    assert choose_features(ratings, released).fields == released.fields
+    assert choose_features(latitudes, released).fields == choose_features(latitudes).fields
+
+
+def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp_path):
+    nights = [start + 10 * FRACTIONS for start in (100, 120, 80, 60)]
+    features = None
+    expected = []
+    for values in nights:
+        features = choose_features(values, features)
+        assert len(set(hash_values(features, values))) >= 32
+        expected += hash_values(features, values)
+        features = choose_features(values, features)  # The range lasts for a second night.
+    values = np.append(nights, np.nan)
+    expected += hash_values(choose_features(nights[0]), [np.nan])
+    assert hash_values(features, values) == expected
+    (tmp_path / "rows.csv").write_text("\n".join(["value", *map(str, values)]))
+    batches = iterate_input_batches(tmp_path / "rows.csv", replace(CONFIG, features=features))
+    assert [value for batch in batches for value in batch.hashes[:, 0].tolist()] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a counter")
+def test_chain_adds_bins_for_new_ranges_in_consecutive_nights():
+    features = None
+    for values in (start + 10 * FRACTIONS for start in (100, 120, 80, 60)):
+        features = choose_features(values, features)
+        assert len(set(hash_values(features, values))) >= 32
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only outermost bins are divided")
+def test_chain_adds_bins_for_a_range_between_two_earlier_ones():
+    features = None
+    for start in (100, 140, 140, 120, 120):
+        features = choose_features(start + 10 * FRACTIONS, features)
+    assert len(set(hash_values(features, 120 + 10 * FRACTIONS))) >= 32
+
+
+@pytest.mark.parametrize("last_start", [120, 130, 140])
+def test_counter_gets_further_bins_only_once_its_range_recurs(last_start):
+    features = None
+    bin_counts = []
+    for start in (100, 110, 120, 130, 140, last_start):
+        values = start + 10 * FRACTIONS
+        features = choose_features(values, features)
+        bin_counts.append(len(set(hash_values(features, values))))
+    assert [min(count, 32) for count in bin_counts] == [32, 32, 1, 1, 1, 32]
+
+
+@pytest.mark.parametrize(("holdout_start", "expected"), [(120, ("value",)), (110, ()), (None, ())])
+def test_moved_field_is_a_clock_only_if_its_holdout_moves_on(holdout_start, expected):
+    features = choose_features(110 + 10 * FRACTIONS, choose_features(100 + 10 * FRACTIONS))
+
+    def create_rows(start):
+        return SimpleNamespace(hashes=np.c_[hash_values(features, start + 10 * FRACTIONS)])
+
+    holdout_rows = holdout_start and create_rows(holdout_start)
+    assert find_clock_names(features, create_rows(110), holdout_rows) == expected
+
+
+def encode_rows(values, write_table):
+    buffer = io.BytesIO()
+    write_table(pa.table({"label": np.arange(len(values)) % 2, "value": values}), buffer)
+    return buffer.getvalue()
+
+
+def test_every_notation_and_division_into_files_gives_the_same_hashes():
+    texts = [f"{value:.3f}" for value in NARROW_SAMPLES["latitude"][:2000]]
+    values = np.array(texts, np.float64)
+    columns = [values, values.astype(np.float32), texts, list(map(decimal.Decimal, texts))]
+    columns.append([f"{value:.8e}" for value in values.astype(np.float32)])
+    expected_hashes = hash_values(choose_features(values), values)
+    for column in columns:
+        for write_table in (csv.write_csv, parquet.write_table):
+            parts = (encode_rows(part, write_table) for part in (column[:300], column[300:]))
+            storage = MemoryStorage(*parts)
+            (rows,) = read_intervals(create_reader(storage, config=CONFIG))
+            assert [row[1] for row in rows] == expected_hashes
+
+
+def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
+    values = np.sort(NARROW_SAMPLES["latitude"])
+    parts = [encode_rows(part, csv.write_csv) for part in np.split(values, 40)]
+    monkeypatch.setattr(
+        "scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", sum(map(len, parts)) - 1
+    )
+    storage = MemoryStorage(*parts)
+    dataset, _ = files.inspect_files(storage.files, CONFIG, storage)
+    boundaries = dataset.config.features.fields[0].boundaries
+    assert not dataset.is_exact
+    assert boundaries[0] < values[2000] < values[-2000] < boundaries[-1]
+    resolved_storage = MemoryStorage(*parts)
+    assert files.inspect_files(storage.files, dataset.config, resolved_storage)[0] == dataset
+    assert sorted(storage.read_sizes) == sorted(resolved_storage.read_sizes)
