@@ -44,6 +44,7 @@ TYPE_NAMES = {
     types.DictType: "table",
     types.StructType: "table",
     types.VarTupleType: "list",
+    types.TupleType: "pair",
 }
 
 

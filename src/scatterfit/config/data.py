@@ -18,6 +18,7 @@ FieldCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_FIELD_COUNT)]
 ColumnNames = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)]
 Format = Literal["criteo", "csv", "tsv", "jsonl", "parquet"]
 Quoting = Literal["standard", "backslash", "none"]
+TimeRange = tuple[str, str]
 
 
 class DataConfig(ConfigSection, frozen=True, kw_only=True):
@@ -29,6 +30,13 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The rows that the final model is evaluated on, in the same notation."""
     holdout_fraction: Annotated[float, msgspec.Meta(gt=0, le=0.5)] | None = None
     """Instead of `holdout`: the fraction of the rows of `train` that is only evaluated on."""
+    time: str | None = None
+    """The column, derived column or partition key with each row's time. The default is the date
+    in each file's path. A plain number only orders the rows."""
+    train_range: TimeRange | None = None
+    """The first `time` to train on and the first one after them, which may have `{date}`."""
+    holdout_range: TimeRange | None = None
+    """Instead of `holdout`: the range of `time` whose rows of `train` are only evaluated on."""
     format: Format | None = None
     """The file format. The default, like the compression, follows from each file's content."""
     column_names: tuple[str, ...] = ()
@@ -37,8 +45,15 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The character between the values of text. The default follows from each file's first line."""
     label: str = "label"
     """The name of the label column."""
+    label_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e10)] | None = None
+    """The time after which a row's label is complete. 0 declares that all labels are."""
+    label_cutoff: str | None = None
+    """The instant up to which labels are known, which may have `{date}`. The default is the 99.9th
+    percentile of the rows' times."""
     weight: str | None = None
     """The column with each row's weight in training and in every metric. A missing weight is 1."""
+    weight_kind: Literal["count", "importance"] | None = None
+    """`count` if a row stands for `weight` impressions, or `importance` if it is a sampled one."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only rows for which it is true are used."""
     numeric: ColumnNames = ()

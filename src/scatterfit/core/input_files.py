@@ -34,6 +34,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """According to a table's log, or 0 if it is unknown."""
     deletions: tuple[tuple[int, int], ...] = ()
     """For a copy, each commit that has deleted rows of the table, and their count. Not stored."""
+    time_range: tuple[float, float] | None = None
+    """Bounds of the times of all its rows, both inclusive, in the unit of `RowBatch.times`."""
 
     @property
     def path(self) -> str:

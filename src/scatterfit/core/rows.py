@@ -144,6 +144,9 @@ class RowBatch:
     """Rows that the filter left out."""
     weights: "NDArray[np.float32] | None" = None
     """Shape (row_count,), finite and not negative. None if every row has the weight 1."""
+    times: "NDArray[np.float64] | None" = None
+    """Shape (row_count,), if they were requested: `data.time` in microseconds since 1970 UTC, or
+    its value if it is a plain number."""
     list_lengths: "NDArray[np.int32] | None" = None
     """Shape (row_count, list_count), C order, if the job has list fields. A length can be 0."""
     list_hashes: "NDArray[np.uint32] | None" = None

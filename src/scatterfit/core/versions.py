@@ -1,6 +1,6 @@
 """The versions of the computation and of its stored result."""
 
-KERNEL_VERSION = 5
+KERNEL_VERSION = 6
 """Changes with every release that computes other bits, since a run cannot mix two."""
 LAYOUT_VERSION = 1
 """Changes only if a release cannot use the last version of an earlier run: the bytes of a slice

@@ -18,6 +18,7 @@ _ROW_ARRAY_NAMES = (
     "hashes",
     "numeric_values",
     "weights",
+    "times",
     "list_lengths",
     "segment_hashes",
     "segment_indices",
