@@ -22,6 +22,7 @@ from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Contribution, Model, Replica, SliceState
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import (
     Interval,
@@ -67,6 +68,7 @@ class ReferenceResult:
     holdout_skipped_row_count: int
     segment_metrics: tuple[SegmentMetrics, ...]
     intercept: InterceptFit | None
+    profile: InputProfile
 
 
 def run_reference(
@@ -142,6 +144,7 @@ def run_rounds(
         skipped_count,
         evaluation.segments,
         evaluation.intercept,
+        evaluation.profile,
     )
 
 

@@ -163,6 +163,9 @@ class RowBatch:
     """The text of frequent `segment_hashes` by column index and hash, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()
     """One or more for each hashed column, if `FeatureSpec.is_provisional`."""
+    observations: tuple[object, ...] = ()
+    """What the reader reports to the members of `data/profile/`, each of which selects its own
+    type. Like a count of dropped rows, each is in exactly one batch of an input."""
 
     @property
     def row_count(self) -> int:

@@ -63,7 +63,7 @@ def compute_field_hashes(batch: RowBatch) -> NDArray[np.uint32]:
 def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0) -> RowBatch:
     """Return some rows of `batch` in C order. A slice of a batch in C order is not copied.
 
-    The count of skipped rows is not inherited, because exactly one batch must carry it.
+    Counts of dropped rows and observations are not inherited: exactly one batch must carry them.
     """
     selected: dict[str, Any] = {
         name: np.ascontiguousarray(array[rows])
@@ -78,11 +78,12 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
 
 
 def count_dropped_rows(batch: RowBatch, source: RowBatch) -> RowBatch:
-    """Return `batch` with the counts of the rows that were left out of `source`."""
+    """Return `batch` with the counts of dropped rows and the observations of `source`."""
     return replace(
         batch,
         skipped_row_count=source.skipped_row_count,
         excluded_row_count=source.excluded_row_count,
+        observations=source.observations,
     )
 
 
@@ -114,6 +115,7 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
     return RowBatch(
         **arrays,
         value_samples=tuple(sample for batch in batches for sample in batch.value_samples),
+        observations=tuple(item for batch in batches for item in batch.observations),
         skipped_row_count=sum(batch.skipped_row_count for batch in batches),
         excluded_row_count=sum(batch.excluded_row_count for batch in batches),
     )

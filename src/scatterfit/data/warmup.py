@@ -1,8 +1,8 @@
 """Compilation of the data kernels ahead of the first read. Each has exactly one signature."""
 
 from scatterfit.core.rows import Columns
-from scatterfit.data.features.presence import PresenceCounter
 from scatterfit.data.formats.delimited.parser import TextParser
+from scatterfit.data.profile.presence import PresenceCounter
 from scatterfit.data.schema import create_criteo_schema
 
 _COLUMNS = Columns(field_count=2, numeric_count=1)

@@ -174,6 +174,9 @@ async def _adopt_recent_models(
 
 
 async def _read_training_input(run: Run) -> TrainingInput:
+    from scatterfit.data.profile.presence import PRESENCE  # Loads Numba.
+
     commit = await run.get_commit(run.topology.result_round_index)
-    present_counts = (await read_evaluation(run)).present_counts
+    evaluation = await read_evaluation(run)
+    present_counts = PRESENCE.get_value(evaluation.profile) or evaluation.present_counts
     return describe_training_input(run.spec.job, commit.manifest.history, present_counts)

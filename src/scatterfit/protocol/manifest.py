@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics, ReliabilityBin
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.sections import PayloadSizes
@@ -22,7 +23,9 @@ class Evaluation(msgspec.Struct, frozen=True):
     intercept: InterceptFit | None = None
     """The digest and all metrics are those of the last version with this offset."""
     present_counts: dict[str, int] = {}
-    """For each column, the rows of one epoch that have a value. Empty if they were not counted."""
+    """Only in what earlier releases stored, where it replaces that member of `profile`."""
+    profile: InputProfile = {}
+    """Of the training input."""
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -42,7 +42,7 @@ from scatterfit.data.features.lists import (
     wrap_in_lists,
 )
 from scatterfit.data.features.notations import get_value_mask
-from scatterfit.data.features.presence import list_missing_hashes
+from scatterfit.data.features.profiles import list_missing_hashes
 from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError

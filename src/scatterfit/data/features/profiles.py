@@ -9,6 +9,7 @@ from scatterfit.config.features import FeatureSpec, Field, FieldProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.column_kernels import hash_strings
+from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
 
 MAX_FREQUENT_COUNT = 64
 MIN_FREQUENT_OCCURRENCE_COUNT = 5
@@ -26,6 +27,14 @@ def create_string_column(text: bytes) -> tuple[NDArray[np.int64], NDArray[np.uin
 def hash_text(hash_key: int, text: bytes, mask: int = 0) -> int:
     """Return the hash of a categorical value. Empty text is the missing value."""
     return int(hash_strings(hash_key, mask, *create_string_column(text), False)[0])
+
+
+def list_missing_hashes(features: FeatureSpec, name: str, hash_key: int) -> list[int]:
+    """Return the hashes of a categorical column's empty value and of its kept null markers."""
+    kept_notations = features.get_value_rules(name).kept_notations
+    markers = [marker for marker in MISSING_NOTATIONS if marker.decode() in kept_notations]
+    mask = get_value_mask(features, name, refuses_lists=False)
+    return [hash_text(hash_key, text, mask) for text in (b"", *markers)]
 
 
 def hash_flag(field: Field, flag: int | None) -> int:

@@ -14,14 +14,16 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
-from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.batches import concatenate_batches, count_dropped_rows, select_rows
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.features.presence import PresenceCounter
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample
 from scatterfit.data.holdout.split import select_held_out
+from scatterfit.data.profile.interface import ProfiledTask
+from scatterfit.data.profile.members import TaskProfiler
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 """The data type, the shape and the bytes of each array."""
@@ -33,7 +35,7 @@ class _EncodedRows(msgspec.Struct, array_like=True):
     holdout: _EncodedBatch
     overlap_sample: EncodedSample
     running_weights: bytes
-    present_counts: dict[str, int] = {}
+    profile: InputProfile
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,8 +52,7 @@ class SetAsideRows:
     """Rows of `data.holdout_fraction`, which no task has trained on."""
     overlap_sample: EncodedSample
     """Training rows for the comparison with a separate holdout."""
-    present_counts: dict[str, int]
-    """For each column, the number of trained rows that have a value."""
+    profile: InputProfile
 
 
 class RowSplitter:
@@ -73,7 +74,7 @@ class RowSplitter:
         self._holdout: list[RowBatch] = []
         max_count = get_max_fingerprint_count(plan.shard_count)
         self._overlap_sample = OverlapSample(plan.fingerprint_fraction, max_count)
-        self._presence = PresenceCounter(self._features)
+        self._profiler = TaskProfiler(ProfiledTask(data, plan, self._round_index, shard_index))
         self.is_first_epoch = self._round_index <= plan.round_count
         """Later epochs leave out the held-out rows again, and set nothing aside."""
 
@@ -89,11 +90,11 @@ class RowSplitter:
             batch = dataclasses.replace(batch, split_hashes=None)
             if self.is_first_epoch:
                 _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
-            batch = select_rows(batch, np.flatnonzero(is_trained))
+            batch = count_dropped_rows(select_rows(batch, np.flatnonzero(is_trained)), batch)
         if self.is_first_epoch:
             sampled_rows = self._add_sample(batch)
             self._sum_weights(batch, sampled_rows)
-            self._presence.add_rows(batch)
+            self._profiler.add_rows(batch)
             self._overlap_sample.add_rows(batch, self._features)
         return batch
 
@@ -102,8 +103,8 @@ class RowSplitter:
         overlap_sample = self._overlap_sample.encode_sample()
         sample, holdout = map(_encode_batches, (self._sample, self._holdout))
         weights = np.concatenate([*self._running_weights, self._total_weights]).tobytes()
-        counts = self._presence.get_counts()
-        rows = _EncodedRows(self._round_index, sample, holdout, overlap_sample, weights, counts)
+        profile = self._profiler.get_profile()
+        rows = _EncodedRows(self._round_index, sample, holdout, overlap_sample, weights, profile)
         return msgspec.msgpack.encode(rows)
 
     def _sum_weights(self, batch: RowBatch, sampled_rows: NDArray[np.int64]) -> None:
@@ -167,7 +168,7 @@ def decode_set_aside(data: Buffer) -> SetAsideRows:
         np.frombuffer(rows.running_weights, np.int64).reshape(-1, 2),
         _decode_batch(rows.holdout),
         rows.overlap_sample,
-        rows.present_counts,
+        rows.profile,
     )
 
 

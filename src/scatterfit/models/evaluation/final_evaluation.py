@@ -1,6 +1,5 @@
 """What the evaluation round computes, on workers and in the reference: per shard, then combined."""
 
-from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -15,6 +14,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Model, ProbabilisticModel, Replica
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_shard_interval, sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
@@ -26,6 +26,8 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample, check_overlap
 from scatterfit.data.holdout.set_aside import SetAsideRows
+from scatterfit.data.profile.interface import ProfiledRun
+from scatterfit.data.profile.members import finish_profile, merge_profiles
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.divergence import (
     SampleLoss,
@@ -52,7 +54,7 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     holdout_overlap_sample: EncodedSample
     scored_rows: dict[int, bytes]
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
-    present_counts: dict[str, int]
+    profile: InputProfile
     clock_rows: dict[int, bytes]
     """`scored_rows` in the last bin of each of `FeatureSpec.clock_names`, if there are any."""
     clock_bin_counts: list[int]
@@ -63,6 +65,7 @@ class FinalEvaluation(NamedTuple):
     reliability: tuple[ReliabilityBin, ...]
     segments: tuple[SegmentMetrics, ...]
     intercept: InterceptFit | None
+    profile: InputProfile
 
 
 @dataclass(frozen=True)
@@ -82,12 +85,12 @@ class Evaluator:
         train_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_row_count = 0
-        present_counts = Counter[str]()
+        profiles: list[InputProfile] = []
 
         def select_holdout(item: SetAsideRows | RowBatch) -> RowBatch | None:
             if isinstance(item, SetAsideRows):
                 train_sample.add_encoded(item.overlap_sample)
-                present_counts.update(item.present_counts)
+                profiles.append(item.profile)
                 running_weights.append(item.running_weights)
                 if item.sample is not None:
                     samples[item.round_index] = item.sample
@@ -116,7 +119,7 @@ class Evaluator:
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
             _score_samples(replica, samples, running_weights),
-            present_counts,
+            merge_profiles(profiles),
             _score_samples(replica, clock_samples, running_weights),
             count_clock_bins(samples.values(), features),
         )
@@ -125,6 +128,8 @@ class Evaluator:
     def combine_shards(self, model: Model, payloads: Sequence[Buffer]) -> FinalEvaluation:
         """Raises `ModelError` if the model has diverged, or `InvalidInputError` for the holdout."""
         shards = [msgspec.msgpack.decode(payload, type=ShardEvaluation) for payload in payloads]
+        profile = merge_profiles([shard.profile for shard in shards])
+        profile = finish_profile(profile, ProfiledRun(self.data, self.training, self.history))
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
@@ -145,11 +150,11 @@ class Evaluator:
                 columns,
             )
             return FinalEvaluation(
-                derive_metrics(holdout), derive_reliability(holdout), segments, fit
+                derive_metrics(holdout), derive_reliability(holdout), segments, fit, profile
             )
         segments = combine_segments(model.compute_metrics, segment_sums, columns)
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
-        return FinalEvaluation(model.compute_metrics(sums), bins, segments, None)
+        return FinalEvaluation(model.compute_metrics(sums), bins, segments, None, profile)
 
     def _choose_fit(
         self, shards: Sequence[ShardEvaluation], holdout: LogitTotals
@@ -196,14 +201,6 @@ class Evaluator:
             for round_index, rows in shard.items()
         )
         return np.frombuffer(b"".join(rows for _, rows in parts), SCORED_ROW)
-
-
-def sum_present_counts(payloads: Sequence[Buffer]) -> dict[str, int]:
-    """Return `Evaluation.present_counts`, given the results of `Evaluator.evaluate_shard`."""
-    counts = Counter[str]()
-    for payload in payloads:
-        counts.update(msgspec.msgpack.decode(payload, type=ShardEvaluation).present_counts)
-    return dict(counts)
 
 
 def _score_samples(

@@ -27,6 +27,7 @@ from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.config.sql.program import check_expressions
 from scatterfit.core.model import Replica
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
@@ -64,6 +65,8 @@ class ModelDescription(ExportHeader, frozen=True):
     """The tensors that `model_digest` does not cover."""
     checksum: str | None = None
     """Covers this text and what `model_digest` omits. None in the exports of earlier releases."""
+    profile: InputProfile = msgspec.field(default_factory=dict)
+    """What the workers counted in all training rows. Empty in the exports of earlier releases."""
 
 
 @runtime_checkable
@@ -133,6 +136,7 @@ def export_model(
     summary: InputSummary,
     data_config: DataConfig,
     metadata: dict[str, Any],
+    profile: InputProfile | None = None,
 ) -> None:
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     check_export_directory(directory)
@@ -147,6 +151,7 @@ def export_model(
     description = ModelDescription(
         version, replica.compute_digest(), model, training, summary, data, metadata, tuple(extras)
     )
+    description = msgspec.structs.replace(description, profile=profile or {})
     tensors = replica.export_tensors() | extras
     tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
     text = _encode_description(description, tensors)

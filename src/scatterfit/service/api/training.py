@@ -203,8 +203,9 @@ async def _compute_reference(
             base=base,
         )
     if output_directory is not None:
+        directory = Path(output_directory)
         write_export(
-            Path(output_directory), reference.replica, job, summary, reference.metrics, None
+            directory, reference.replica, job, summary, reference.metrics, reference.profile, None
         )
     result = summarize_history(tuple(reference.history), job.training, "succeeded")
     return replace(

@@ -8,6 +8,7 @@ from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Replica
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
 from scatterfit.models.interface.composite import apply_intercept
@@ -46,8 +47,10 @@ async def export_run(run: Run, directory: Path, preloaded: Replica | None = None
 async def export_final_version(run: Run, directory: Path, preloaded: Replica | None = None) -> None:
     """Export a run that is known to have succeeded."""
     replica = await load_final_replica(run, preloaded)
-    metrics = (await read_evaluation(run)).metrics
-    write_export(directory, replica, run.spec.job, get_input_summary(run), metrics, run.spec.run_id)
+    spec = run.spec
+    summary = get_input_summary(run)
+    result = await read_evaluation(run)
+    write_export(directory, replica, spec.job, summary, result.metrics, result.profile, spec.run_id)
 
 
 async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Replica:
@@ -72,7 +75,8 @@ def write_export(
     job: Job,
     summary: InputSummary,
     metrics: Metrics,
+    profile: InputProfile,
     run_id: str | None,
 ) -> None:
     metadata = {"name": job.name, "run_id": run_id, "metrics": metrics}
-    export_model(directory, replica, job.model, job.training, summary, job.data, metadata)
+    export_model(directory, replica, job.model, job.training, summary, job.data, metadata, profile)

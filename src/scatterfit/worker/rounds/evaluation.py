@@ -62,14 +62,11 @@ class EvaluationRound(Round):
     def _combine_evaluations(
         self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
     ) -> Evaluation:
-        from scatterfit.models.evaluation.final_evaluation import sum_present_counts
         from scatterfit.models.interface.composite import apply_intercept  # Loads Numba.
 
-        evaluator = self._create_evaluator()
-        metrics, bins, segments, intercept = evaluator.combine_shards(self._worker.model, payloads)
-        digest = apply_intercept(replica, intercept).compute_digest()
-        counts = sum_present_counts(payloads)
-        return Evaluation(digest, metrics, bins, skipped_row_count, segments, intercept, counts)
+        result = self._create_evaluator().combine_shards(self._worker.model, payloads)
+        digest = apply_intercept(replica, result.intercept).compute_digest()
+        return Evaluation(digest, skipped_row_count=skipped_row_count, **result._asdict())
 
     def _create_evaluator(self) -> "Evaluator":
         from scatterfit.models.evaluation.final_evaluation import Evaluator  # Loads Numba.

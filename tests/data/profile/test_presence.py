@@ -1,7 +1,7 @@
 import pytest
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.presence import PresenceCounter
+from scatterfit.data.profile.presence import PresenceCounter
 from tests.data.helpers import MemoryStorage, create_reader, read_batches
 from tests.data.writers import encode_json_lines
 
@@ -28,4 +28,4 @@ def test_every_column_is_counted_without_its_null_markers(features):
     for batches in read_batches(reader, [0.3]):
         for batch in batches:
             counter.add_rows(batch)
-    assert counter.get_counts() == {"price": 30, "ad": 20, "slot": 10, "tags": 10, "topics": 30}
+    assert counter.get_value() == {"price": 30, "ad": 20, "slot": 10, "tags": 10, "topics": 30}

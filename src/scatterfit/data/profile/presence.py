@@ -1,21 +1,30 @@
 """Counts the training rows in which each column has a value, for the gate."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
-from scatterfit.data.features.profiles import hash_flag, hash_text
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.profiles import hash_flag, list_missing_hashes
+from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
 from scatterfit.kernels.decorators import kernel
 
 
-def list_missing_hashes(features: FeatureSpec, name: str, hash_key: int) -> list[int]:
-    """Return the hashes of a categorical column's empty value and of its kept null markers."""
-    kept_notations = features.get_value_rules(name).kept_notations
-    markers = [marker for marker in MISSING_NOTATIONS if marker.decode() in kept_notations]
-    mask = get_value_mask(features, name, refuses_lists=False)
-    return [hash_text(hash_key, text, mask) for text in (b"", *markers)]
+class _Presence(ProfileMember[dict[str, int]]):
+    name = "present_counts"
+    value_type = dict[str, int]
+
+    def create_counter(self, task: ProfiledTask) -> "PresenceCounter":
+        return PresenceCounter(get_features(task.data))
+
+    def merge_values(self, values: Sequence[dict[str, int]]) -> dict[str, int]:
+        return {name: sum(counts[name] for counts in values) for name in values[0]}
+
+
+PRESENCE = _Presence()
 
 
 class PresenceCounter:
@@ -43,7 +52,7 @@ class PresenceCounter:
         if batch.has_members is not None:
             self._member_counts += np.count_nonzero(batch.has_members, axis=0)
 
-    def get_counts(self) -> dict[str, int]:
+    def get_value(self) -> dict[str, int]:
         """Return the counts by column name. A cross has none, but each of its members does."""
         pairs = zip(self._features.fields, self._counts.tolist(), strict=True)
         members = zip(self._features.cross_only_names, self._member_counts.tolist(), strict=True)

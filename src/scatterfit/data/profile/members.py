@@ -1,0 +1,56 @@
+"""The members of the input profile, and the operations on all of them together."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import msgspec
+
+from scatterfit.core.profile import InputProfile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
+from scatterfit.data.profile.presence import PRESENCE
+
+MEMBERS: list[ProfileMember[Any]] = [
+    PRESENCE,
+]
+
+
+class TaskProfiler:
+    """Computes the profile of one attempt at one task."""
+
+    def __init__(self, task: ProfiledTask) -> None:
+        counters = ((member, member.create_counter(task)) for member in MEMBERS)
+        self._counters = {member: counter for member, counter in counters if counter is not None}
+
+    def add_rows(self, batch: RowBatch) -> None:
+        """See `RowCounter`."""
+        for counter in self._counters.values():
+            counter.add_rows(batch)
+
+    def get_profile(self) -> InputProfile:
+        return _encode_values((key, counter.get_value()) for key, counter in self._counters.items())
+
+
+def merge_profiles(profiles: Sequence[InputProfile]) -> InputProfile:
+    """Return the profile of the rows of all `profiles`."""
+
+    def merge_member(member: ProfileMember[Any]) -> Any:
+        values = [value for value in map(member.get_value, profiles) if value is not None]
+        return member.merge_values(values) if values else None
+
+    return _encode_values((member, merge_member(member)) for member in MEMBERS)
+
+
+def finish_profile(profile: InputProfile, run: ProfiledRun) -> InputProfile:
+    """Return what the result stores. Raises `InvalidInputError` if a member refuses the input."""
+    return _encode_values(
+        (member, member.finish_value(value, run))
+        for member in MEMBERS
+        if (value := member.get_value(profile)) is not None
+    )
+
+
+def _encode_values(values: Iterable[tuple[ProfileMember[Any], Any]]) -> InputProfile:
+    """The result equals its own copy after JSON or MessagePack."""
+    named_values = {member.name: value for member, value in values if value is not None}
+    return msgspec.json.decode(msgspec.json.encode(named_values), type=InputProfile)
