@@ -3,7 +3,7 @@
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain, islice
 from pathlib import Path
@@ -19,7 +19,7 @@ from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
+from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Contribution, Model, Replica, SliceState
 from scatterfit.core.profile import InputProfile
@@ -35,8 +35,10 @@ from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows, decode_set_aside
 from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.data.reader import RowReader
-from scatterfit.models.evaluation.final_evaluation import Evaluator, FinalEvaluation
+from scatterfit.models.evaluation.final_evaluation import Evaluator
+from scatterfit.models.evaluation.restart import find_revision
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.interface.family import load_family
@@ -69,6 +71,8 @@ class ReferenceResult:
     segment_metrics: tuple[SegmentMetrics, ...]
     intercept: InterceptFit | None
     profile: InputProfile
+    revision: InputRevision | None = None
+    """Set if the training has restarted."""
 
 
 def run_reference(
@@ -87,18 +91,22 @@ def run_reference(
     """
     grid = create_grid(training.shard_count)
     thread_count = thread_count or choose_thread_count(model, training, summary.row_count)
-    read_train = partial(RowReader(train, grid.shard_count, source).read_round, training)
     read_holdout = RowReader(holdout, grid.shard_count, source).read_rows if holdout else None
-    instance = apply_warm_start(create_model(model, training, summary, grid), base)
     plan = plan_set_aside(train.config, training, summary, train.parsed_row_size, bool(holdout))
-    result = run_rounds(
-        instance, training, grid, read_train, read_holdout, thread_count, train.config, plan
-    )
+
+    def run_pass(dataset: Dataset, summary: InputSummary) -> ReferenceResult | InputRevision:
+        read_train = partial(RowReader(dataset, grid.shard_count, source).read_round, training)
+        instance = apply_warm_start(create_model(model, training, summary, grid), base)
+        arguments = (read_train, read_holdout, thread_count, dataset.config, plan, dataset)
+        return run_rounds(instance, training, grid, *arguments)
+
+    result = run_pass(train, summary)
+    if isinstance(revision := result, InputRevision):
+        result = run_pass(revise_dataset(train, revision), revision.summary)
+        assert isinstance(result, ReferenceResult)
+        result = replace(result, revision=revision)
+    assert isinstance(result, ReferenceResult)
     check_trained_labels(model, training, result.history)
-    if base is None:  # A warm start keeps the rate of its base.
-        check_assumed_rate(
-            model, training, result.history, summary.positive_rate, summary.class_weight_ratio
-        )
     return result
 
 
@@ -111,10 +119,11 @@ def run_rounds(
     thread_count: int,
     data: DataConfig,
     plan: SetAsidePlan | None = None,
-) -> ReferenceResult:
+    train: Dataset | None = None,
+) -> ReferenceResult | InputRevision:
     """Like `run_reference`, for any model and any thread-safe source of rows.
 
-    Without a `plan`, no rows are set aside.
+    Without a `plan`, no rows are set aside. Only with `train` can the result be a revision of it.
     """
     thread_count = min(thread_count, grid.shard_count)
     with (
@@ -130,9 +139,12 @@ def run_rounds(
                 totals = sum_first_epoch(run.history, training)
                 check_skipped_row_count(totals.skipped_row_count, data)
             evaluator = Evaluator(data, training, plan, run.history)
-            evaluation, skipped_count = run.evaluate_model(evaluator, read_holdout, set_aside)
+            payloads, skipped_count = run.evaluate_shards(evaluator, read_holdout, set_aside)
         finally:
             trainers.shutdown(cancel_futures=True)
+    if train and (revision := find_revision(train, payloads)):
+        return revision
+    evaluation = evaluator.combine_shards(model, payloads)
     check_skipped_row_count(skipped_count, data)
     replica = apply_intercept(run.replicas[0], evaluation.intercept)
     digest = replica.compute_digest()
@@ -222,10 +234,10 @@ class _Run:
         self.history.append(sum_statistics(statistics))
         self._merge_slices(merge_inputs)
 
-    def evaluate_model(
+    def evaluate_shards(
         self, evaluator: Evaluator, read_holdout: IntervalReader | None, set_aside: _SetAsideFiles
-    ) -> tuple[FinalEvaluation, int]:
-        """Return the evaluation, and the number of skipped rows in a separate holdout."""
+    ) -> tuple[list[Buffer], int]:
+        """Return each shard's evaluation, and the number of skipped rows in a separate holdout."""
         shard_count = self._grid.shard_count
 
         def evaluate_shard(replica: Replica, shard_index: int) -> Buffer:
@@ -237,8 +249,8 @@ class _Run:
             return evaluator.evaluate_shard(replica, rows)
 
         dropped = [DroppedRowCounter() for _ in range(shard_count)]
-        evaluation = evaluator.combine_shards(self._model, list(self._map_shards(evaluate_shard)))
-        return evaluation, sum(counter.skipped_count for counter in dropped)
+        payloads = list(self._map_shards(evaluate_shard))
+        return payloads, sum(counter.skipped_count for counter in dropped)
 
     def _map_shards(self, task: Callable[[Replica, int], Result]) -> Iterator[Result]:
         """Start `task` for each shard, with exclusive use of a replica."""

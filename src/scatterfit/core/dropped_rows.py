@@ -10,6 +10,9 @@ from scatterfit.core.statistics import Statistics
 
 Item = TypeVar("Item")
 
+LABEL_RUN = "label run"
+"""The observation that the counted labels have a run, which may restart the training."""
+
 
 class DroppedRowCounter:
     """Counts the rows that the reader dropped in one attempt at one shard."""
@@ -17,6 +20,7 @@ class DroppedRowCounter:
     def __init__(self) -> None:
         self.skipped_count = 0
         self.filtered_count = 0
+        self._has_run = False
 
     def observe_batches(self, items: Iterable[Item]) -> Iterator[Item]:
         """Yield `items` unchanged. Only a `RowBatch` has counts."""
@@ -24,10 +28,14 @@ class DroppedRowCounter:
             if isinstance(item, RowBatch):
                 self.skipped_count += item.skipped_row_count
                 self.filtered_count += item.excluded_row_count
+                self._has_run |= LABEL_RUN in item.observations
             yield item
 
     def add_counts(self, statistics: Statistics) -> Statistics:
         """Return `statistics` with the counts of the batches that were consumed."""
         return replace(
-            statistics, skipped_row_count=self.skipped_count, filtered_row_count=self.filtered_count
+            statistics,
+            skipped_row_count=self.skipped_count,
+            filtered_row_count=self.filtered_count,
+            run_task_count=int(self._has_run),
         )

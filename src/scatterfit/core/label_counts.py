@@ -1,8 +1,9 @@
-"""The refusal of training labels with one class or an unexpected rate. Imports no kernel."""
+"""The refusal of training labels with one class. Imports no kernel."""
 
 from collections.abc import Iterable, Sequence
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
+from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import count_rounds, sum_first_epoch
 from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InvalidInputError
@@ -10,10 +11,6 @@ from scatterfit.errors import InvalidInputError
 LABEL_BIT_COUNT = 24
 """Labels are float32, which represents integers of this many bits exactly."""
 LABEL_MASK = (1 << LABEL_BIT_COUNT) - 1
-MAX_RATE_ERROR_FACTOR = 8
-MIN_COMPARED_RATE = 1e-4
-"""Training treats all lower rates alike."""
-MIN_COMPARED_COUNT = 50
 
 
 def compute_label_bits(labels: Iterable[int]) -> int:
@@ -44,31 +41,10 @@ def check_label_counts(
         )
 
 
-def check_assumed_rate(
-    model: ModelConfig,
-    training: ResolvedTraining,
-    history: Sequence[Statistics],
-    rate: float,
-    class_weight_ratio: float,
-) -> None:
-    """Raise `InvalidInputError` if the first epoch contradicts the positive `rate` of the sample.
-
-    The bias and the step limits follow from that rate, so the model would be worse. A few heavy
-    rows can decide a weighted rate by chance, so the unweighted counts must contradict it too.
-    """
-    totals = sum_first_epoch(history, training)
-    if model.task != "binary" or len(history) < count_rounds(training, 1) or not totals.weight_sum:
-        return
-    exact_rate = totals.positive_weight_sum / totals.weight_sum
-    unweighted_rate = rate / (rate + (1 - rate) * class_weight_ratio)
-    pairs = [(rate, exact_rate), (unweighted_rate, totals.positive_count / totals.row_count)]
-    min_rate = max(MIN_COMPARED_RATE, MIN_COMPARED_COUNT / totals.row_count)
-    if all(max(pair) > MAX_RATE_ERROR_FACTOR * max(min(pair), min_rate) for pair in pairs):
-        raise InvalidInputError(
-            f"{exact_rate:.3%} of the training rows are positive, but training was set up for the "
-            f"{rate:.3%} of the sample, so a small part of data.train has most rows of one label; "
-            "write the logs in time order, if necessary under one directory for each label"
-        )
+def compute_unweighted_rate(summary: InputSummary) -> float:
+    """Return the fraction of the rows that are positive, for task `binary`."""
+    rate = summary.positive_rate
+    return rate / (rate + (1 - rate) * summary.class_weight_ratio)
 
 
 def check_trained_labels(
@@ -79,9 +55,10 @@ def check_trained_labels(
     A sample cannot decide earlier: it may miss rare clicks, or those at the end of sorted input.
     """
     epoch_round_count = count_rounds(training, 1)
-    if len(history) < epoch_round_count:
-        return
     totals = sum_first_epoch(history, training)
+    is_only_counted = not (totals.row_count or totals.filtered_row_count)
+    if len(history) < epoch_round_count or is_only_counted:
+        return
     positive_rate = totals.positive_weight_sum / (totals.weight_sum or 1)
     mean_weight = totals.weight_sum / totals.row_count if totals.row_count else 1
     check_label_counts(model, totals.row_count, positive_rate, mean_weight)

@@ -40,8 +40,6 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """`InputSummary.class_weight_ratio`."""
     is_split_in_file_order: bool = False
     """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
-    positive_rate: float | None = None
-    """`InputSummary.positive_rate`, which the exact counts of the first epoch must confirm."""
 
 
 def get_max_fingerprint_count(part_count: int) -> int:
@@ -76,5 +74,4 @@ def plan_set_aside(
         mean_weight=summary.mean_weight or 1.0,
         class_weight_ratio=summary.class_weight_ratio,
         is_split_in_file_order=True,
-        positive_rate=summary.positive_rate,
     )

@@ -38,6 +38,8 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """The rows that `data.filter` dropped. The caller of `train_shard` fills this in."""
     large_loss_sum: float = msgspec.field(default=0, name="l")
     """For networks: the loss of the tasks for which `scaled_loss_sum` has too few bits."""
+    run_task_count: int = msgspec.field(default=0, name="r")
+    """The tasks that have found a run of one label. The caller of `train_shard` fills this in."""
 
     @property
     def loss_sum(self) -> float:

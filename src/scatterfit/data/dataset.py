@@ -10,7 +10,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import Columns, InputSummary, RowOptions
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import Layout, RowRequest
-from scatterfit.data.row_order import FILE_ORDER, RowOrder
+from scatterfit.data.row_order import FILE_ORDER, LabelCounting, RowOrder
 from scatterfit.data.skew import Skew
 from scatterfit.errors import InvalidInputError
 
@@ -31,6 +31,8 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     """That of a typical file."""
     order: RowOrder = FILE_ORDER
     skew: Skew | None = None
+    label_counting: LabelCounting | None = None
+    """None if `summary` and `order` are final."""
 
     @property
     def columns(self) -> Columns:
@@ -41,6 +43,11 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     def request(self) -> RowRequest:
         """What the reader decodes from each file."""
         return RowRequest(self.config, self.columns)
+
+    @property
+    def skips_training(self) -> bool:
+        """Whether the tasks only count the labels, after which the training restarts."""
+        return self.label_counting is not None and self.label_counting.skips_training
 
     @property
     def size(self) -> int:

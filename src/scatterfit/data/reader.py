@@ -2,8 +2,9 @@
 
 import threading
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
+from dataclasses import replace
 from functools import lru_cache, partial
 from itertools import chain
 from typing import TYPE_CHECKING
@@ -33,6 +34,8 @@ CACHED_HEAD_COUNT = 64
 
 Cursors = dict[tuple[int, int], Future[Cursor]]
 """Cursors by file index and offset. They save decoding the start of a unit, or awaiting a GET."""
+RangeFunction = Callable[[int, int], Iterator[RowBatch]]
+"""Like `Cursor.read_rows`."""
 
 
 class RangeReader:
@@ -101,20 +104,42 @@ class RangeReader:
         while range_count:
             opening = openings.list_started()[0]
             openings.take_result()
-            for file_index, start, end in sequences.popleft()[:range_count]:
+            parts = sequences.popleft()[:range_count]
+            read_rows = self._bind_cursor(opening.result(), parts[0]._replace(end=parts[-1].end))
+            for file_index, start, end in parts:
                 range_count -= 1
                 if not range_count:
                     keys = (parts[0][:2] for parts in sequences)
                     cursors.update(zip(keys, openings.list_started(), strict=False))
                     if end < self._files[file_index].size:
                         cursors[file_index, end] = opening
-                yield opening.result().read_rows(start, end)
+                yield read_rows(start, end)
+            del read_rows  # Frees the cursor before the next one is awaited.
+
+    def _bind_cursor(self, cursor: Cursor, whole: FileRange) -> RangeFunction:
+        """Return the function that reads the consecutive parts of `whole`."""
+        return cursor.read_rows
 
     def _prepare_cursor(self, file_range: FileRange, cached: Future[Cursor] | None) -> Cursor:
         if cached is None:
             return self.open_cursor(file_range)
         cached.result().prefetch_until(file_range.end)
         return cached.result()
+
+
+class _CountingReader(RangeReader):
+    """Adds the label counts of `dataset.label_counting` to the batches."""
+
+    def __init__(self, dataset: Dataset, request: RowRequest, source: FileSource) -> None:
+        super().__init__(dataset.files, request, source, dataset.layout)
+        self._dataset = dataset
+
+    def _bind_cursor(self, cursor: Cursor, whole: FileRange) -> RangeFunction:
+        if self._dataset.label_counting is None:
+            return cursor.read_rows
+        from scatterfit.data.order.label_ranges import CountingCursor
+
+        return CountingCursor(self._dataset, self._dataset.label_counting, cursor, whole).read_rows
 
 
 class RowReader:
@@ -136,7 +161,7 @@ class RowReader:
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
         self._file_ends = list_file_ends(dataset)
-        self._ranges = RangeReader(dataset.files, request, source, dataset.layout)
+        self._ranges = _CountingReader(dataset, request, source)
         self._lock = threading.Lock()
         self._resident_rows: ResidentRows | None = None
         self._cursors: dict[int, Cursors] = {}
@@ -162,7 +187,8 @@ class RowReader:
         next_task = None
         if reads_ahead and round_index < training.round_count:
             next_task = locate_task(self._file_ends, training, round_index + 1, shard_index)
-        return self.read_rows(interval, span, shard_index, next_task)
+        batches = self.read_rows(interval, span, shard_index, next_task)
+        return map(_remove_rows, batches) if self.dataset.skips_training else batches
 
     def read_rows(
         self,
@@ -241,6 +267,15 @@ class RowReader:
 def list_whole_ranges(files: Sequence[InputFile]) -> list[FileRange]:
     """Return the range of each file, also of an empty one."""
     return [FileRange(index, 0, file.size) for index, file in enumerate(files)]
+
+
+def _remove_rows(batch: RowBatch) -> RowBatch:
+    """The copy has only the observations, and does not keep the arrays of `batch` alive."""
+    import numpy as np
+
+    from scatterfit.data.batches import select_rows
+
+    return replace(select_rows(batch, np.arange(0)), observations=batch.observations)
 
 
 def _read_step(

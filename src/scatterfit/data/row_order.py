@@ -1,12 +1,25 @@
 """The order in which training reads the rows of an input. Imports no kernel.
 
-The spec stores this decision. `inspection/order_choice.py` makes it, and `plan.py` and `mixing.py`
-carry it out.
+The spec stores this decision. `inspection/order_choice.py` makes it, `order/revision_choice.py`
+revises it, and `order/plan.py` and `order/mixing.py` carry it out.
 """
 
 import msgspec
 
 from scatterfit.core.input_files import FileRange
+
+SPREAD_SUBGROUP = 2
+"""The subgroup of the ranges that are read beside all periods."""
+LABEL_REASON = "rows are grouped by the label"
+
+
+class LabelCounting(msgspec.Struct, frozen=True):
+    """How the tasks count the labels of each block, which can restart the training."""
+
+    skips_training: bool = False
+    """Whether the restart is certain, so that the tasks train on no rows before it."""
+    time_field_names: tuple[str, ...] = ()
+    """The fields whose values the separated labels must have at the same time."""
 
 
 class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
@@ -19,13 +32,15 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     """For each file, the rank of its period. Empty if there is only one."""
     file_groups: tuple[int, ...] = ()
     """For each file, the group of its partition. Empty if there is only one."""
+    file_labels: tuple[int, ...] = ()
+    """For each file, the rank of its partition by the label. Empty if there is none."""
     interleaves_labels: bool = False
     """Whether the rows of each label are a group of their own."""
     ranges: tuple[tuple[FileRange, int | None, int], ...] = ()
     """Ascending ranges that cover whole files. Each has a subgroup, such as its label, and a
     duration, which replaces its size as its share of that subgroup's positions."""
-    final_run_length: int = 0
-    """The number of rows at the end of a small input that are spread over all periods."""
+    spreads_runs: bool = False
+    """Whether the harmful runs of a resident input, if any, are read beside its other rows."""
     shuffles_blocks: bool = False
     """Whether the blocks of each group are permuted. In a resident input, a block is a row."""
     seed: int = 0
@@ -39,21 +54,29 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def _has_groups(self) -> bool:
-        return any((self.interleaves_labels, self.file_groups, self.ranges, self.final_run_length))
+        return any((self.interleaves_labels, self.file_groups, self.ranges, self.spreads_runs))
+
+    def locate_file(self, file_index: int) -> tuple[int, int]:
+        """Return the period and the group of a file."""
+        period, group = (v[file_index] if v else 0 for v in (self.file_periods, self.file_groups))
+        return period, group
+
+    def add_label_reason(self) -> "RowOrder":
+        """Return this order with `LABEL_REASON` as its first reason."""
+        reasons = dict.fromkeys([LABEL_REASON, *filter(None, self.reason.split("; "))])
+        return msgspec.structs.replace(self, reason="; ".join(reasons))
 
     def describe(self) -> str:
         """Return the order and its reason in one line."""
         text = "file order"
-        run_text = f"last {self.final_run_length:,} rows interleaved"
-        if self.final_run_length and self.file_periods:
-            other_rows = msgspec.structs.replace(self, final_run_length=0)
-            return f"{run_text}, and otherwise {other_rows.describe()}"
         if self.shuffles_blocks:
             text = "shuffled"
-        elif self.final_run_length:
-            text = run_text
+        elif self.interleaves_labels:
+            text = "labels interleaved"
         elif self._has_groups:
-            text = "labels interleaved" if self.interleaves_labels else "partitions interleaved"
+            text = (
+                "runs of one label interleaved" if self.spreads_runs else "partitions interleaved"
+            )
         if self.file_periods:
             text += f" within each of {len(set(self.file_periods)):,} periods"
         return f"{text} ({self.reason})" if self.reason else text

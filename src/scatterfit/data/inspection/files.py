@@ -12,7 +12,6 @@ from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.inspection.counting import count_rows, is_countable
 from scatterfit.data.inspection.order_choice import choose_order
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.sampling.features import inspect_features
@@ -81,9 +80,6 @@ def inspect_samples(
         stride = 1 + rows.row_count // SKEW_ROW_COUNT
         skew = measure_skew(select_rows(rows, slice(None, None, stride)))
         dataset = replace(dataset, skew=skew)
-        concentrated_share = 0.0
-        if is_countable(dataset):
-            dataset, concentrated_share = count_rows(dataset, sampler.source)
-        dataset = choose_order(dataset, samples, concentrated_share, order_seed, sampler.source)
+        dataset = choose_order(dataset, samples, order_seed, sampler.source)
     dataset = replace(dataset, config=replace(config, train=(), holdout=()))
     return Inspection(dataset, rows, samples, sampler)

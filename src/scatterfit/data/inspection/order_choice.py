@@ -1,10 +1,10 @@
 """Chooses the order of the training rows from the paths and from samples of the input.
 
 File order is kept unless something other than time groups the rows. They are then mixed within
-each period that the evidence for time order leaves.
+each period that the evidence for time order leaves. The tasks count the labels of a large input,
+and `data/order/revision_choice.py` corrects what the samples have missed.
 """
 
-import math
 from collections.abc import Iterable, Sequence
 from fractions import Fraction
 from itertools import groupby, pairwise
@@ -19,22 +19,17 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
-from scatterfit.data.inspection.label_alignment import align_labels
-from scatterfit.data.inspection.label_runs import RunSeparator
-from scatterfit.data.inspection.label_scan import MAX_SCANNED_SIZE, scan_files
 from scatterfit.data.inspection.repeats import is_aggregated
-from scatterfit.data.inspection.sortedness import (
-    BLOCK_ROW_COUNT,
-    are_labels_sorted,
-    has_final_label_gap,
-    has_label_gap,
-    is_concentrated,
-)
+from scatterfit.data.inspection.sortedness import are_labels_sorted
+from scatterfit.data.order.label_ranges import hash_times
+from scatterfit.data.order.mixing import list_harmful_runs
 from scatterfit.data.order.paths import list_partition_values, parse_path_dates
+from scatterfit.data.order.periods import rank_periods
 from scatterfit.data.order.plan import Stream
 from scatterfit.data.reader import list_whole_ranges
-from scatterfit.data.row_order import RowOrder
+from scatterfit.data.row_order import LABEL_REASON, LabelCounting, RowOrder
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
+from scatterfit.data.sampling.sampler import Sampler
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidInputError
 
@@ -44,40 +39,43 @@ MAX_RESIDENT_SIZE = 256 << 20
 """Up to this stored and parsed size, grouped rows are mixed one by one in each worker's memory."""
 MIN_GAP_FRACTION = 1 / 8
 MIN_EXCLUDED_FRACTION = 1 / 2
-MIN_CONCENTRATED_SHARE = 0.01
-"""The model forgets a smaller share of the rarer label in one place, except at the input's end."""
 
 
 def choose_order(
-    dataset: Dataset,
-    samples: Sequence[RowSample],
-    concentrated_share: float,
-    seed: int,
-    source: FileSource,
+    dataset: Dataset, samples: Sequence[RowSample], seed: int, source: FileSource
 ) -> Dataset:
-    """Return `dataset` with its order. Raises `InvalidInputError` if none would train well.
-
-    `concentrated_share` is the result of `count_rows`, or 0 if the rows were not counted.
-    """
-    try:
-        return _choose_order(dataset, samples, concentrated_share, seed, source, allows_impure=True)
-    except InvalidInputError:
-        # A campaign or a bot concentrates clicks too. Only runs of one label justify a refusal.
-        return _choose_order(dataset, samples, 0, seed, source, allows_impure=False)
-
-
-def _choose_order(
-    dataset: Dataset,
-    samples: Sequence[RowSample],
-    concentrated_share: float,
-    seed: int,
-    source: FileSource,
-    allows_impure: bool,
-) -> Dataset:
-    """With `allows_impure`, rows in which the rarer label is the majority count as a run of it."""
-    config = dataset.config
-    if config.shuffle is False:
+    """Return `dataset` with its order. Raises `InvalidInputError` if none would train well."""
+    is_binary = not dataset.options.has_real_labels
+    if is_binary and not dataset.is_exact:
+        dataset = replace(dataset, label_counting=LabelCounting())
+    if dataset.config.shuffle is False:
         return replace(dataset, order=RowOrder(reason="data.shuffle = false"))
+    order, grouping = _mix_groups(dataset, samples, seed)
+    if (order.shuffles_blocks or order.interleaves_labels) and _fits_in_memory(dataset):
+        dataset = replace(dataset, is_resident=True)
+    if dataset.is_resident and is_binary:
+        order = _mix_resident_labels(dataset, samples, order, grouping)
+    if not replace(order, file_periods=()).is_mixed:
+        return replace(dataset, order=_keep_file_order(dataset, samples, order))
+    dataset = replace(dataset, order=order)
+    if dataset.is_resident or not order.interleaves_labels:
+        return dataset
+    return replace(dataset, label_counting=_plan_label_counting(dataset, grouping, source))
+
+
+def count_file_rows(samples: Sequence[RowSample], file_count: int) -> list[int]:
+    """Return the number of sampled rows of each file."""
+    row_counts = [0] * file_count
+    for sample in samples:
+        row_counts[sample.file_index] += sample.rows.row_count
+    return row_counts
+
+
+def _mix_groups(
+    dataset: Dataset, samples: Sequence[RowSample], seed: int
+) -> tuple[RowOrder, GroupingResult]:
+    """Return the order that undoes the partitions and what sorts the samples."""
+    config = dataset.config
     is_binary = not dataset.options.has_real_labels
     partitions = list_partition_values([file.name for file in dataset.files])
 
@@ -88,66 +86,93 @@ def _choose_order(
 
     label_keys = [k for k in partitions if is_binary and fold_name(k) == fold_name(config.label)]
     other_keys = [key for key in partitions if key not in label_keys]
-    is_label_sorted = bool(label_keys)
-    if is_binary and not label_keys:
-        dataset, is_label_sorted = _detect_label_order(
-            dataset, samples, concentrated_share, source, allows_impure
-        )
-    is_sorted_in_files = (is_label_sorted or bool(dataset.order.ranges)) and not label_keys
-    periods = None if config.shuffle else _find_periods(dataset.files, samples, is_sorted_in_files)
+    is_label_sorted = bool(label_keys) or (is_binary and _has_sorted_labels(samples))
+    ranks = None if config.shuffle else rank_periods(dataset.files)
+    periods = np.array(ranks) if ranks else None
     groups = number_partitions(partitions)
     cells = np.unique([groups, 0 * groups if periods is None else periods], axis=1)
     is_shuffled = bool(config.shuffle or np.bincount(cells[1]).max() > MAX_GROUP_COUNT)
-    label_groups = number_partitions(label_keys)
-    grouping = detect_grouping(
-        dataset,
-        exclude_probes(samples),
-        periods,
-        label_groups if is_shuffled else groups,
-        is_label_sorted,
-    )
+    labels = number_partitions(label_keys)
+    groups = labels if is_shuffled else groups
+    grouping = detect_grouping(dataset, exclude_probes(samples), periods, groups, is_label_sorted)
     if not grouping.is_grouped and _is_sorted_by_count(dataset, samples):
         grouping = GroupingResult(True, f"rows are sorted by {config.weight!r}")
     is_shuffled |= grouping.is_grouped
-    time_indices = grouping.time_indices if is_label_sorted else ()
-    if (is_shuffled or is_label_sorted) and _fits_in_memory(dataset):
-        dataset = replace(dataset, is_resident=True)
-    if dataset.is_resident:
-        is_shuffled |= bool(time_indices)
-    elif is_label_sorted and is_shuffled and (grouping.is_grouped or time_indices):
-        # A block would give a value of that column only one label.
-        raise _create_order_error(dataset, "the label and by another column", MAX_RESIDENT_SIZE)
     if grouping.are_files_periods and not config.shuffle:
         periods = np.arange(len(groups))
-    groups = label_groups if is_shuffled else groups
-    interleaves_labels = is_label_sorted or bool(dataset.order.ranges)
-    has_label_groups = interleaves_labels or bool(dataset.order.final_run_length)
-    reasons = ["rows are grouped by the label"] * has_label_groups
+    reasons = [LABEL_REASON] * is_label_sorted
     reasons += [f"files are partitioned by {', '.join(map(repr, other_keys))}"] * bool(other_keys)
     reasons.append("data.shuffle = true" if config.shuffle else grouping.reason)
-    order = replace(
-        dataset.order,
-        file_groups=tuple(groups.tolist()) if groups.any() else (),
-        interleaves_labels=interleaves_labels,
+    order = RowOrder(
+        file_periods=_encode_ranks(periods),
+        file_groups=() if is_shuffled else _encode_ranks(number_partitions(other_keys)),
+        file_labels=_encode_ranks(labels),
+        interleaves_labels=is_label_sorted,
         shuffles_blocks=is_shuffled,
         seed=seed,
         reason="; ".join(filter(None, reasons)),
     )
-    if not order.is_mixed:
-        has_stated_order = len(list_patterns(config.train)) > 1
-        if periods is not None and not has_stated_order and _has_recurring_dates(dataset.files):
-            reason = "the dates of the paths recur"
-            order = replace(order, file_periods=tuple(periods.tolist()), reason=reason)
-        return replace(dataset, order=_spread_excluded_rows(dataset, samples) or order)
-    has_runs = order.final_run_length or any(label is not None for _, label, _ in order.ranges)
-    if periods is not None and has_runs and not (is_label_sorted or is_shuffled or groups.any()):
-        periods = _merge_ordered_periods(dataset.files, periods)
-    if periods is not None and periods.any():
-        order = replace(order, file_periods=tuple(periods.tolist()))
-    dataset = replace(dataset, order=order)
-    if is_shuffled or not time_indices:
-        return dataset
-    return align_labels(dataset, number_partitions(other_keys).tolist(), time_indices, source)
+    return order, grouping
+
+
+def _has_sorted_labels(samples: Sequence[RowSample]) -> bool:
+    """If the rarer label is very rare, only the first or the last rows of the input show it."""
+    labels = np.concatenate([sample.rows.labels for sample in exclude_probes(samples)])
+    if np.count_nonzero(labels) in (0, len(labels)):
+        labels = np.concatenate([sample.rows.labels for sample in samples])
+    return are_labels_sorted(labels)
+
+
+def _mix_resident_labels(
+    dataset: Dataset, samples: Sequence[RowSample], order: RowOrder, grouping: GroupingResult
+) -> RowOrder:
+    if order.interleaves_labels and grouping.time_indices:
+        order = replace(order, shuffles_blocks=True)
+    spread_order = replace(order, spreads_runs=True)
+    if not dataset.is_exact:
+        return spread_order
+    labels = np.concatenate([sample.rows.labels for sample in samples])
+    row_counts = count_file_rows(samples, len(dataset.files))
+    is_harmful = list_harmful_runs(labels, row_counts, spread_order)
+    return spread_order.add_label_reason() if is_harmful else order
+
+
+def _plan_label_counting(
+    dataset: Dataset, grouping: GroupingResult, source: FileSource
+) -> LabelCounting:
+    """Only the counts can locate the labels within files, or align them by a time field."""
+    order = dataset.order
+    indices = grouping.time_indices
+    if order.shuffles_blocks and (grouping.is_grouped or indices):
+        # A block would give a value of that column only one label.
+        raise InvalidInputError(
+            f"{describe_files(dataset.files)}: the rows are sorted by the label and by another "
+            f"column, which can be undone only for up to {MAX_RESIDENT_SIZE >> 20:,} MiB; write "
+            "the logs in time order, if necessary under one directory for each label, such as "
+            f"{dataset.config.label}=1/"
+        )
+    if indices and _has_several_times(dataset, indices, source):
+        fields = dataset.columns.features.fields
+        return LabelCounting(True, tuple(fields[index].name for index in indices))
+    return LabelCounting(skips_training=not order.file_labels)
+
+
+def _has_several_times(dataset: Dataset, time_indices: Sequence[int], source: FileSource) -> bool:
+    """Sample the largest period, since all its earlier samples may be from one row group."""
+    periods = np.array(dataset.order.file_periods or [0] * len(dataset.files))
+    largest = np.bincount(periods, [file.size for file in dataset.files]).argmax()
+    files = [dataset.files[index] for index in np.flatnonzero(periods == largest)]
+    samples = Sampler(files, source).read_samples(dataset.request)
+    return len(np.unique(np.concatenate([hash_times(s.rows, time_indices) for s in samples]))) > 1
+
+
+def _keep_file_order(dataset: Dataset, samples: Sequence[RowSample], order: RowOrder) -> RowOrder:
+    has_stated_order = len(list_patterns(dataset.config.train)) > 1
+    if order.file_periods and not has_stated_order and _has_recurring_dates(dataset.files):
+        order = replace(order, reason="the dates of the paths recur")
+    else:
+        order = replace(order, file_periods=())
+    return _spread_excluded_rows(dataset, samples) or order
 
 
 def _is_sorted_by_count(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
@@ -160,14 +185,6 @@ def _is_sorted_by_count(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
     steps = np.diff(rows.weights)
     is_monotonic = bool((steps >= 0).all() or (steps <= 0).all())
     return is_monotonic and is_aggregated(rows, dataset.columns.features)
-
-
-def _merge_ordered_periods(
-    files: Sequence[InputFile], periods: NDArray[np.int64]
-) -> NDArray[np.int64]:
-    """Return one period if file order is time order, so that a run spans all dates."""
-    is_ordered = (np.diff(periods[[file.size > 0 for file in files]]) >= 0).all()
-    return 0 * periods if is_ordered else periods
 
 
 def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> RowOrder | None:
@@ -190,112 +207,6 @@ def _fits_in_memory(dataset: Dataset) -> bool:
     return max(parsed_size, dataset.size * dataset.layout.read_fraction) <= MAX_RESIDENT_SIZE
 
 
-def _detect_label_order(
-    dataset: Dataset,
-    samples: Sequence[RowSample],
-    concentrated_share: float,
-    source: FileSource,
-    allows_impure: bool,
-) -> tuple[Dataset, bool]:
-    """Return whether the labels are grouped. Samples of such an input misstate its click rate,
-    and may miss one label altogether, so a doubt is settled by counting all rows."""
-    labels = np.concatenate([sample.rows.labels for sample in exclude_probes(samples)])
-    is_sorted = are_labels_sorted(labels) or concentrated_share >= MIN_CONCENTRATED_SHARE
-    has_runs = not dataset.is_exact and _has_concentrated_samples(samples, allows_impure)
-    is_constant = np.count_nonzero(labels) in (0, len(labels))
-    if not dataset.is_exact and (is_sorted or has_runs or is_constant or has_label_gap(labels)):
-        if dataset.size <= MAX_SCANNED_SIZE:
-            dataset, is_sorted = _scan_labels(dataset, is_sorted or has_runs, source, allows_impure)
-        elif is_sorted or (has_runs and is_constant):
-            raise _create_order_error(dataset, "the label", MAX_SCANNED_SIZE)
-    if is_sorted and (run_order := _separate_appended_run(dataset, samples, source)):
-        return replace(dataset, order=run_order), False
-    if is_sorted or dataset.order.ranges:
-        return dataset, is_sorted
-    has_pure_runs = has_runs and _has_concentrated_samples(samples, allows_impure=False)
-    order = RunSeparator(dataset, source).separate_runs(samples, has_pure_runs)
-    return replace(dataset, order=order), False
-
-
-def _separate_appended_run(
-    dataset: Dataset, samples: Sequence[RowSample], source: FileSource
-) -> RowOrder | None:
-    """Return an order if the only sorted rows follow the ordinary rows of the last of many dates.
-
-    Interleaving the labels would keep them within that date.
-    """
-    periods = _find_periods(dataset.files, samples, is_label_sorted=True)
-    if periods is None or not periods.any():
-        return None
-    if not dataset.is_exact:
-        sequence = [label for label, _ in groupby(label for _, label, _ in dataset.order.ranges)]
-        if len(sequence) != 2 or sequence[0] is not None:
-            return None
-    order = RunSeparator(dataset, source).separate_runs(samples, checks_all_samples=False)
-    if order.final_run_length:
-        labels = np.concatenate([sample.rows.labels for sample in samples])
-        labels = labels[: -order.final_run_length - BLOCK_ROW_COUNT]
-        if are_labels_sorted(labels) or has_final_label_gap(labels):
-            return None
-    return order if order.is_mixed else None
-
-
-def _scan_labels(
-    dataset: Dataset, is_sorted: bool, source: FileSource, allows_impure: bool
-) -> tuple[Dataset, bool]:
-    """Like `_detect_label_order`, from all rows."""
-    ranges = scan_files(dataset, range(len(dataset.files)), source, allows_impure=allows_impure)
-    row_count = sum(scanned.row_count for scanned in ranges)
-    positive_count = sum(scanned.positive_count for scanned in ranges)
-    # Sampled weights would need the share of each label, which is what the samples misstate.
-    positive_weight = positive_count * dataset.summary.class_weight_ratio
-    rate = positive_weight / (positive_weight + row_count - positive_count)
-    summary = replace(dataset.summary, row_count=row_count, positive_rate=rate)
-    dataset = replace(dataset, summary=summary)
-    if any(r.label == (2 * positive_count < row_count) for r in ranges):  # The rarer label.
-        order = RowOrder(ranges=tuple((r.file_range, r.label, r.file_range.size) for r in ranges))
-        return replace(dataset, order=order), True
-    if not is_sorted or _fits_in_memory(dataset):
-        return dataset, is_sorted
-    # Each run of a label is shorter than a scanned part, so permuting the windows dissolves it.
-    wholes = tuple((whole, None, whole.size) for whole in list_whole_ranges(dataset.files))
-    return replace(dataset, order=RowOrder(ranges=wholes)), False
-
-
-def _has_concentrated_samples(samples: Sequence[RowSample], allows_impure: bool) -> bool:
-    """Return whether the rarer label fills the last rows, or rows with a relevant share of it."""
-    row_count = math.fsum(s.scale * s.rows.row_count for s in samples)
-    positive_count = math.fsum(s.scale * np.count_nonzero(s.rows.labels) for s in samples)
-    rarer_count = min(positive_count, row_count - positive_count)
-    concentrated_counts = []
-    for sample in samples:
-        is_rarer = (sample.rows.labels != 0) == (rarer_count == positive_count)
-        blocks = is_rarer[len(is_rarer) % BLOCK_ROW_COUNT :].reshape(-1, BLOCK_ROW_COUNT)
-        counts = blocks.sum(axis=1) * (allows_impure | blocks.all(axis=1))
-        concentrated_counts += [
-            sample.scale * count * is_concentrated(count, BLOCK_ROW_COUNT, rarer_count / row_count)
-            for count in counts.tolist()
-        ]
-    is_relevant = math.fsum(concentrated_counts) > MIN_CONCENTRATED_SHARE * rarer_count
-    return is_relevant or any(concentrated_counts[-1:])
-
-
-def _find_periods(
-    files: Sequence[InputFile], samples: Sequence[RowSample], is_label_sorted: bool
-) -> NDArray[np.int64] | None:
-    """Return the rank of each file's date, unless a date has only clicks, such as late ones."""
-    dates = parse_path_dates([file.name for file in files if file.size])
-    if dates is None:
-        return None
-    remaining_dates = iter(dates)
-    dates = [next(remaining_dates) if file.size else dates[0] for file in files]
-    sampled_dates = {dates[s.file_index] for s in samples if s.rows.row_count}
-    negative_dates = {dates[s.file_index] for s in samples if not s.rows.labels.all()}
-    if is_label_sorted and sampled_dates != negative_dates:
-        return None
-    return _rank_values(dates)
-
-
 def _has_recurring_dates(files: Sequence[InputFile]) -> bool:
     """Return whether the paths return to a full date, as `REGION/DATE.parquet` does.
 
@@ -312,9 +223,5 @@ def _rank_values(values: Sequence[tuple[Any, ...]]) -> NDArray[np.int64]:
     return np.array([ranks[value] for value in values])
 
 
-def _create_order_error(dataset: Dataset, key: str, max_size: int) -> InvalidInputError:
-    return InvalidInputError(
-        f"{describe_files(dataset.files)}: the rows are sorted by {key}, which can be undone only "
-        f"for up to {max_size >> 20:,} MiB; write the logs in time order, if necessary under one "
-        f"directory for each label, such as {dataset.config.label}=1/"
-    )
+def _encode_ranks(ranks: NDArray[np.int64] | None) -> tuple[int, ...]:
+    return tuple(ranks.tolist()) if ranks is not None and ranks.any() else ()

@@ -16,11 +16,6 @@ MAX_LABEL_CHANGE_RATIO = 0.5
 MIN_EXPECTED_CHANGE_COUNT = 8
 MIN_STREAK_LENGTH = BLOCK_ROW_COUNT
 """A click rate that only drifts does not give this many consecutive rows of the rarer label."""
-MIN_GAP_FRACTION = 1 / 20
-"""Of the sampled rows."""
-MIN_EXPECTED_GAP_COUNT = 20
-"""The rows of the rarer label that a gap would have at the average rate."""
-MIN_CONCENTRATION_ODDS_RATIO = 32
 LAG = BLOCK_ROW_COUNT // 2
 """Rows this far apart count as neighbors. Most requests and sessions have fewer rows."""
 NEAR_DISTANCE = 1 / 8
@@ -49,28 +44,6 @@ def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
     change_count = np.count_nonzero(labels[1:] != labels[:-1])
     is_measurable = expected_count >= MIN_EXPECTED_CHANGE_COUNT
     return bool(is_measurable and change_count < MAX_LABEL_CHANGE_RATIO * expected_count)
-
-
-def is_concentrated(rarer_count: int, row_count: int, rarer_rate: float) -> bool:
-    """Return whether the rarer label is the majority of some rows, far above its overall rate."""
-    other_count = row_count - rarer_count
-    min_count = MIN_CONCENTRATION_ODDS_RATIO * other_count * rarer_rate / (1 - rarer_rate)
-    return row_count >= BLOCK_ROW_COUNT and rarer_count > max(other_count, min_count)
-
-
-def has_label_gap(labels: NDArray[np.float32]) -> bool:
-    """Return whether a long range lacks the rarer label, whose rows may lie between the samples."""
-    is_rarer = _mark_rarer_labels(labels)
-    fraction = _find_longest_streak(~is_rarer) / max(len(labels), 1)
-    expected_count = fraction * np.count_nonzero(is_rarer)
-    return bool(fraction >= MIN_GAP_FRACTION and expected_count >= MIN_EXPECTED_GAP_COUNT)
-
-
-def has_final_label_gap(labels: NDArray[np.float32]) -> bool:
-    """Return whether more of the last rows lack the rarer label than chance explains."""
-    is_rarer = _mark_rarer_labels(labels)
-    row_count = MIN_EXPECTED_GAP_COUNT * len(labels) // max(1, int(is_rarer.sum()))
-    return not is_rarer[-row_count:].any()
 
 
 class Agreements:

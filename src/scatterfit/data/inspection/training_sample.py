@@ -12,6 +12,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.fingerprints import Fingerprints
 from scatterfit.data.holdout.split import SplitHasher, select_held_out
 from scatterfit.data.inspection.files import Inspection
+from scatterfit.data.inspection.order_choice import count_file_rows
 from scatterfit.data.inspection.repeats import (
     count_repeats,
     identify_copies,
@@ -36,10 +37,7 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
         rows = SplitHasher(features).add_hashes(rows)
     identifiers = identify_copies_among_repeats(rows, features)
     if train.order.is_mixed:
-        file_row_counts = [0] * len(train.files)
-        for sample in samples:
-            file_row_counts[sample.file_index] += sample.rows.row_count
-        order = order_rows(rows, file_row_counts, train.order)
+        order = order_rows(rows, count_file_rows(samples, len(train.files)), train.order)
         rows = select_rows(rows, order)
         identifiers = identifiers[order]
     is_selected = generator.random_sample(rows.row_count) * rows.row_count < row_count
@@ -61,7 +59,9 @@ def _extend_samples(
         return rows, inspection.samples
     kept_fraction = rows.row_count / (rows.row_count + rows.excluded_row_count)
     decoded_count = row_count / max(kept_fraction, MIN_KEPT_FRACTION)
-    is_sorted = bool(train.order.ranges) or train.order.shuffles_blocks
+    order = train.order
+    is_sorted = bool(order.ranges) or order.shuffles_blocks
+    is_sorted |= order.interleaves_labels and not order.file_labels
     samples = inspection.sampler.read_longer_samples(train.request, decoded_count, is_sorted)
     return collect_batches([sample.rows for sample in samples], train.columns), samples
 

@@ -5,18 +5,23 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from operator import itemgetter
 
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.core.input_files import FileRange
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.core.schedule import Interval
 from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
+from scatterfit.data.order.label_ranges import LabelRange, count_block, get_rarer_label
 from scatterfit.data.order.plan import WINDOW_SIZE
-from scatterfit.data.row_order import RowOrder
+from scatterfit.data.order.runs import LabelRuns
+from scatterfit.data.row_order import SPREAD_SUBGROUP, RowOrder
 
 BATCH_ROW_COUNT = 1 << 15
+BLOCK_ROW_COUNT = 1 << 12
 MAX_WINDOW_SIZE = 2 * WINDOW_SIZE
 
 StreamBatch = tuple[int, RowBatch]
@@ -96,8 +101,11 @@ def order_rows(
     )
     if order.interleaves_labels:
         groups = 2 * groups + (rows.labels != 0)
-    if order.final_run_length:
-        groups[-order.final_run_length :] += groups.max() + 1
+    is_spread = np.zeros(rows.row_count, np.bool_)
+    for run, subgroup in list_harmful_runs(rows.labels, file_row_counts, order):
+        groups[run] = -1 - groups[run]
+        is_spread[run] = subgroup == SPREAD_SUBGROUP
+    periods[is_spread] = periods.max(initial=0) + 1
     generator = _create_generator([order.seed])
     indices = np.argsort(periods, kind="stable").astype(np.uint32)
     for period in np.split(indices, np.bincount(periods).cumsum()):
@@ -105,13 +113,36 @@ def order_rows(
             generator.shuffle(period)
         else:
             period[:] = period[_interleave_groups(groups[period])]
-    if order.final_run_length and order.file_periods:
-        is_in_run = indices >= len(indices) - order.final_run_length
-        indices = indices[_interleave_groups(is_in_run.astype(np.int64))]
-    return indices
+    return indices[_interleave_groups(is_spread[indices])] if is_spread.any() else indices
 
 
-def _interleave_groups(groups: NDArray[np.int64]) -> NDArray[np.intp]:
+def list_harmful_runs(
+    labels: NDArray[np.float32], file_row_counts: Sequence[int], order: RowOrder
+) -> list[tuple[slice, int]]:
+    """Return the rows and the subgroup of each run that `order.spreads_runs` moves."""
+    if not order.spreads_runs or not len(labels):
+        return []
+    rate = np.count_nonzero(labels) / len(labels)
+    ranges: list[LabelRange] = []
+    end = 0
+    for _, files in groupby(range(len(file_row_counts)), order.locate_file):
+        indices = list(files)
+        first = end
+        end += sum(file_row_counts[index] for index in indices)
+        for start in range(first, end, BLOCK_ROW_COUNT):  # These offsets are row indices.
+            block = FileRange(indices[0], start, min(start + BLOCK_ROW_COUNT, end))
+            ranges += count_block(block, labels[start : block.end] != 0, rate)
+    runs = LabelRuns(ranges, get_rarer_label(rate), order)
+    if not runs.is_harmful():
+        return []
+    return [
+        (slice(r.file_range.start, r.file_range.end), subgroup)
+        for r, subgroup in zip(ranges, runs.list_subgroups(len(ranges)), strict=True)
+        if subgroup is not None and (subgroup == SPREAD_SUBGROUP or not order.interleaves_labels)
+    ]
+
+
+def _interleave_groups(groups: NDArray[np.int64 | np.bool_]) -> NDArray[np.intp]:
     """Return a permutation that spreads each group evenly, and keeps the order within it."""
     positions = np.empty(len(groups))
     for group in np.unique(groups):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from scatterfit.core.input_files import FileRange
 from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.row_order import SPREAD_SUBGROUP
 
 STREAM_COUNT = 8
 """The blocks of a shuffled input that a task reads side by side."""
@@ -76,8 +77,10 @@ class ReadPlan:
         row_count = self._size / dataset.layout.row_size
         self._window_count = Fraction(row_count * dataset.parsed_row_size / WINDOW_SIZE)
         self._periods = [list(map(self._create_group, g)) for g in _group_ranges(dataset)]
-        sizes = (sum(group.size for group in groups) for groups in self._periods)
-        self._positions = [Fraction(size, self._size) for size in accumulate(sizes, initial=0)]
+        spread_ranges = [r for r, subgroup, _ in self._order.ranges if subgroup == SPREAD_SUBGROUP]
+        self._spread_streams = [Stream(spread_ranges, {})] * bool(spread_ranges)
+        offsets = [0, *accumulate(sum(group.size for group in groups) for groups in self._periods)]
+        self._positions = [Fraction(offset, offsets[-1]) for offset in offsets]
 
     def list_windows(self, interval: Interval, span: Interval) -> list[Window]:
         """Return the rows of `interval`, which is a part of `span`.
@@ -96,13 +99,14 @@ class ReadPlan:
             spanned = period if is_whole else _intersect(span, period)
             streams = self._create_streams(index, _locate_part(spanned, period))
             for window in pairwise(self._list_window_bounds(_intersect(interval, period), spanned)):
-                ranges = [stream.list_ranges(*_locate_part(window, spanned)) for stream in streams]
+                ranges = [stream.list_ranges(*window) for stream in self._spread_streams]
+                ranges += [stream.list_ranges(*_locate_part(window, spanned)) for stream in streams]
                 windows.append(Window(ranges, math.floor(window[0] * 2**32)))
         return windows
 
     def count_groups(self) -> int:
         """Return the most groups that one period has."""
-        return max(map(len, self._periods))
+        return max(map(len, self._periods)) + len(self._spread_streams)
 
     def count_blocks(self) -> int:
         """Return the number of ranges that are each read without a jump."""
@@ -172,11 +176,11 @@ def _group_ranges(dataset: Dataset) -> list[list[list[FileRange]]]:
     divided = {index: list(parts) for index, parts in groupby(order.ranges, lambda r: r[0][0])}
     periods = defaultdict[int, dict[object, list[FileRange]]](lambda: defaultdict(list))
     for index, file in enumerate(dataset.files):
-        period = order.file_periods[index] if order.file_periods else 0
-        group = order.file_groups[index] if order.file_groups else 0
+        period, group = order.locate_file(index)
+        label = order.file_labels[index] if order.file_labels else 0
         for part, subgroup, _ in divided.get(index, [(FileRange(index, 0, file.size), None, 0)]):
-            if part.size:
-                periods[period][group, subgroup].append(part)
+            if part.size and subgroup != SPREAD_SUBGROUP:
+                periods[period][group, label, subgroup].append(part)
     return [list(periods[period].values()) for period in sorted(periods)]
 
 

@@ -8,10 +8,12 @@ import msgspec
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
+from scatterfit.data.profile.label_counts import LABEL_COUNTS
 from scatterfit.data.profile.presence import PRESENCE
 
 MEMBERS: list[ProfileMember[Any]] = [
     PRESENCE,
+    LABEL_COUNTS,
 ]
 
 

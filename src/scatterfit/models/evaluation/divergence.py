@@ -70,8 +70,11 @@ class _LossSums(NamedTuple):
 def check_progressive_loss(
     history: Sequence[Statistics], training: ResolvedTraining, bias: float, high_weight: float
 ) -> None:
-    """Raise `ModelError` if the loss of all rounds so far is far above the constant's."""
-    if training.divergence_check_fraction:
+    """Raise `ModelError` if the loss of all rounds so far is far above the constant's.
+
+    After a run of one label, the evaluation round decides between a restart and the error.
+    """
+    if training.divergence_check_fraction and not any(part.run_task_count for part in history):
         description = f"the progressive log loss up to round {len(history)}"
         slack = high_weight / training.negative_sampling_rate
         totals = sum_statistics(history)

@@ -1,6 +1,7 @@
 """The Python API that runs jobs. It imports no kernel, so that those load in the background."""
 
 import asyncio
+import logging
 import time
 from contextlib import ExitStack
 from functools import partial
@@ -52,6 +53,8 @@ from scatterfit.service.submission.freezing import freeze_inputs
 from scatterfit.service.submission.inputs import ClientStorage, has_store_input
 from scatterfit.service.submission.preparation import submit_job
 from scatterfit.service.submission.uploads import restore_inputs
+
+_logger = logging.getLogger(__name__)
 
 
 def train(
@@ -202,6 +205,9 @@ async def _compute_reference(
             storage,
             base=base,
         )
+    if revision := reference.revision:
+        _logger.warning(revision.describe())
+        summary = revision.summary
     if output_directory is not None:
         directory = Path(output_directory)
         write_export(

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
-from scatterfit.core.label_counts import check_assumed_rate, check_trained_labels
+from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import Contribution, Replica, SliceState
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
@@ -171,10 +171,6 @@ class TrainingRound(Round):
             coverage = check_complete(get_common_coverage(headers), spec.shard_count)
         history = (*self._history, coverage.statistics)
         check_trained_labels(spec.job.model, spec.job.training, history)
-        plan = None if spec.job.warm_start_run else spec.set_aside  # That keeps its base's rate.
-        if plan and plan.positive_rate is not None:
-            assumption = (plan.positive_rate, plan.class_weight_ratio)
-            check_assumed_rate(spec.job.model, spec.job.training, history, *assumption)
         assert self._parent is not None
         sizes = get_max_payload_sizes(headers)
         return self._operations.create_manifest(
