@@ -1,9 +1,10 @@
-"""The store and the exports that release 0.1.0 wrote. `write_archive.py` describes them."""
+"""The stores and the exports that the releases wrote. The `write_*` scripts describe them."""
 
 import asyncio
 import json
 import tarfile
 from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 
 from scatterfit.config.emulator import EmulatorConfig
@@ -13,8 +14,9 @@ from scatterfit.storage.interface import Location
 from tests.jobs import INSTANT_EMULATOR
 
 
-def read_members():
-    with tarfile.open(Path(__file__).with_name("release-0.1.0.tar.xz")) as archive:
+@cache
+def read_members(release="0.1.0"):
+    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
         return {member.name: archive.extractfile(member).read() for member in archive}
 
 
@@ -22,22 +24,22 @@ MEMBERS = read_members()
 EXPECTED = json.loads(MEMBERS["expected.json"])
 
 
-async def restore_objects(client):
-    for name, content in MEMBERS.items():
+async def restore_objects(client, release):
+    for name, content in read_members(release).items():
         if name.startswith("store/"):
             _, bucket, key = name.split("/", 2)
             await client.put(Location(bucket, key), content)
 
 
 @contextmanager
-def open_released_store(directory):
+def open_released_store(directory, release="0.1.0"):
     """Yield the platform of an emulator on `directory` with the release's objects.
 
     Its watchdog never fires, so the stored schedule submits nothing by itself.
     """
     config = EmulatorConfig(**INSTANT_EMULATOR, bucket_count=2, watchdog_interval_seconds=1e6)
     with open_local_emulator(directory, config) as platform:
-        asyncio.run(restore_objects(Connection(platform).client))
+        asyncio.run(restore_objects(Connection(platform).client, release))
         yield platform
 
 
