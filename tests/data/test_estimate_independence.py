@@ -72,7 +72,7 @@ def test_pieces_do_not_depend_on_the_downloaded_blocks(compression):
 @pytest.mark.parametrize("error_factor", [5, 1000])
 def test_a_window_is_bounded_if_its_rows_were_underestimated(monkeypatch, error_factor):
     window_size = 8000
-    for name in ("plan.WINDOW_SIZE", "mixing.WINDOW_SIZE"):
+    for name in ("order.plan.WINDOW_SIZE", "order.mixing.WINDOW_SIZE"):
         monkeypatch.setattr(f"scatterfit.data.{name}", window_size)
     monkeypatch.setattr("scatterfit.data.order.mixing.MAX_WINDOW_SIZE", 2 * window_size)
     storage = MemoryStorage(encode_rows(45_000, label=0), encode_rows(5000, label=1))

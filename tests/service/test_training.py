@@ -110,7 +110,7 @@ def test_bad_input_exits_with_status_2(tmp_path, command, damage, cause):
 
 def test_malformed_row_that_only_a_worker_reads_fails_the_run(tmp_path, monkeypatch):
     program = (  # The client counts no rows, as for an input of many gigabytes.
-        "from scatterfit.data.inspection import sampling; sampling.COUNTED_SIZE_RATIO = 0; "
+        "from scatterfit.data.sampling import sampler; sampler.COUNTED_SIZE_RATIO = 0; "
         "from scatterfit.cli import main; main()"
     )
     monkeypatch.setattr("tests.jobs.COMMAND", [sys.executable, "-c", program])
