@@ -3,7 +3,6 @@
 import gzip
 import signal
 import subprocess
-import sys
 import time
 
 import psutil
@@ -108,12 +107,7 @@ def test_bad_input_exits_with_status_2(tmp_path, command, damage, cause):
     assert not (tmp_path / "model").exists()
 
 
-def test_malformed_row_that_only_a_worker_reads_fails_the_run(tmp_path, monkeypatch):
-    program = (  # The client counts no rows, as for an input of many gigabytes.
-        "from scatterfit.data.sampling import sampler; sampler.COUNTED_SIZE_RATIO = 0; "
-        "from scatterfit.cli import main; main()"
-    )
-    monkeypatch.setattr("tests.jobs.COMMAND", [sys.executable, "-c", program])
+def test_malformed_row_that_only_a_worker_reads_fails_the_run(tmp_path):
     job = write_job(tmp_path, row_count=300_000, training={"tune": False})
     path = tmp_path / "train.tsv"
     lines = path.read_bytes().splitlines(keepends=True)

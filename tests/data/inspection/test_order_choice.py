@@ -17,6 +17,7 @@ from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage
+from tests.data.order.helpers import apply_revision
 from tests.data.writers import encode_table
 
 CONFIG = DataConfig(train="unused", categorical=("campaign", "ad", "site"))
@@ -63,10 +64,11 @@ def read_rounds(dataset, storage, round_count):
 
 
 def inspect_rows(files, encoding="text", config=CONFIG, order_seed=0, **arguments):
-    """Return the dataset of `files` and the bytes that were read."""
+    """Return the final dataset of `files`, and the sizes of the client's reads."""
     storage, listing = store_rows(files, encoding, config)
     dataset, _ = inspect_files(listing, config, storage, order_seed=order_seed, **arguments)
-    return dataset, sorted(storage.read_sizes)
+    read_sizes = sorted(storage.read_sizes)
+    return apply_revision(dataset, storage), read_sizes
 
 
 def check_file_order(files, encoding):
@@ -263,9 +265,6 @@ def test_orders_that_cannot_be_undone_are_refused(monkeypatch):
     rows = generate_rows()
     with pytest.raises(InvalidInputError, match="sorted by the label and by another column"):
         inspect_rows({"part": sort_rows(sort_rows(rows, CAMPAIGN), LABEL)})
-    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_SCANNED_SIZE", 0)
-    with pytest.raises(InvalidInputError, match=r"sorted by the label, .* such as label=1/"):
-        inspect_rows({"part": sort_rows(rows, LABEL)})
 
 
 def test_explicit_setting_wins():

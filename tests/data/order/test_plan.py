@@ -16,7 +16,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.reader import RowReader
-from scatterfit.data.row_order import RowOrder
+from scatterfit.data.row_order import SPREAD_SUBGROUP, RowOrder
 from scatterfit.errors import InvalidInputError
 from tests.data import writers as formats
 from tests.data.helpers import MemoryStorage, create_reader, fix_logarithmic_bins, list_rows
@@ -91,7 +91,11 @@ def draw_order(draw, files):
     return RowOrder(
         file_periods=tuple(draw(st.integers(0, 2)) for _ in files),
         file_groups=tuple(draw(st.integers(0, 2)) for _ in files),
-        ranges=tuple((r, draw(st.integers(0, 1)), draw(st.integers(1, 9999))) for r in parts),
+        file_labels=tuple(draw(st.integers(0, 1)) for _ in files),
+        ranges=tuple(
+            (r, draw(st.integers(0, SPREAD_SUBGROUP if r.start else 1)), draw(st.integers(1, 9999)))
+            for r in parts
+        ),
         shuffles_blocks=draw(st.booleans()),
         seed=draw(st.integers(0, 9)),
     )

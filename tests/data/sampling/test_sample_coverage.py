@@ -123,80 +123,6 @@ def test_row_count_holds_under_a_filter_on_the_time(large_input, encoding, condi
     assert dataset.summary.row_count == pytest.approx(240_000, rel=0.1)
 
 
-@pytest.mark.parametrize("encoding", ENCODERS)
-@pytest.mark.parametrize("layout", ["appended", "inner file", "impure file"])
-def test_late_clicks_are_spread_over_the_rounds(large_input, encoding, layout):
-    timely = generate_table(300_000, 0.005)
-    late = generate_table(500, 0.9 if layout == "impure file" else 1)
-    parts = [timely, late, generate_table(1000, 0.005)]
-    if layout == "appended":
-        parts = [timely, pa.concat_tables([timely, late])]
-    inspection = inspect_tables({f"part-{i}": part for i, part in enumerate(parts)}, encoding)
-    rate = np.mean(pa.concat_tables(parts)["clicked"].to_numpy())
-    assert inspection.dataset.order.interleaves_labels
-    assert list_round_rates(inspection) == pytest.approx([rate] * 5, rel=0.15)
-
-
-@pytest.mark.parametrize("encoding", ENCODERS)
-@pytest.mark.parametrize("direction", ["ascending", "descending"])
-def test_rare_sorted_labels_are_refused_if_they_cannot_be_scanned(
-    large_input, monkeypatch, encoding, direction
-):
-    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
-    table = generate_table(400_000, 0.0005).sort_by([("clicked", direction)])
-    tables = {f"part-{index}": table.slice(index * 20_000, 20_000) for index in range(20)}
-    with pytest.raises(InvalidInputError, match="sorted by the label"):
-        inspect_tables(tables, encoding)
-
-
-def test_impure_late_clicks_are_mixed_without_a_scan(large_input, monkeypatch):
-    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
-    tables = {"a": generate_table(200_000, 0.005), "b": generate_table(500, 0.9)}
-    assert inspect_tables(tables, "csv").dataset.order.is_mixed
-
-
-@pytest.mark.parametrize("click_rate", [0.7, 1])
-def test_a_final_burst_of_clicks_does_not_cause_a_refusal(large_input, monkeypatch, click_rate):
-    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
-    table = pa.concat_tables([generate_table(200_000, 0.02), generate_table(150, click_rate)])
-    assert not inspect_tables({"part": table}, "csv").dataset.order.is_mixed
-
-
-@pytest.mark.parametrize("first_clicked_ad", [0, 20])
-def test_an_ad_with_a_high_click_rate_does_not_cause_a_refusal(monkeypatch, first_clicked_ad):
-    monkeypatch.setattr(f"{SAMPLING}.SMALL_INPUT_SIZE", 500_000)
-    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_RESIDENT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.label_scan.PART_COUNT", 512)
-    ads = np.arange(300_000) // 1500
-    rates = np.where(ads == 100, 0.65, 0.02) * (ads >= first_clicked_ad)
-    table = generate_table(len(ads), rates, ad=ads)
-    order = inspect_tables({"part": table}, "csv").dataset.order
-    assert order.shuffles_blocks
-    assert not order.interleaves_labels
-
-
-def test_a_small_file_of_clicks_does_not_cause_a_refusal(large_input, monkeypatch):
-    monkeypatch.setattr(f"{ORDER_CHOICE}.MAX_SCANNED_SIZE", 0)
-    table = generate_table(200_000)
-    inspection = inspect_tables({"a": table, "b": generate_table(200, 1), "c": table}, "gzip")
-    assert not inspection.dataset.order.is_mixed
-
-
-@pytest.mark.parametrize("encoding", ENCODERS)
-def test_counting_gives_exact_totals_and_finds_clicks_between_the_samples(monkeypatch, encoding):
-    parts = [generate_table(200_123, 0.002), generate_table(260, 1), generate_table(9000, 0.002)]
-    table = pa.concat_tables(parts)
-    weights = 1 + np.arange(len(table)) % 3
-    content = ENCODERS[encoding](table.append_column("weight", pa.array(weights)))
-    monkeypatch.setattr(f"{SAMPLING}.SMALL_INPUT_SIZE", len(content) - 1)
-    monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 16)
-    dataset = inspect_contents({"part": content}, replace(CONFIG, weight="weight")).dataset
-    assert not dataset.is_exact
-    assert dataset.summary.row_count == len(table)
-    assert dataset.summary.mean_weight == pytest.approx(weights.mean())
-    assert dataset.order.interleaves_labels
-
-
 def test_shuffled_blocks_are_large_if_a_minority_of_the_bytes_is_compressed(
     large_input, monkeypatch
 ):
@@ -291,16 +217,6 @@ def test_any_mixture_of_files_is_estimated_without_repeating_a_row(large_input, 
     ):
         hashes = np.concatenate([sample.rows.hashes for sample in samples])
         assert len(np.unique(hashes, axis=0)) == len(hashes) > 4000
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="No sample falls into the part, and the rows are not counted",
-)
-def test_clicks_in_the_middle_of_a_very_large_file_are_found(large_input):
-    parts = [generate_table(400_000, 0.005), generate_table(260, 1), generate_table(9000, 0.005)]
-    assert inspect_tables({"part": pa.concat_tables(parts)}, "csv").dataset.order.is_mixed
 
 
 @pytest.mark.parametrize("encoding", ENCODERS)

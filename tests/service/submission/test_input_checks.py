@@ -159,7 +159,6 @@ def test_workers_decide_on_one_class_from_all_rows(monkeypatch):
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_COUNT", 1)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 8)
-    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_SCANNED_SIZE", 0)
     rows = generate_rows(2000, click_rate=0)
     click = {"label": 1, "ad_id": 7}
     write_files(

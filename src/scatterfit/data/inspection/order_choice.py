@@ -7,7 +7,7 @@ and `data/order/revision_choice.py` corrects what the samples have missed.
 
 from collections.abc import Iterable, Sequence
 from fractions import Fraction
-from itertools import groupby, pairwise
+from itertools import chain, groupby, pairwise
 from typing import Any
 
 import numpy as np
@@ -26,10 +26,11 @@ from scatterfit.data.order.mixing import list_harmful_runs
 from scatterfit.data.order.paths import list_partition_values, parse_path_dates
 from scatterfit.data.order.periods import rank_periods
 from scatterfit.data.order.plan import Stream
-from scatterfit.data.reader import list_whole_ranges
+from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.row_order import LABEL_REASON, LabelCounting, RowOrder
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import Sampler
+from scatterfit.data.sampling.summary import summarize_samples
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidInputError
 
@@ -58,8 +59,10 @@ def choose_order(
     if not replace(order, file_periods=()).is_mixed:
         return replace(dataset, order=_keep_file_order(dataset, samples, order))
     dataset = replace(dataset, order=order)
-    if dataset.is_resident or not order.interleaves_labels:
+    if dataset.is_exact or not order.interleaves_labels:
         return dataset
+    if dataset.is_resident:
+        return _summarize_resident_rows(dataset, source)
     return replace(dataset, label_counting=_plan_label_counting(dataset, grouping, source))
 
 
@@ -135,6 +138,16 @@ def _mix_resident_labels(
     row_counts = count_file_rows(samples, len(dataset.files))
     is_harmful = list_harmful_runs(labels, row_counts, spread_order)
     return spread_order.add_label_reason() if is_harmful else order
+
+
+def _summarize_resident_rows(dataset: Dataset, source: FileSource) -> Dataset:
+    """Samples misstate the rate of sorted labels, and a restart costs more than this read."""
+    reader = RangeReader(dataset.files, dataset.request, source, dataset.layout)
+    ranges = [whole for whole in list_whole_ranges(dataset.files) if whole.size]
+    batches = chain.from_iterable(reader.iterate_ranges(ranges, {}))
+    samples = [RowSample(0, 0, 1, batch, 0, is_probe=False) for batch in batches]
+    summary = summarize_samples(samples, dataset.columns)
+    return replace(dataset, summary=summary, label_counting=None)
 
 
 def _plan_label_counting(

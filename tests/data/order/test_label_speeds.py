@@ -12,6 +12,7 @@ from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage
 from tests.data.inspection import test_order_choice as logs
 from tests.data.inspection.test_order_choice import LABEL, sort_rows
+from tests.data.order.helpers import apply_revision
 from tests.data.writers import encode_table
 
 CONFIG = replace(logs.CONFIG, categorical=("campaign", "ad", "site", "hour"))
@@ -26,8 +27,6 @@ def read_by_range(monkeypatch):
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 200)
     monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.inspection.label_scan.PART_COUNT", 1)
-    monkeypatch.setattr("scatterfit.data.inspection.label_scan.MIN_FILE_PART_COUNT", 64)
 
 
 def generate_day(seed, is_rate_flat=False, jitter=0.0, row_count=DAY_ROW_COUNT):
@@ -69,6 +68,7 @@ def test_both_labels_of_a_round_have_the_same_hours(template, encoding, jitter):
     files = separate_labels(template, jitter=jitter)
     storage, listing = logs.store_rows(files, encoding, CONFIG)
     dataset, _ = inspect_files(listing, CONFIG, storage, order_seed=0)
+    dataset = apply_revision(dataset, storage)
     overlaps = []
     row_count = 0
     for labels, hashes in logs.read_rounds(dataset, storage, 50):
@@ -102,14 +102,12 @@ def test_label_directories_train_as_well_as_mixed_logs(tmp_path, monkeypatch, si
     assert compute_loss("separated", separated) < 1.005 * compute_loss("mixed", days)
 
 
-def test_an_input_beyond_the_scan_limit_is_refused_only_if_its_labels_lag(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.label_alignment.MAX_SCANNED_SIZE", 400_000)
-    template = "label={label}/day_{day}/part"
-    order = inspect_rows(separate_labels(template, is_rate_flat=True)).order
+@pytest.mark.parametrize("is_rate_flat", [False, True])
+def test_speeds_change_only_if_the_labels_lag(is_rate_flat):
+    files = separate_labels("label={label}/day_{day}/part", is_rate_flat=is_rate_flat)
+    order = inspect_rows(files).order
     assert order.interleaves_labels
-    assert not order.ranges
-    with pytest.raises(InvalidInputError, match=r"'hour', and they can be aligned only for up to"):
-        inspect_rows(separate_labels(template))
+    assert all(part.size == duration for part, _, duration in order.ranges) == is_rate_flat
 
 
 @pytest.mark.parametrize("change", ["reversed", "shuffled", "merged"])
@@ -138,11 +136,10 @@ def test_time_is_found_if_only_one_row_group_of_a_period_is_sampled(monkeypatch)
         table = pa.table(list(rows.T), ["label", *CONFIG.categorical])
         storage.contents[name] = encode_table(table, row_group_size=10_000)
     listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
-    assert inspect_files(listing, CONFIG, storage, order_seed=0)[0].order.ranges
+    assert inspect_files(listing, CONFIG, storage, order_seed=0)[0].label_counting.time_field_names
 
 
-def test_time_that_is_constant_in_each_period_needs_no_scan(monkeypatch):
-    monkeypatch.setattr("scatterfit.data.inspection.label_alignment.MAX_SCANNED_SIZE", 0)
+def test_time_that_is_constant_in_each_period_needs_no_restart():
     files = separate_labels("label={label}/day_{day}/part")
     for name, rows in files.items():
         rows[:, HOUR] = int(name[-6])
