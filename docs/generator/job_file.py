@@ -81,6 +81,7 @@ def format_section(title, section):
             "is_holdout",
             "pinned",
             "table_schemas",
+            "path_templates",
             "tuned",
         ):  # Preparation sets them, and a job file must not.
             continue

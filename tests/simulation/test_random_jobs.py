@@ -32,6 +32,7 @@ EXCLUDED_KEYS = {
     "data.weight_kind": "it selects defaults before a run starts",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
+    "data.path_templates": "load_job sets it",
     "data.table_schemas": "inspection sets it",
 }
 UNSIMULATED_KEYS = {

@@ -1,5 +1,6 @@
 """The `[data]` table."""
 
+import datetime
 import re
 from typing import Annotated, Literal
 
@@ -88,10 +89,15 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Without effect, and never set by a job file. Stored specs have this key."""
     table_schemas: dict[str, bytes] = msgspec.field(default_factory=dict)
     """Set by inspection, never by a job file. The Arrow schema of each input table."""
+    path_templates: dict[str, tuple[str, datetime.date | None]] = msgspec.field(
+        default_factory=dict
+    )
+    """Set by `load_job`. For each expanded path, its template and its day, if it has only one."""
 
     def __post_init__(self) -> None:
-        if self.holdout and self.holdout_fraction is not None:
-            raise ValueError("holdout and holdout_fraction exclude each other")
+        keys = [k for k in ("holdout", "holdout_fraction", "holdout_range") if getattr(self, k)]
+        if len(keys) > 1:
+            raise ValueError(f"{keys[0]} and {keys[1]} exclude each other")
         counts = (self.numeric_field_count, self.categorical_field_count)
         if self.has_column_names and counts != CRITEO_FIELD_COUNTS:
             raise ValueError("numeric and categorical exclude the two keys that end in field_count")
@@ -132,7 +138,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     @property
     def has_holdout(self) -> bool:
         """Whether the job evaluates its model."""
-        return bool(self.holdout or self.holdout_fraction)
+        return bool(self.holdout or self.holdout_fraction or self.holdout_range)
 
     @property
     def has_column_names(self) -> bool:

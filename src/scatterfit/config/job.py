@@ -22,7 +22,6 @@ from scatterfit.config.model_types import (
 from scatterfit.config.nightly import (
     RegistryConfig,
     ScheduleConfig,
-    expand_date_ranges,
     get_utc_date,
     has_date_template,
 )
@@ -30,6 +29,7 @@ from scatterfit.config.overrides import Overrides, apply_overrides
 from scatterfit.config.platform import FunctionConfig, StoreConfig
 from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
 from scatterfit.config.sql.program import check_new_job, list_steps
+from scatterfit.config.templates import INSTANT_KEYS, expand_dates, expand_value_dates, uses_date
 from scatterfit.config.validation import describe_validation_error
 from scatterfit.errors import InvalidJobError
 
@@ -94,8 +94,8 @@ class Job(ConfigSection, frozen=True, kw_only=True):
             self.data.has_holdout and self.model.task == "binary"
         ):
             raise ValueError(
-                "the [registry] table requires data.holdout or data.holdout_fraction, "
-                "and binary labels"
+                "the [registry] table requires data.holdout, data.holdout_range or "
+                "data.holdout_fraction, and binary labels"
             )
 
 
@@ -204,34 +204,15 @@ def load_job(
     `source` is a job file, a `dict` of its tables or a `Job`. `date` overrides `Job.date`.
     `overrides` replaces keys like `--set`, as in `{"training.round_count": 8}`.
     """
-    job = load_job_template(source, overrides)
-    train = list_patterns(job.data.train)
-    holdout = list_patterns(job.data.holdout)
+    job = load_job_template(source, overrides, date)
     date = date or job.date
-    texts = (*train, *holdout, job.data.filter or "", *job.data.derived.values())
-    if date is None and job.registry is None and not any(map(has_date_template, texts)):
+    if date is None and job.registry is None and not uses_date(job.data):
         return job
     today = get_utc_date(time.time())
     date = date or today
     if job.registry is not None and (date - today).days > 1:
         raise InvalidJobError(f"date {date} is in the future: its model would block earlier dates")
-    data = replace(
-        _expand_expression_dates(job.data, date),
-        train=expand_date_ranges(train, date),
-        holdout=expand_date_ranges(holdout, date),
-    )
-    return replace(job, date=date, data=data)
-
-
-def _expand_expression_dates(config: DataConfig, date: datetime.date) -> DataConfig:
-    def expand_text(text: str) -> str:
-        texts = expand_date_ranges([text], date)
-        if len(texts) > 1:
-            raise InvalidJobError(f"{text}: an expression takes single dates, not a date range")
-        return texts[0]
-
-    derived = {name: expand_text(text) for name, text in config.derived.items()}
-    return replace(config, filter=config.filter and expand_text(config.filter), derived=derived)
+    return replace(job, date=date, data=expand_dates(job.data, date))
 
 
 def is_frame(value: object) -> bool:
@@ -253,10 +234,13 @@ def _convert_to_tables(value: object, source: str) -> Any:
     return msgspec.to_builtins(value, enc_hook=_convert_to_text)
 
 
-def load_job_template(source: JobSource, overrides: Overrides | None = None) -> Job:
+def load_job_template(
+    source: JobSource, overrides: Overrides | None = None, date: datetime.date | None = None
+) -> Job:
     """Return a validated job whose input paths are absolute.
 
     Paths in a job file are relative to the file, and all others to the working directory.
+    Templates are validated for `date`, and are not expanded.
     """
     if isinstance(source, Path | str):
         name = str(Path(source))
@@ -270,6 +254,8 @@ def load_job_template(source: JobSource, overrides: Overrides | None = None) -> 
         name += " with overrides"
         apply_overrides(tables, _convert_to_tables(dict(overrides), name))
         _check_nesting_depth(tables, name)
+    if isinstance(tables, dict) and isinstance(values := tables.get("data"), dict):
+        values |= {key: msgspec.to_builtins(values[key]) for key in INSTANT_KEYS if key in values}
     job = convert_table(tables, Job, name)
     check_type_keys(job.model, job.training)
     if job.model.pinned is not msgspec.UNSET:
@@ -280,7 +266,7 @@ def load_job_template(source: JobSource, overrides: Overrides | None = None) -> 
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
     try:
-        data = _expand_expression_dates(job.data, job.date or get_utc_date(0))
+        data = expand_value_dates(job.data, date or job.date or get_utc_date(time.time()))
         check_new_job(data)
         for step in list_steps(data, data.list_feature_columns(), has_filter=False):
             if has_date_template(job.data.derived[str(step.name)]):

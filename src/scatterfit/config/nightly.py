@@ -18,6 +18,7 @@ _TEMPLATE = re.compile(
     r"\{date(?P<first>[+-]\d{1,4})?(?P<range>\.\.date(?P<last>[+-]\d{1,4})?)?"
     r"(?::(?P<format>[^{}]+))?\}"
 )
+_CLOCK_DIRECTIVE = re.compile(r"(?:[^%]|%%|%[^%])*?(%[-_0^#]?[HIklMSfpPTRrX])")
 
 
 class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
@@ -77,6 +78,24 @@ def has_date_template(pattern: str) -> bool:
     return "{date" in pattern
 
 
+def has_date_range(pattern: str) -> bool:
+    return any(match["range"] for match in _TEMPLATE.finditer(pattern))
+
+
+def index_expanded_days(pattern: str, date: datetime.date) -> dict[str, datetime.date | None]:
+    """Return the day of each expansion of `pattern`, or None if it names several, as `%Y/%m`."""
+    offsets = {(int(m["first"] or 0), bool(m["range"])) for m in _TEMPLATE.finditer(pattern)}
+    day = datetime.date(2001, 1, 1)
+    paths = {expand_date_templates(pattern, day + datetime.timedelta(i)) for i in range(3)}
+    has_day = len(offsets) == 1 and len(paths) == 3
+    return {
+        expand_date_templates(pattern, date, index): (
+            date + datetime.timedelta(min(offsets)[0] + index) if has_day else None
+        )
+        for index in range(_count_days(pattern))
+    }
+
+
 def expand_date_ranges(patterns: Iterable[str], date: datetime.date) -> tuple[str, ...]:
     """Return `patterns` without templates. One with `{date-7..date-1}` repeats for each day."""
     return tuple(
@@ -110,6 +129,11 @@ def expand_date_templates(pattern: str, date: datetime.date, day_index: int = 0)
     """Replace `{date}`, `{date-1}` and `{date-1:%Y/%m/%d}`, and a range by its day `day_index`."""
 
     def format_date(match: re.Match[str]) -> str:
+        if directive := _CLOCK_DIRECTIVE.match(match["format"] or ""):
+            raise InvalidJobError(
+                f"{pattern}: {{date}} is a day, so {directive[1]} would always be midnight; write "
+                "the hour itself, or * for all hours of a path"
+            )
         offset = int(match["first"] or 0) + (day_index if match["range"] else 0)
         try:
             shifted = date + datetime.timedelta(offset)

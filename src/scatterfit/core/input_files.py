@@ -1,10 +1,14 @@
 """Input files, and access to their bytes."""
 
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
 from scatterfit.core.buffers import Buffer
+
+TimeKind = Literal["instant", "number"]
+"""An instant is in microseconds since 1970 UTC. A plain number only orders."""
+TimeInterval = tuple[float, float]
 
 
 class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -34,8 +38,13 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """According to a table's log, or 0 if it is unknown."""
     deletions: tuple[tuple[int, int], ...] = ()
     """For a copy, each commit that has deleted rows of the table, and their count. Not stored."""
-    time_range: tuple[float, float] | None = None
+    time_range: TimeInterval | None = None
     """Bounds of the times of all its rows, both inclusive, in the unit of `RowBatch.times`."""
+    time_kind: TimeKind | None = None
+    """None if the rows have no time. Otherwise `time_range` may still be unknown."""
+    excluded_intervals: tuple[TimeInterval, ...] = ()
+    """Sorted, disjoint and half-open. If there are any, readers drop the rows whose time is in one
+    of them or is missing."""
 
     @property
     def path(self) -> str:

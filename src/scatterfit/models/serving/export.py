@@ -137,7 +137,12 @@ def export_model(
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     check_export_directory(directory)
     data = msgspec.structs.replace(
-        data_config, train=(), holdout=(), holdout_fraction=None, table_schemas={}
+        data_config,
+        train=(),
+        holdout=(),
+        holdout_fraction=None,
+        table_schemas={},
+        path_templates={},
     )
     assert isinstance(replica, CompositeReplica)
     extras: Tensors = {}

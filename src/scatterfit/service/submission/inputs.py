@@ -16,6 +16,7 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.sources.listing import create_repetition_error
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.data.sources.new_year import sort_across_new_year
@@ -66,8 +67,12 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     groups = [
         files if files and files[0].table_key else sort_across_new_year(files) for files in groups
     ]
-    train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
-    holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
+    days = (job.data.path_templates.get(pattern, ("", None))[1] for pattern in patterns)
+    file_days = [day for day, files in zip(days, groups, strict=True) for _ in files]
+    files = assign_path_times(list(chain.from_iterable(groups)), file_days)
+    train_count = sum(map(len, groups[: len(train_patterns)]))
+    train = _index_files(files[:train_count])
+    holdout = _index_files(files[train_count:])
     _check_disjoint_files(train, holdout)
     return Selection(list(train.values()), list(holdout.values()), table_schemas)
 
@@ -101,7 +106,7 @@ def _inspect_selection(
     from scatterfit.service.submission.tuning import tune_inputs
 
     options = get_row_options(job.model)
-    config = replace(job.data, table_schemas=selection.table_schemas)
+    config = replace(job.data, table_schemas=selection.table_schemas, path_templates={})
     sampler = Sampler(selection.train, source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]

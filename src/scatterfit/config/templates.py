@@ -1,0 +1,81 @@
+"""Expands the `{date}` templates of the `[data]` table, and validates its instants."""
+
+import datetime
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig, TimeRange
+from scatterfit.config.nightly import expand_date_ranges, has_date_template, index_expanded_days
+from scatterfit.config.times import parse_instant, parse_time_range
+from scatterfit.errors import InvalidJobError
+
+INSTANT_KEYS = ("train_range", "holdout_range", "label_cutoff")
+"""The keys of `[data]` that take TOML's dates and instants as well as text."""
+
+
+def uses_date(config: DataConfig) -> bool:
+    """Return whether `config`, whose paths are tuples, has a `{date}` template."""
+    texts = [*config.train, *config.holdout, config.filter, *config.derived.values()]
+    texts += [*(config.train_range or ()), *(config.holdout_range or ()), config.label_cutoff]
+    return any(map(has_date_template, filter(None, texts)))
+
+
+def expand_dates(config: DataConfig, date: datetime.date) -> DataConfig:
+    """Return `config`, whose paths are tuples, without templates."""
+    templates = {
+        path: (pattern, day)
+        for pattern in filter(has_date_template, (*config.train, *config.holdout))
+        for path, day in index_expanded_days(pattern, date).items()
+    }
+    return replace(
+        expand_value_dates(config, date),
+        train=expand_date_ranges(config.train, date),
+        holdout=expand_date_ranges(config.holdout, date),
+        path_templates=config.path_templates | templates,
+    )
+
+
+def expand_value_dates(config: DataConfig, date: datetime.date) -> DataConfig:
+    """Like `expand_dates`, for everything but the paths."""
+
+    def expand_text(text: str) -> str:
+        texts = expand_date_ranges([text], date)
+        if len(texts) > 1:
+            raise InvalidJobError(f"{text}: an expression takes single dates, not a date range")
+        return texts[0]
+
+    def expand_range(bounds: TimeRange | None) -> TimeRange | None:
+        return bounds and (expand_text(bounds[0]), expand_text(bounds[1]))
+
+    config = replace(
+        config,
+        filter=config.filter and expand_text(config.filter),
+        derived={name: expand_text(text) for name, text in config.derived.items()},
+        train_range=expand_range(config.train_range),
+        holdout_range=expand_range(config.holdout_range),
+        label_cutoff=config.label_cutoff and expand_text(config.label_cutoff),
+    )
+    _check_instants(config)
+    return config
+
+
+def _check_instants(config: DataConfig) -> None:
+    with _name_key("train_range"):
+        train = parse_time_range(config.train_range)
+    with _name_key("holdout_range"):
+        holdout = parse_time_range(config.holdout_range)
+        if train and holdout and max(train[0], holdout[0]) < min(train[1], holdout[1]):
+            raise ValueError("it overlaps data.train_range, so the model would train on it")
+    if config.label_cutoff is not None:
+        with _name_key("label_cutoff"):
+            parse_instant(config.label_cutoff)
+
+
+@contextmanager
+def _name_key(key: str) -> Iterator[None]:
+    try:
+        yield
+    except ValueError as error:
+        raise InvalidJobError(f"data.{key}: {error}") from None
