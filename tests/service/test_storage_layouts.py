@@ -7,7 +7,6 @@ import pyarrow as pa
 import pytest
 
 import scatterfit
-from scatterfit.errors import InvalidInputError
 from tests.data.sampling.test_sample_coverage import ENCODERS
 from tests.invocations import check_no_failed_invocations
 from tests.jobs import INSTANT_EMULATOR
@@ -16,6 +15,7 @@ ROW_COUNT = 480_000
 FILE_COUNT = 4
 MIN_RETAINED_FRACTION = 0.98
 MIXTURE = ("gzip", "csv", "parquet", "zstd")
+NEEDS_RESTART = pytest.mark.xfail(strict=True, reason="workers do not restart the training yet")
 
 
 def generate_rows(row_count, seed):
@@ -94,10 +94,12 @@ def comparison(tmp_path_factory):
     return Comparison(tmp_path_factory.mktemp("baseline"), ROW_COUNT)
 
 
-@pytest.mark.parametrize("label_order", ["time", "sorted", "partitioned"])
+@pytest.mark.parametrize(
+    "label_order", ["time", pytest.param("sorted", marks=NEEDS_RESTART), "partitioned"]
+)
 @pytest.mark.parametrize("encodings", [*([name] for name in ENCODERS), MIXTURE], ids="+".join)
 def test_layouts_with_reduced_thresholds(comparison, tmp_path, monkeypatch, encodings, label_order):
-    """The client treats the input as one that is too large to be counted or resident."""
+    """The client treats the input as one that is too large to be resident."""
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.MAX_DOWNLOAD_SIZE", 1 << 20)
@@ -110,7 +112,7 @@ def test_layouts_with_reduced_thresholds(comparison, tmp_path, monkeypatch, enco
 @pytest.mark.slow
 @pytest.mark.parametrize("label_order", ["time", "partitioned"])
 def test_layouts_above_the_real_thresholds(comparison, tmp_path, monkeypatch, label_order):
-    """The files are aligned with the shards, and together are too large to be counted."""
+    """The files are aligned with the shards."""
     monkeypatch.chdir(tmp_path)
     tables = arrange_rows(comparison.rows, label_order)
     write_logs(tmp_path / "logs", tables, ["gzip", "zstd"], token_sizes=(5400, 5400, 5400, 1000))
@@ -121,7 +123,8 @@ def test_layouts_above_the_real_thresholds(comparison, tmp_path, monkeypatch, la
         shutil.rmtree(tmp_path)  # pytest would keep the gigabytes.
 
 
-def test_a_run_fails_if_its_counts_contradict_the_sampled_click_rate(tmp_path, monkeypatch):
+@NEEDS_RESTART
+def test_a_run_restarts_if_its_counts_contradict_the_sampled_click_rate(tmp_path, monkeypatch):
     for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
         monkeypatch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)
     indices = np.arange(30_000)
@@ -130,12 +133,11 @@ def test_a_run_fails_if_its_counts_contradict_the_sampled_click_rate(tmp_path, m
     write_logs(tmp_path, {"logs": table}, ["csv"])
     job = {"data": {"train": tmp_path / "logs", "categorical": ["ad"]}}
     job |= {"training": {"tune": False}, "emulator": INSTANT_EMULATOR}
-    message = f"{clicks.mean():.3%} of the training rows are positive"
-    result = scatterfit.train(job)
-    assert (result.state, result.exit_status) == ("failed", 2)
-    assert message in result.reason
-    with pytest.raises(InvalidInputError, match=message):
-        scatterfit.train_reference(job)
+    result = scatterfit.train(job, output_directory=tmp_path / "model")
+    assert (result.state, result.row_count) == ("succeeded", len(clicks))
+    assert result.model_digest == scatterfit.train_reference(job).model_digest
+    summary = scatterfit.load_model(tmp_path / "model").description.summary
+    assert summary.positive_rate == pytest.approx(clicks.mean())
 
 
 def test_last_date_with_only_clicks_is_trained(tmp_path):

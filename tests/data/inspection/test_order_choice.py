@@ -12,6 +12,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.paths import list_partition_values, parse_path_dates
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import FILE_ORDER
@@ -51,7 +52,8 @@ def store_rows(files, encoding="text", config=CONFIG):
     """Return the storage and the listing of `files`, a mapping from paths to rows."""
     storage = MemoryStorage()
     storage.contents = {name: encode_rows(rows, encoding, config) for name, rows in files.items()}
-    return storage, [InputFile(name, len(content)) for name, content in storage.contents.items()]
+    listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
+    return storage, assign_path_times(listing)
 
 
 def read_rounds(dataset, storage, round_count):
@@ -76,6 +78,13 @@ def check_file_order(files, encoding):
     dataset, read_sizes = inspect_rows(files, encoding)
     assert dataset.order == FILE_ORDER
     assert set(read_sizes) == set(inspect_rows(files, encoding, order_seed=None)[1])
+
+
+def check_even_click_rate(files, encoding="text"):
+    storage, listing = store_rows(files, encoding)
+    dataset = apply_revision(inspect_files(listing, CONFIG, storage, order_seed=0)[0], storage)
+    rates = [labels.mean() for labels, _ in read_rounds(dataset, storage, 8)]
+    assert rates == pytest.approx([np.vstack([*files.values()])[:, LABEL].mean()] * 8, rel=0.1)
 
 
 def choose_order(*arguments, **keywords):
@@ -158,7 +167,7 @@ def test_partly_sorted_labels_are_interleaved(encoding, layout):
         "last 15%": {"part": np.vstack([rows[:40_800], sort_rows(rows[40_800:], LABEL)])},
         "last 40%": {"a": rows[:28_800], "b": sort_rows(rows[28_800:], LABEL)},
     }[layout]
-    assert choose_order(files, encoding) == (True, False, 1)
+    check_even_click_rate(files, encoding)
 
 
 @pytest.mark.parametrize("cycle_count", [0.25, 1, 7])
@@ -225,7 +234,7 @@ def test_evidence_for_time_order_keeps_file_order():
 def test_dates_that_separate_the_labels_are_not_periods():
     rows = generate_rows()
     files = {f"export-2026-03-0{label + 1}": rows[rows[:, LABEL] == label] for label in (0, 1)}
-    assert choose_order(files) == (True, False, 1)
+    check_even_click_rate(files)
 
 
 def test_sorted_regression_targets_are_shuffled():

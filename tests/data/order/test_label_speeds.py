@@ -8,6 +8,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage
 from tests.data.inspection import test_order_choice as logs
@@ -136,6 +137,7 @@ def test_time_is_found_if_only_one_row_group_of_a_period_is_sampled(monkeypatch)
         table = pa.table(list(rows.T), ["label", *CONFIG.categorical])
         storage.contents[name] = encode_table(table, row_group_size=10_000)
     listing = [InputFile(name, len(content)) for name, content in storage.contents.items()]
+    listing = assign_path_times(listing)
     assert inspect_files(listing, CONFIG, storage, order_seed=0)[0].label_counting.time_field_names
 
 

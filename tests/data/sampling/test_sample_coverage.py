@@ -16,6 +16,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS
 from scatterfit.data.inspection.files import inspect_samples
 from scatterfit.data.inspection.training_sample import read_training_sample
+from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.plan import ReadPlan
 from scatterfit.data.sampling.sampler import Sampler
 from scatterfit.errors import InvalidInputError
@@ -51,7 +52,7 @@ def generate_table(row_count, click_rate=0.1, seed=0, **columns):
 def inspect_contents(contents, config=CONFIG):
     storage = MemoryStorage()
     storage.contents = contents
-    files = [InputFile(name, len(content)) for name, content in contents.items()]
+    files = assign_path_times([InputFile(name, len(content)) for name, content in contents.items()])
     return inspect_samples(Sampler(files, storage), config, DEFAULT_OPTIONS, 0, None)
 
 

@@ -24,8 +24,8 @@ from scatterfit.data.inspection.sortedness import are_labels_sorted
 from scatterfit.data.order.label_ranges import hash_times
 from scatterfit.data.order.mixing import list_harmful_runs
 from scatterfit.data.order.paths import list_partition_values, parse_path_dates
-from scatterfit.data.order.periods import rank_periods
 from scatterfit.data.order.plan import Stream
+from scatterfit.data.order.times import rank_periods
 from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.row_order import LABEL_REASON, LabelCounting, RowOrder
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes

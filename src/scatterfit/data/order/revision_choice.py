@@ -11,9 +11,9 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.order.label_ranges import LabelRange, get_rarer_label
 from scatterfit.data.order.label_speeds import compute_durations
-from scatterfit.data.order.periods import rank_periods
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.data.order.runs import LabelRuns
+from scatterfit.data.order.times import rank_periods
 from scatterfit.data.row_order import RowOrder
 
 MAX_RATE_ERROR_FACTOR = 4

@@ -3,11 +3,14 @@
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+import msgspec
+
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.errors import InputUnavailableError
+from scatterfit.errors import InputUnavailableError, InvalidInputError
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import RunComplete
@@ -62,8 +65,12 @@ class EvaluationRound(Round):
     def _combine_evaluations(
         self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
     ) -> Evaluation:
+        from scatterfit.models.evaluation.restart import find_revision
         from scatterfit.models.interface.composite import apply_intercept  # Loads Numba.
 
+        train = msgspec.json.decode(self._worker.run.spec.inputs, type=Inputs).train
+        if find_revision(train, payloads):
+            raise InvalidInputError("data.train is sorted by the label; write it in time order")
         result = self._create_evaluator().combine_shards(self._worker.model, payloads)
         digest = apply_intercept(replica, result.intercept).compute_digest()
         return Evaluation(digest, skipped_row_count=skipped_row_count, **result._asdict())
