@@ -22,7 +22,7 @@ from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
 from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.sortedness import are_labels_sorted
 from scatterfit.data.order.label_ranges import hash_times
-from scatterfit.data.order.mixing import list_harmful_runs
+from scatterfit.data.order.mixing import list_moved_runs
 from scatterfit.data.order.paths import list_partition_values, parse_path_dates
 from scatterfit.data.order.plan import Stream
 from scatterfit.data.order.times import rank_periods
@@ -136,8 +136,8 @@ def _mix_resident_labels(
         return spread_order
     labels = np.concatenate([sample.rows.labels for sample in samples])
     row_counts = count_file_rows(samples, len(dataset.files))
-    is_harmful = list_harmful_runs(labels, row_counts, spread_order)
-    return spread_order.add_label_reason() if is_harmful else order
+    runs = list_moved_runs(labels, row_counts, spread_order)
+    return spread_order.add_label_reason() if runs else order
 
 
 def _summarize_resident_rows(dataset: Dataset, source: FileSource) -> Dataset:

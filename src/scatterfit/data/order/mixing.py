@@ -102,7 +102,7 @@ def order_rows(
     if order.interleaves_labels:
         groups = 2 * groups + (rows.labels != 0)
     is_spread = np.zeros(rows.row_count, np.bool_)
-    for run, subgroup in list_harmful_runs(rows.labels, file_row_counts, order):
+    for run, subgroup in list_moved_runs(rows.labels, file_row_counts, order):
         groups[run] = -1 - groups[run]
         is_spread[run] = subgroup == SPREAD_SUBGROUP
     periods[is_spread] = periods.max(initial=0) + 1
@@ -116,7 +116,7 @@ def order_rows(
     return indices[_interleave_groups(is_spread[indices])] if is_spread.any() else indices
 
 
-def list_harmful_runs(
+def list_moved_runs(
     labels: NDArray[np.float32], file_row_counts: Sequence[int], order: RowOrder
 ) -> list[tuple[slice, int]]:
     """Return the rows and the subgroup of each run that `order.spreads_runs` moves."""
@@ -133,7 +133,7 @@ def list_harmful_runs(
             block = FileRange(indices[0], start, min(start + BLOCK_ROW_COUNT, end))
             ranges += count_block(block, labels[start : block.end] != 0, rate)
     runs = LabelRuns(ranges, get_rarer_label(rate), order)
-    if not runs.is_harmful():
+    if not (order.interleaves_labels or runs.is_harmful()):
         return []
     return [
         (slice(r.file_range.start, r.file_range.end), subgroup)
