@@ -19,4 +19,6 @@ No reader can give both answers. With one export, the file `query`, `"24"" monit
 the value `"24"" monitor"`, and what pandas gives for `24" monitor`. Refusing it would refuse the training file itself, so
 the declared quoting applies.
 
-**Test:** `tests/data/formats/delimited/test_serving_quoting.py`, with an expected failure for the open case.
+**Status:** fixed. The remaining case is [refused](../quoting.md) unless `predict --quoting` decides.
+
+**Test:** `tests/data/formats/delimited/test_serving_quoting.py`.

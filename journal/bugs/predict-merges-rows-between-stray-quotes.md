@@ -8,7 +8,8 @@
 
 **Fix:** The check uses that column if the file has it.
 
-**Status:** open without it, since lines of text with commas then look like rows.
+**Earlier status:** open without it, since lines of text with commas then look like rows.
 
-**Test:** `test_prediction_does_not_merge_rows_between_stray_quotes` in `tests/data/formats/delimited/test_ambiguous_quotes.py`, whose
-second case is expected to fail.
+**Status:** fixed. A file with [two parses](../quoting.md) is refused unless `data.quoting` decides.
+
+**Test:** `tests/data/formats/delimited/test_ambiguous_quotes.py`.

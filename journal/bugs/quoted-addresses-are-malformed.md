@@ -14,4 +14,6 @@ only one.
 
 **Cost:** Stray quotes in adjacent rows, or without the labels `0` and `1`, merge rows as in 64e03f7.
 
-**Test:** `test_address_whose_second_line_has_all_columns_is_a_value` in `tests/data/formats/delimited/test_ambiguous_quotes.py`.
+**Status:** fixed. A file with [two parses](../quoting.md) is refused unless `data.quoting` decides.
+
+**Test:** `tests/data/formats/delimited/test_ambiguous_quotes.py`.

@@ -7,6 +7,8 @@ The row counts as malformed.
 
 **Cause:** Two stray quotes give the same bytes.
 
-**Status:** open. No fix was tried.
+**Earlier status:** open. No fix was tried.
 
-**Test:** None.
+**Status:** fixed. A file with [two parses](../quoting.md) is refused unless `data.quoting` decides.
+
+**Test:** `tests/data/formats/delimited/test_ambiguous_quotes.py`.

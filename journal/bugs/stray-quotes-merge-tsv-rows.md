@@ -15,11 +15,11 @@ DuckDB, pandas and Arrow all merge such rows of CSV silently: each read 21 of 23
 CSV is malformed only if it has three or more lines, each with all columns and the label `0` or `1`. The cost is that a
 valid value which embeds such rows is refused too.
 
-**Status:** Open for CSV if the quotes are in adjacent rows, the labels have another form, or a file to score has no
+**Earlier status:** Open for CSV if the quotes are in adjacent rows, the labels have another form, or a file to score has no
 label column. With the header
 `label,a,b`, the lines `1,2,"large` and `0,4,55"` are two rows, but `1,2,"price` and `1,000,000"` are one.
 A stricter rule [refused valid files](quoted-addresses-are-malformed.md) and was removed.
 
-**Test:** `test_rows_between_stray_quotes_of_tsv_are_not_merged` in `tests/data/formats/text/test_damaged_text.py`, and
-`tests/data/formats/delimited/test_ambiguous_quotes.py`, where `test_adjacent_rows_with_stray_quotes_of_csv_are_read_or_counted` is
-expected to fail.
+**Status:** fixed. A file with [two parses](../quoting.md) is refused unless `data.quoting` decides.
+
+**Test:** `tests/data/formats/delimited/test_ambiguous_quotes.py`.

@@ -16,10 +16,11 @@ The object is then skipped and counted. A first fix looked only for the top-leve
 **Cost:** Such a line counts twice although it may be one record. A record whose value at that path is null or empty is
 skipped although it may be valid. That was so for 8 and for up to 30 of 1,000 random truncations.
 
-**Status:** Open for two cases with the same bytes as their opposites. `{"label": 0, "parent": {"label": 1, "parent": 17}`
+**Earlier status:** Open for two cases with the same bytes as their opposites. `{"label": 0, "parent": {"label": 1, "parent": 17}`
 gives a row, since that is how any truncation before a scalar looks. And a record is skipped uncounted if it stands at a
 value and has too few of the job's keys, or stands in an array, has an empty one itself and is followed by a comma.
 Counting those would count most truncated lines with nested objects twice.
 
-**Test:** `test_truncated_recursive_record_adds_no_row_and_hides_none` and its neighbors in
-`tests/data/formats/text/test_damaged_text.py`, of which the last two are expected to fail.
+**Status:** fixed. That search is [deleted](../quoting.md#json). Such an object is skipped and counted.
+
+**Test:** `tests/data/formats/text/test_damaged_text.py`.

@@ -9,4 +9,6 @@
 **Fix:** The skipped text is searched for a valid object with a key of the job that a record or the line's end
 follows. Where a nested object could stand, it needs half of the job's keys.
 
-**Test:** `test_record_after_a_truncated_one_is_kept` in `tests/data/formats/text/test_damaged_text.py`.
+**Status:** fixed. That search is [deleted](../quoting.md#json). Such an object is skipped and counted.
+
+**Test:** `tests/data/formats/text/test_damaged_text.py`.

@@ -9,8 +9,9 @@
 **Fix:** Text that ends with 16 NUL bytes, or has 4,096 in a row, is refused whatever may be skipped, because
 the lost rows cannot be counted. Only one byte in 4,096 is examined.
 
-**Status:** open for a shorter run. `1,2,x` followed by 512 NUL bytes and a line feed is both a value that was padded to a
+**Earlier status:** open for a shorter run. `1,2,x` followed by 512 NUL bytes and a line feed is both a value that was padded to a
 fixed width, which is valid, and a row followed by a lost sector.
 
-**Test:** `test_zero_filled_text_is_refused` in `tests/data/formats/text/test_damaged_text.py`.
-`test_zero_filled_sector_of_512_bytes_is_refused` is expected to fail.
+**Status:** fixed. [Eight NUL bytes](../quoting.md#nul-bytes) in a row refuse the file.
+
+**Test:** `tests/data/formats/text/test_damaged_text.py`.

@@ -75,8 +75,9 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Without column names: the number of numeric columns, which are then I1, I2 and so on."""
     categorical_field_count: FieldCount = CRITEO_FIELD_COUNTS[1]
     """Without column names: the number of categorical columns, which are then C1, C2 and so on."""
-    quoting: Quoting = "standard"
-    """How CSV and TSV write a quote inside quotes: doubled, after a backslash, or no quoting."""
+    quoting: Quoting | None = None
+    """How CSV and TSV write a quote inside quotes: doubled, after a backslash, or no quoting. The
+    default is `standard`, but refuses a file whose quoted lines may also be rows."""
     max_skipped_row_count: Annotated[int, msgspec.Meta(ge=0, le=10**15)] = 0
     """The number of malformed rows that `train` and `holdout` may each contain."""
     shuffle: bool | None = None

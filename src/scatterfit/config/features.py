@@ -139,8 +139,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     json_keys: dict[str, tuple[str, ...]] = {}
     """By column of JSON objects, the dotted keys of the sampled ones."""
     delimiters: tuple[str, ...] = ()
-    """Unless `data.quoting` is standard, those of the sampled training files. If there are any,
-    a file to score with another delimiter has standard quoting."""
+    """If `data.quoting` is `none` or `backslash`, those of the sampled training files. If there
+    are any, that key does not apply to a file to score with another delimiter."""
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""

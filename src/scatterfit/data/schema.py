@@ -35,6 +35,10 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the lines of delimited text end with CR alone."""
     delimiter: str = "\t"
     quoting: Quoting = "none"
+    may_be_unquoted: bool = False
+    """Whether neither the job nor the first bytes rule out that quotes are ordinary characters."""
+    is_quoting_inherited: bool = False
+    """Whether this is a file to score, and `quoting` is the nonstandard one of training."""
     header_size: int = 0
     column_count: int = 0
     label: Source | None = None

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 
+import numpy as np
 import pyarrow as pa
 
 from scatterfit.config.data import Format
@@ -10,8 +11,15 @@ from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, get_st
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
 from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
-from scatterfit.data.features.notations import WHOLE_NUMBER, get_value_mask
+from scatterfit.data.features.notations import (
+    FRACTION,
+    LONG_FRACTION,
+    MISSING,
+    WHOLE_NUMBER,
+    get_value_mask,
+)
 from scatterfit.data.schema import ColumnPath, find_partition_values
+from scatterfit.errors import InvalidInputError
 
 
 def sample_values(
@@ -42,6 +50,11 @@ def sample_values(
             values = values.view(pa.timestamp(values.type.unit))
         mask = get_value_mask(features, name, refuses_lists=False)
         records = classify_strings(*get_strings(values), len(values), mask)
+        # The decoder of JSON gives only lists of strings the type `pa.string()`.
+        has_json_numbers = file_format == "jsonl" and values.type == pa.large_string()
+        has_floats = has_json_numbers or pa.types.is_floating(values.type)
+        if is_list and has_floats and not is_numeric and name not in config.derived:
+            _check_not_vectors(ValueSample(name, False, context.file_name, records))
         if file_format == "jsonl":  # JSON has one type of number, in which 7.0 is 7.
             is_whole = records[:, 0] & WHOLE_NUMBER != 0
             records[is_whole, 2] = records[is_whole, 1]
@@ -57,3 +70,15 @@ def sample_values(
             yield sample._replace(storage="string")
         else:
             yield sample
+
+
+def _check_not_vectors(sample: ValueSample) -> None:
+    """Refuse lists of mostly fractions, whose positions and magnitudes a set of hashes loses."""
+    fraction_count = np.count_nonzero(sample.flags & (FRACTION | LONG_FRACTION))
+    if 2 * fraction_count > np.count_nonzero(sample.flags & MISSING == 0):
+        raise InvalidInputError(
+            f"{sample.file_name}: the categorical column {sample.name!r} has lists of floats, "
+            "each of which would be a category. In data.derived, select elements such as "
+            f"{sample.name}[1] as numeric columns, or keep the categories with "
+            f"{sample.name}::VARCHAR[]"
+        )

@@ -52,6 +52,7 @@ _MAX_KEYWORD_SIZE = len("false")
 
 _SPACE, _MINUS, _ZERO, _NINE, _LETTER_A, _LETTER_F, _LETTER_T = b" -09aft"
 _QUOTE, _APOSTROPHE, _COMMA, _SLASH, _COLON, _OPENING_BRACE = b"\"',/:{"
+_HIVE_ELEMENT_SEPARATOR = 2
 _MINUS_ONE = uint64(int.from_bytes(b"-1", "little"))
 _HIGH_BITS = uint64(0x8080808080808080)
 _ZEROS = uint64(0x3030303030303030)
@@ -206,6 +207,8 @@ def _classify_text(start: int, end: int) -> int:
     last_space = last_slash = last_comma = last_colon = 0
     for address in range(start, end):
         byte = load_byte(address)
+        if byte == _HIVE_ELEMENT_SEPARATOR:
+            return notations.LIST
         last_space = address if byte == _SPACE else last_space
         last_slash = address if byte == _SLASH else last_slash
         last_comma = address if byte == _COMMA else last_comma

@@ -41,7 +41,7 @@ def inspect_features(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
     features = replace(features, json_keys=list_json_keys(sampler, config))
-    if config.quoting != "standard":
+    if config.quoting in ("none", "backslash"):
         features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)
     pairs = enumerate(zip(provisional.fields, features.fields, strict=True))

@@ -5,14 +5,14 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, get_args
 
 from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
-from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.sources.content import (
     FIRST_READ_SIZE,
@@ -36,7 +36,10 @@ PredictionInput = PathLike | Iterable[PathLike] | ArrowStream | Mapping[str, Any
 
 
 def iterate_input_batches(
-    source: PredictionInput, config: DataConfig, options: RowOptions = DEFAULT_OPTIONS
+    source: PredictionInput,
+    config: DataConfig,
+    options: RowOptions = DEFAULT_OPTIONS,
+    quoting: Quoting | None = None,
 ) -> Iterator[RowBatch]:
     """Yield the rows of a table, or of local files, directories, globs or pipes, in order.
 
@@ -50,6 +53,7 @@ def iterate_input_batches(
         yield from iterate_table_batches(source, config, columns)
         return
     paths = _convert_paths(source)
+    config = _apply_quoting(config, quoting)
     is_empty = True
     table_schemas: dict[str, bytes] = {}
     files = [file for path in paths for file in _expand_path(path, table_schemas)]
@@ -61,6 +65,17 @@ def iterate_input_batches(
                 yield batch
     if is_empty:
         raise InvalidInputError(f"{', '.join(map(str, paths))}: the input is empty (no rows)")
+
+
+def _apply_quoting(config: DataConfig, quoting: Quoting | None) -> DataConfig:
+    """Return `config` with the `quoting` of all files to score, if the caller declares one."""
+    features = get_features(config)
+    if quoting is None:
+        is_default = config.quoting == "standard" and features.version < 5
+        return replace(config, quoting=None) if is_default else config
+    if quoting not in get_args(Quoting):
+        raise InvalidInputError(f"quoting is {quoting!r}, expected one of {get_args(Quoting)}")
+    return replace(config, quoting=quoting, features=replace(features, delimiters=()))
 
 
 def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:

@@ -11,7 +11,7 @@ from tests.data import writers as formats
 from tests.data.helpers import MemoryStorage, list_rows, read_file_range
 from tests.data.writers import compute_expected_rows, encode_csv, generate_rows
 
-CONFIG = replace(formats.CONFIG, max_skipped_row_count=10**9)
+CONFIG = replace(formats.CONFIG, max_skipped_row_count=10**9, quoting="standard")
 COLUMNS = get_columns(CONFIG)
 
 

@@ -6,8 +6,10 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from tests.data.expressions.test_expression_sources import read_hashes
-from tests.data.helpers import MemoryStorage
+from tests.data.helpers import MemoryStorage, list_rows
 
 VALUES = ['27" monitor', '"desk"', '{"a": "\\u00e9"}']
 
@@ -18,8 +20,9 @@ def create_config(quoting, delimiter):
     return inspect_files(storage.files, config, storage)[0].config
 
 
-def assert_same_hashes(path, values, config):
-    assert read_hashes(path, config) == read_hashes({"query": values}, config)
+def assert_same_hashes(path, values, config, quoting=None):
+    rows = list_rows(iterate_input_batches(path, config, quoting=quoting))
+    assert [row[1:] for row in rows] == read_hashes({"query": values}, config)
 
 
 @pytest.mark.parametrize("quoting", ["none", "backslash"])
@@ -34,9 +37,7 @@ def test_file_with_another_delimiter_has_standard_quoting(
     assert_same_hashes(tmp_path / "rows", values, create_config(quoting, training_delimiter))
 
 
-@pytest.mark.parametrize(
-    "values", [['"desk"', '""'], ['27" monitor', '"a""b"'], ['"a""', "b"], ['"24"" monitor"']]
-)
+@pytest.mark.parametrize("values", [['"desk"', '""'], ['27" monitor', '"a""b"'], ['"a""', "b"]])
 @pytest.mark.parametrize("prefix", ["id\t", ""])
 def test_file_without_quoting_keeps_its_quotes(tmp_path, values, prefix):
     (tmp_path / "rows").write_text("".join(f"{prefix}{value}\n" for value in ["query", *values]))
@@ -57,9 +58,25 @@ def test_file_with_backslash_quoting_is_read_as_in_training(tmp_path):
     assert_same_hashes(tmp_path / "rows", values, create_config("backslash", ","))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an unquoted training file can have the same bytes"
-)
-def test_standard_file_with_the_training_delimiter_equals_its_frame(tmp_path):
+@pytest.mark.parametrize("quoting", ["none", "backslash"])
+def test_standard_file_with_the_training_delimiter_needs_a_declared_quoting(tmp_path, quoting):
     pd.DataFrame({"query": VALUES}).to_csv(tmp_path / "rows", sep="\t", index_label="id")
-    assert_same_hashes(tmp_path / "rows", VALUES, create_config("none", "\t"))
+    config = create_config(quoting, "\t")
+    with pytest.raises(InvalidInputError, match="predict --quoting"):
+        read_hashes(tmp_path / "rows", config)
+    assert_same_hashes(tmp_path / "rows", VALUES, config, "standard")
+
+
+def test_declared_quoting_keeps_doubled_quotes(tmp_path):
+    (tmp_path / "rows").write_text('id,query\n1,"24"" monitor"\n')
+    assert_same_hashes(tmp_path / "rows", ['"24"" monitor"'], create_config("none", "\t"), "none")
+
+
+def test_stored_default_of_an_earlier_release_is_no_declaration(tmp_path):
+    (tmp_path / "rows").write_text('id\tquery\n1\t"a\n2\tb"\n')
+    config = create_config("standard", "\t")
+    assert len(read_hashes(tmp_path / "rows", config)) == 1
+    with pytest.raises(InvalidInputError, match=r"data\.quoting"):
+        read_hashes(
+            tmp_path / "rows", replace(config, features=replace(config.features, version=4))
+        )

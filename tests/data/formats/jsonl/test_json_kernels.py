@@ -54,9 +54,10 @@ def load_record(record):
         parse_int=str, parse_float=str, parse_constant=lambda text: None if text == "NaN" else text
     )
     try:
-        return decoder.raw_decode(record.decode(errors="surrogateescape"))[0]
+        value, end = decoder.raw_decode(text := record.decode(errors="surrogateescape"))
     except ValueError:
         return None
+    return value if text[end:].lstrip(" \t\r,")[:1] in ("", "{") else None
 
 
 def list_leaves(value, path):

@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+from itertools import product
 
 import pytest
 import zstandard
@@ -31,14 +32,29 @@ def test_zero_filled_text_is_refused(suffix, encode):
         read_text(encode(b"label,a,b\n1,2,x" + suffix), SKIPPING_CONFIG)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a padded value")
-def test_zero_filled_sector_of_512_bytes_is_refused():
+@pytest.mark.parametrize("config", [CONFIG, SKIPPING_CONFIG, replace(CONFIG, quoting="none")])
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        (b"label,a,b\n", b"1,2,xyz\n"),
+        (b"label,a,b\n", b'1,2,"x\nyz and more"\n'),
+        (b"", b'{"label": 1, "a": 2, "b": "x"}\n'),
+    ],
+)
+def test_run_of_nul_bytes_is_refused_at_any_offset(header, row, config):
+    text = header + row * 100
+    for start, size in product(range(100, 100 + len(row)), [8, 512]):
+        with pytest.raises(InvalidInputError, match="unknown number of rows is lost"):
+            read_text(text[:start] + bytes(size) + text[start + size :], config)
+
+
+def test_run_of_nul_bytes_in_the_header_is_refused():
     with pytest.raises(InvalidInputError, match="filled with NUL bytes"):
-        read_text(b"label,a,b\n1,2,x" + bytes(512) + b"\n0,2,z\n")
+        read_text(b"label,a,b,c" + bytes(100) + b"\n1,2,3,4\n")
 
 
-def test_value_may_be_padded_with_nul_bytes():
-    assert len(read_text(b"label,a,b\n" + (b"1,2,x" + bytes(250) + b"\n") * 100)[0]) == 100
+def test_value_may_have_a_few_nul_bytes():
+    assert len(read_text(b"label,a,b\n" + (b"1,2,x" + bytes(7) + b"\n") * 100)[0]) == 100
 
 
 @pytest.mark.parametrize("middle", [b"", b"0\t3\ty\n", b"\n0\t3\ty\r\n"])
@@ -48,7 +64,6 @@ def test_rows_between_stray_quotes_of_tsv_are_not_merged(middle):
         read_text(text)
     rows, _ = read_text(text, replace(CONFIG, quoting="none"))
     assert len(rows) == 2 + bool(middle)
-    assert read_text(text, SKIPPING_CONFIG) == (rows[1:], 1)
 
 
 def test_quoted_value_of_tsv_may_have_tabs_and_line_feeds():
@@ -68,13 +83,22 @@ def test_values_with_line_breaks_at_both_ends_need_no_long_lookbehind(config, mo
 
 @pytest.mark.parametrize("following_count", [1, 2])
 @pytest.mark.parametrize("encode", [bytes, lambda text: text + b"\n"])
-def test_record_after_a_truncated_one_is_kept(following_count, encode):
+def test_record_joined_to_a_truncated_one_is_skipped_and_counted(following_count, encode):
     row = {"label": 1, "c": {"a": 1}, "d": [{"e": 1}, {"a": "{}"}], "a": 2.5, "b": 'x{"'}
     record = json.dumps(row).encode()
-    expected, _ = read_text(record * (1 + following_count))
     for size in range(1, len(record)):
         text = encode(record + record[:size] + record * following_count)
-        assert read_text(text, SKIPPING_CONFIG) == (expected, 1), record[:size]
+        rows, skipped_count = read_text(text, SKIPPING_CONFIG)
+        is_delimited = record[:size].rstrip().endswith(b"}")
+        assert rows == read_text(record)[0] * (following_count + is_delimited), record[:size]
+        assert skipped_count in (2, 2 - is_delimited)
+
+
+@pytest.mark.parametrize("suffix", [b"}", b"]}", b', "b": 3}', b" x"])
+def test_valid_object_at_the_start_of_a_malformed_line_is_no_row(suffix):
+    record = b'{"label": 1, "a": 1, "b": 2}'
+    text = record + b"\n" + record + suffix + b"\n"
+    assert read_text(text, SKIPPING_CONFIG) == (read_text(record)[0], 1)
 
 
 @pytest.mark.parametrize("key", ["label", "price", "weight"])
@@ -132,7 +156,9 @@ def test_element_of_a_truncated_line_is_no_record():
     expected, _ = read_text(line * 2)
     for size in range(1, len(line) - 1):
         text = line + line[:size] + b"\n" + line
-        assert read_text(text, SKIPPING_CONFIG) == (expected, 1), line[:size]
+        rows, skipped_count = read_text(text, SKIPPING_CONFIG)
+        assert rows == expected
+        assert skipped_count == 1 or line[:size].rstrip(b", ").endswith(b"}")
 
 
 @pytest.mark.parametrize("members", [b"", b', "history": []', b', "history": null'])
@@ -148,13 +174,15 @@ def test_object_that_may_be_nested_or_a_record_is_counted_and_no_row(members, br
 
 
 @pytest.mark.parametrize("separator", [b"\n", b",\n", b","])
-def test_record_with_another_key_order_after_a_truncated_one_is_kept(separator):
+def test_every_record_on_the_line_of_a_truncated_one_is_counted(separator):
     row = {"label": 1, "time": "12:30", "c": {"d": [1, 2]}, "a": 2, "b": "x"}
     truncated = json.dumps(row).encode()
     record = json.dumps(row, sort_keys=True).encode() + separator
     for size in range(1, len(truncated)):
         text = record + truncated[:size] + record * 2
-        assert read_text(text, SKIPPING_CONFIG) == (read_text(record * 3)[0], 1), truncated[:size]
+        row_count = 3 if truncated[:size].endswith(b"}") else 1 + (b"\n" in separator)
+        expected = read_text(record * row_count)[0], 4 - row_count
+        assert read_text(text, SKIPPING_CONFIG) == expected, truncated[:size]
 
 
 def draw_record(generator, depth=0):
@@ -176,17 +204,16 @@ def test_truncated_recursive_record_adds_no_row_and_hides_none(seed, separator):
     for size in range(1, len(first) - 1):
         rows, count = read_text(second + first[:size] + separator + second, SKIPPING_CONFIG)
         assert rows == expected * len(rows), first[:size]
-        assert len(rows) + count in (3, 4 if first[:size].endswith((b"}", b",", b", ")) else 3)
+        assert len(rows) + count >= 3
+        assert len(rows) + count == 3 or first[:size].rstrip(b", ").endswith(b"}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a next record gives the same bytes")
 def test_nested_record_with_a_scalar_at_its_own_path_is_no_row():
     line = b'{"label": 1, "a": 1, "b": 2, "parent": 17}\n'
     text = line + b'{"label": 0, "parent": ' + line
     assert read_text(text, SKIPPING_CONFIG)[0] == read_text(line)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nested object has the same bytes")
 def test_sparse_record_after_a_truncated_one_is_read_or_counted():
     text = b'{"label": 1, "a": 1, "b": 2}\n{"label": 0, "c": {"label": 1}\n'
     rows, skipped_count = read_text(text, SKIPPING_CONFIG)

@@ -17,7 +17,8 @@ class Header(NamedTuple):
     names: list[str]
     size: int
     """The offset of the next row. 0 if the names are not from the file."""
-    quoting: Quoting
+    quoting: Quoting | None
+    """None if nothing declares it."""
 
 
 def split_first_row(
@@ -34,8 +35,8 @@ def split_first_row(
     first_line = text[start : start + MAX_ROW_SIZE].partition(b"\n")[0]
     headers = []
     for delimiter in delimiters:
-        is_standard = trained and delimiter not in trained and delimiter.encode() in first_line
-        quoting = "standard" if is_standard else config.quoting
+        is_foreign = trained and delimiter not in trained and delimiter.encode() in first_line
+        quoting = None if is_foreign else config.quoting
         headers.append(_parse_header(text, start, delimiter, quoting))
     return headers
 
@@ -84,7 +85,7 @@ def apply_column_names(
     return header._replace(names=names, size=0)  # The parser reports the malformed row.
 
 
-def _parse_header(text: bytes, start: int, delimiter: str, quoting: Quoting) -> Header:
+def _parse_header(text: bytes, start: int, delimiter: str, quoting: Quoting | None) -> Header:
     stream = io.BytesIO(text[start : start + MAX_ROW_SIZE + 1])
 
     def iterate_lines() -> Iterator[str]:

@@ -117,6 +117,7 @@ class TextParser(Parser):
             ord(schema.delimiter),
             has_quotes=schema.quoting != "none",
             has_escapes=schema.quoting == "backslash",
+            may_be_unquoted=schema.may_be_unquoted,
             column_count=schema.column_count,
             skips_empty_rows=isinstance(schema.label, int),
             label_index=schema.label if isinstance(schema.label, int) else schema.label_index,
@@ -245,9 +246,12 @@ class TextParser(Parser):
             return f"text follows the closing quote in column {detail + 1}; see data.quoting"
         if status == text_kernels.QUOTED_ROWS:
             return (
-                "a quoted value spans lines that each have all columns; if quotes are ordinary "
-                'characters, set data.quoting = "none"'
+                "the lines between two quotes are valid both as one value and as rows; set "
+                'data.quoting, or `quoting` of predict, to "standard" if quotes enclose values, '
+                'or to "none" if they are ordinary characters'
             )
+        if status == text_kernels.ZERO_FILL:
+            return "the row is filled with NUL bytes"
         if status == text_kernels.REPEATED_HEADER:
             return "repeated header; pass the parts of a concatenated file as separate files"
         if status == text_kernels.WRONG_COLUMN_COUNT:

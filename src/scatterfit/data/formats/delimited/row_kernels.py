@@ -141,7 +141,7 @@ def parse_rows(
         if status == VALID or (status == STOPPED and offset >= tail_start and not is_final):
             continue
         is_skippable = workspace.skips_invalid_values or value_status == VALID
-        is_end = status in (STOPPED, text_kernels.ROW_TOO_LONG)
+        is_end = status in (STOPPED, text_kernels.ROW_TOO_LONG, text_kernels.QUOTED_ROWS)
         if is_end or not is_skippable or skipped_count >= max_skipped_count:
             return status, detail, offset, skipped_count, np.array(block_starts)
         skipped_count += 1

@@ -13,6 +13,7 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from scatterfit.data.features.canonical_kernels import parse_value
 from scatterfit.data.features.value_kernels import truncate_word
 from scatterfit.data.schema import MAX_ROW_SIZE
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
@@ -28,6 +29,8 @@ from scatterfit.kernels.intrinsics import (
 )
 
 PADDING_SIZE = 72
+NUL_RUN = bytes(8)
+"""One word of NUL bytes, which may have replaced a row."""
 BLOCK_ROW_COUNT = 64
 _STORE_GROUP_SIZE = 10
 SPARE_SEPARATOR_COUNT = 64 + -64 % _STORE_GROUP_SIZE
@@ -43,16 +46,16 @@ A vector has up to 64 delimiters, which are stored in whole groups.
     UNCLOSED_QUOTE,
     TEXT_AFTER_QUOTE,
     QUOTED_ROWS,
+    ZERO_FILL,
     WRONG_COLUMN_COUNT,
     REPEATED_HEADER,
     INVALID_LABEL,
     INVALID_NUMBER,
     INVALID_UTF8,
-) = range(11)
+) = range(12)
 _FIELD_START, _UNQUOTED, _QUOTED, _ESCAPED, _AFTER_QUOTE, _CLOSED, _LITERAL = range(7)
 
-_LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH, _ZERO = b'\n\r "\\0'
-_TAB = ord("\t")
+_LINE_FEED, _CARRIAGE_RETURN, _SPACE, _QUOTE, _BACKSLASH = b'\n\r "\\'
 _PREFETCH_SIZE = 4096
 BYTE_ORDER_MARK = uint64(0xBFBBEF)
 
@@ -63,6 +66,7 @@ class Dialect(NamedTuple):
     delimiter: int
     has_quotes: bool
     has_escapes: bool
+    may_be_unquoted: bool
     column_count: int
     skips_empty_rows: bool
     """Whether a row of only delimiters is a blank line, as it is if it lacks the label."""
@@ -117,16 +121,16 @@ def _tokenize_line(
     """Store the addresses of the line's delimiters in `separators`, from index 1.
 
     Return the address of the line feed, or -1 if no vector that starts at or before `limit` has
-    one, the column count, and whether the line contains a quote.
+    one, the column count, and whether the line contains a quote or a NUL byte.
     """
     column_count = 1
-    quotes = uint64(0)
+    special_bytes = uint64(0)
     while start <= limit:
         prefetch_address(start + _PREFETCH_SIZE)
         line_feeds = match_bytes(start, _LINE_FEED)
         line_mask = line_feeds ^ (line_feeds - uint64(1))
         delimiters = match_bytes(start, delimiter) & line_mask
-        quotes |= match_bytes(start, _QUOTE) & line_mask
+        special_bytes |= (match_bytes(start, _QUOTE) | match_bytes(start, 0)) & line_mask
         index = min(column_count, separators.last_index + 1 - SPARE_SEPARATOR_COUNT)
         column_count += count_set_bits(delimiters)
         while delimiters:
@@ -136,7 +140,7 @@ def _tokenize_line(
                 delimiters &= delimiters - uint64(1)
                 index += 1
         if line_feeds:
-            return start + count_trailing_zeros(line_feeds), column_count, bool(quotes != 0)
+            return start + count_trailing_zeros(line_feeds), column_count, bool(special_bytes != 0)
         start += 64
     return -1, column_count, False
 
@@ -206,17 +210,12 @@ def _unquote_row(
 
 @kernel
 def _are_lines_rows(start: int, end: int, dialect: Dialect) -> bool:
-    """Return whether each line up to the line feed at `end` is blank or a whole row.
+    """Return whether each line up to the line feed at `end` is blank or a row without quoting.
 
-    If a writer does not quote, two stray quotes enclose the rows between them. Unlike tabs, other
-    delimiters are common in text, so their rows also need a label of 0 or 1, and one of them must
-    be wholly between the quotes.
+    If a writer does not quote, two stray quotes enclose the rows between them.
     """
-    is_tsv = dialect.delimiter == _TAB
-    if dialect.column_count == 1 or not (is_tsv or dialect.label_index >= 0):
-        return False
-    column_count = row_count = 0
-    token_start = start
+    column_count = 0
+    token_start = label_start = label_end = start
     for address in range(start, end + 1):
         byte = load_byte(address)
         if byte != dialect.delimiter and byte != _LINE_FEED:
@@ -224,17 +223,30 @@ def _are_lines_rows(start: int, end: int, dialect: Dialect) -> bool:
         size = address - token_start
         size -= int(size > 0 and load_byte(address - 1) == _CARRIAGE_RETURN)
         if size or column_count or byte != _LINE_FEED:
-            is_label = size == 1 and (load_byte(token_start) - _ZERO) >> 1 == 0
-            if column_count == dialect.label_index and not (is_tsv or is_label):
-                return False
+            if column_count == dialect.label_index:
+                label_start, label_end = token_start, token_start + size
             column_count += 1
         if byte == _LINE_FEED and column_count:
             if column_count != dialect.column_count:
                 return False
+            if not parse_value(label_start, label_end, True)[1]:
+                return False
             column_count = 0
-            row_count += 1
         token_start = address + 1
-    return is_tsv or row_count > 2
+    return True
+
+
+@kernel
+def _has_nul_run(start: int, end: int) -> bool:
+    """Return whether `NUL_RUN` starts before the line feed at `end`."""
+    for address in range(start, end, 64):
+        zeros = match_bytes(address, 0)
+        while zeros:
+            first = address + int(np.int64(count_trailing_zeros(zeros)))
+            if first < end and not load_word(first):
+                return True
+            zeros &= zeros - uint64(1)
+    return False
 
 
 @inline_kernel
@@ -254,7 +266,7 @@ def split_row(
     The tokens of a row with quotes are copied to the address `unquoted`.
     """
     last = start + MAX_ROW_SIZE
-    end, column_count, has_quote = _tokenize_line(
+    end, column_count, has_special_byte = _tokenize_line(
         start, min(limit, last), dialect.delimiter, separators
     )
     if end > last or (end < 0 and last <= limit):
@@ -262,10 +274,12 @@ def split_row(
     if end < 0:
         return STOPPED, start, 0
     next_start = end + 1
+    if has_special_byte and _has_nul_run(start, end):
+        return ZERO_FILL, next_start, 0
     if truncate_word(load_word(start), 3) == BYTE_ORDER_MARK:
         start += 3
     max_column_count = dialect.column_count if dialect.has_escapes else MAX_ROW_SIZE + 1
-    if (has_quote and dialect.has_quotes) or column_count > max_column_count:
+    if (has_special_byte and dialect.has_quotes) or column_count > max_column_count:
         # Spark writes a backslash outside quotes as it is, and a warehouse escapes delimiters
         # with it. Only the second gives a row more delimiters than the header has.
         for has_unquoted_escapes in (False, True):
@@ -276,8 +290,11 @@ def split_row(
                 break
         if status == UNCLOSED_QUOTE and limit < last and not is_final:
             status = STOPPED
-        if status == VALID and end >= next_start and _are_lines_rows(start, end, dialect):
-            status = QUOTED_ROWS
+        if status == VALID and end >= next_start:
+            if _has_nul_run(next_start, end):
+                status = ZERO_FILL
+            elif dialect.may_be_unquoted and _are_lines_rows(start, end, dialect):
+                status = QUOTED_ROWS
         return status, (end + 1 if status == VALID else next_start), column_count
     while end > start and load_byte(end - 1) in (_CARRIAGE_RETURN, _SPACE):
         end -= 1

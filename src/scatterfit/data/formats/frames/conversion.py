@@ -220,6 +220,9 @@ def _select_paths(paths: Sequence[str], key: object) -> list[str]:
 
 
 def _convert_column(values: Any, paths: list[str]) -> pa.Array:
+    categories = getattr(getattr(values, "dtype", None), "categories", None)
+    if getattr(categories, "inferred_type", None) in ("interval", "period"):  # As from `pd.cut`.
+        values = values.map(str, na_action="ignore")
     if isinstance(values, Mapping):  # The columns of a struct.
         fields = [_convert_column(values[key], _select_paths(paths, key)) for key in values]
         return pa.table(fields, list(map(str, values))).to_struct_array()

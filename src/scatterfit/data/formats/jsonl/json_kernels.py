@@ -15,7 +15,6 @@ from scatterfit.data.formats.delimited.text_kernels import (
     copy_words,
     get_address,
 )
-from scatterfit.data.formats.jsonl.json_navigation import find_value_at_own_path, is_same_key
 from scatterfit.data.formats.jsonl.json_syntax import (
     BACKSLASH,
     CLOSE_BRACE,
@@ -40,8 +39,7 @@ Integers = NDArray[np.int64]
 PADDING = b"\n" + bytes(15)
 """What follows every `text`."""
 
-_LINE_FEED, _SPACE, _N, _U = b"\n nu"
-_VALUE_PREFIXES = tuple(b":[,")
+_LINE_FEED, _N, _U = b"\nnu"
 _SEPARATORS = tuple(b" \t\r\n,\x1e")
 _ESCAPED_BYTES = np.frombuffer(bytes.maketrans(b"bfnrt", b"\b\f\n\r\t"), np.uint8)
 _MULTIPLIER = uint64(0x9E3779B97F4A7C15)
@@ -152,9 +150,11 @@ def _scan_object(
 
 
 @inline_kernel
-def _skip_separators(address: int) -> int:
+def _skip_separators(address: int, is_within_line: bool) -> int:
     """Skip what producers write between records, which includes the two characters `\\n`."""
     while True:
+        if is_within_line and load_byte(address) == _LINE_FEED:
+            return address
         if load_byte(address) in _SEPARATORS:
             address += 1
         elif load_byte(address) == BACKSLASH and load_byte(address + 1) == _N:
@@ -176,62 +176,25 @@ def _skip_malformed_record(address: int) -> int:
         is_record_end = byte == CLOSE_BRACE and (
             depth <= 0 or load_byte(skip_spaces(address)) != COMMA
         )
-        if is_record_end and load_byte(_skip_separators(address)) == OPEN_BRACE:
+        if is_record_end and load_byte(_skip_separators(address, True)) == OPEN_BRACE:
             break
     return address
 
 
 @kernel
-def _resembles_record(
-    address: int, start: int, table: Integers, spans: Integers, scratch: int
-) -> bool:
-    """Return whether the valid value at `address` has all keys of `table`, or half of them and the
-    first key of the record at `start`. Overwrites `spans[:, 0]`."""
-    _scan_object(start, address, table, spans, 0, scratch)
-    key_count = int(np.count_nonzero(spans[:, 0]))
-    if 2 * key_count < len(spans):
-        return False
-    return key_count == len(spans) or is_same_key(skip_spaces(address + 1), skip_spaces(start + 1))
+def _count_last_objects(
+    address: int, stop: int, table: Integers, spans: Integers, scratch: int
+) -> int:
+    """Return how many valid objects with a key of `table` end the malformed text up to `stop`.
 
-
-@kernel
-def _find_joined_record(
-    start: int, error: int, stop: int, limit: int, table: Integers, spans: Integers, scratch: int
-) -> tuple[int, int]:
-    """Return the address of a record that follows the truncated one at `start`, or else `stop`,
-    and the number of records to skip before it.
-
-    The text is valid up to `error`. An object that may be a value of the truncated record is a
-    record only if it has another kind of value at that path itself. Otherwise both readings are
-    possible, so it is no row, but is counted. The address is `limit` if it depends on text from
-    there. Overwrites `spans[:, 0]`.
+    Each is a value of a truncated record, or a record that follows it. Overwrites `spans[:, 0]`.
     """
-    previous = load_byte(start)
-    for address in range(start + 1, stop):
-        if load_byte(address) == OPEN_BRACE:
-            end = _scan_object(start, address, table, spans, 0, scratch)
-            following = _skip_separators(end) if end > 0 else -end
-            if following + _MAX_TOKEN_SIZE >= limit:
-                return limit, 1
-            has_key = end > 0 and np.count_nonzero(spans[:, 0]) > 0
-            next_byte = load_byte(skip_spaces(abs(end)))
-            is_candidate = has_key and (
-                load_byte(following) == OPEN_BRACE or next_byte == _LINE_FEED
-            )
-            if is_candidate and previous not in _VALUE_PREFIXES:
-                return address, 1
-            if is_candidate and _resembles_record(address, start, table, spans, scratch):
-                is_in_array = previous == OPEN_BRACKET or (
-                    previous == COMMA and not address <= error < end
-                )
-                own = find_value_at_own_path(start, address) if error >= end else 0
-                if own and not _resembles_record(own, start, table, spans, scratch):
-                    return address, 1
-                if not (is_in_array and next_byte == COMMA):
-                    return (end, 2) if error >= end else (address, 1)
-        if load_byte(address) > _SPACE:
-            previous = load_byte(address)
-    return stop, 1
+    count = 0
+    while address < stop:
+        end = _scan_object(address, address, table, spans, 0, scratch)
+        count = count + int(spans[:, 0].any()) if end > 0 else 0
+        address = _skip_separators(max(end, address + 1), True)
+    return count
 
 
 @kernel
@@ -253,25 +216,23 @@ def scan_records(
     scratch = np.empty(len(text), np.uint8)
     probe = np.empty((len(spans), 1), np.int64)
     row = skipped_count = 0
-    address = _skip_separators(base)
+    address = _skip_separators(base, False)
     while address < min(base + stop, limit) and row < len(row_offsets):
         end = _scan_object(base, address, table, spans, row, get_address(scratch))
-        if end > 0:
+        following = _skip_separators(end, True) if end > 0 else -end
+        is_valid = end > 0 and load_byte(following) in (_LINE_FEED, OPEN_BRACE)
+        end = following if is_valid else _skip_malformed_record(address)
+        if not is_final and max(end, following) + _MAX_TOKEN_SIZE >= limit:
+            break
+        if is_valid:
             row_offsets[row] = address - base
             row += 1
         else:
-            error = -end
-            end = _skip_malformed_record(address)
-            known_end = base + 2 * len(text) if is_final else limit
-            end, count = _find_joined_record(
-                address, error, end, known_end, table, probe, get_address(scratch)
-            )
-            if not is_final and max(end, error + _MAX_TOKEN_SIZE) >= limit:
-                break
+            count = 1 + _count_last_objects(address, end, table, probe, get_address(scratch))
             if skipped_count + count > max_skipped_count:
-                return row, skipped_count, address - base, error - base
+                return row, skipped_count, address - base, following - base
             skipped_count += count
-        address = _skip_separators(end)
+        address = _skip_separators(end, False)
     return row, skipped_count, min(address, limit) - base, -1
 
 

@@ -50,8 +50,8 @@ class JsonDecoder:
 
     A column has lists if its batch has an array. `input_types` has the type of each column that an
     expression reads, or "" until it is inferred. Such a column has lists whenever its type does,
-    has an object as JSON text, and uses `pa.string()` if all its values are JSON strings. A column
-    of `absent_names` has the null type in a batch without a value.
+    and has an object as JSON text. It and every list column use `pa.string()` if all their values
+    are JSON strings. A column of `absent_names` has the null type in a batch without a value.
     """
 
     def __init__(
@@ -129,7 +129,8 @@ class JsonDecoder:
             columns[name] = _coalesce_arrays(columns[name], defaults)
         for name in self._list_names:
             columns[name] = _convert_to_lists(columns[name])
-        for name in self._input_names - self._unquoted_names:
+        list_names = {name for name in columns if pa.types.is_large_list(columns[name].type)}
+        for name in (self._input_names | list_names) - self._unquoted_names:
             columns[name] = columns[name].cast(_get_quoted_type(columns[name].type))
         for name in self._absent_names:
             if columns[name].null_count == len(columns[name]):

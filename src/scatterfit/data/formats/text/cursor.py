@@ -10,6 +10,8 @@ from weakref import WeakKeyDictionary
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.formats.delimited.parser import Parser, count_line_feeds, create_tokenizer
+from scatterfit.data.formats.delimited.quoting import check_inherited_quoting
+from scatterfit.data.formats.delimited.text_kernels import NUL_RUN
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.formats.text.detection import read_schema
 from scatterfit.data.formats.text.factory import create_parser
@@ -30,9 +32,6 @@ from scatterfit.errors import InvalidInputError
 
 MAX_EXPANSION_ERROR = 5
 """The part of a window beyond the file's content takes no memory, but that size is an estimate."""
-_ZEROED_BLOCK = bytes(4096)
-"""The smallest block of the usual file systems."""
-_ZEROED_END = bytes(16)
 _LINE_FEED = re.compile(b"\n")
 _ROW_END = re.compile(rb"[\r\n}](?:(?<!\})[\r\n]*|\s*(?=\{))")  # A leading set scans faster.
 _schemas = WeakKeyDictionary[FileReader, tuple[RowRequest, Schema]]()
@@ -54,6 +53,7 @@ class TextCursor:
         self._line_number: int | None = None if self._schema.is_sequential else 1
         """That of `_offset`, unless lines before it were not counted."""
         self._skipped_count = 0
+        self._is_quoting_known = not self._schema.is_quoting_inherited
         self._stored: StoredBlocks | SequentialContent
         self._blocks: Iterator[Block]
         if isinstance(content, SequentialContent):
@@ -72,7 +72,9 @@ class TextCursor:
     def read_rows(self, start: int, end: int) -> Iterator[RowBatch]:
         """See `Cursor`. Skipping yields empty batches, which show that the reader is alive."""
         while self._offset < self._schema.header_size and self._has_text():
-            self._consume_text(min(len(self._text), self._schema.header_size - self._offset))
+            size = min(len(self._text), self._schema.header_size - self._offset)
+            self._check_zero_fill(size)
+            self._consume_text(size)
         if self._offset < self._locate_offset(start):
             for _ in self._skip_lines(start) if self._is_line_based else self._skip_rows(start):
                 yield create_empty_batch(self._request.columns)
@@ -147,11 +149,17 @@ class TextCursor:
         while self._offset < self._locate_offset(end) and self._has_text():
             stop = min(self._locate_offset(end) - self._offset, len(self._text))
             allowed_count = max_skipped_count - self._skipped_count
+            self._is_quoting_known = self._is_quoting_known or check_inherited_quoting(
+                bytes(self._text), self._schema, self._content.name
+            )
             try:
                 batch, size = parser.parse_text(self._text, stop, self._is_final, allowed_count)
             except MalformedRowError as error:
+                self._check_zero_fill(len(self._text))
                 position = f"{self._content.name}: {self._describe_position(error.offset)}"
                 raise create_row_error(position, error, self._request.config) from None
+            if batch.skipped_row_count:
+                self._check_zero_fill(size)
             self._consume_text(min(size, len(self._text)))
             yield batch
             if size < stop:
@@ -167,7 +175,10 @@ class TextCursor:
         self._is_final = block is None or block.is_final
         if block is not None:
             self._join_block(block)
-        if _has_zero_fill(self._text, self._is_final):
+
+    def _check_zero_fill(self, size: int) -> None:
+        """Every parser finds a row with `NUL_RUN` malformed, so valid rows need no such scan."""
+        if NUL_RUN in bytes(self._text[:size]):
             raise InvalidInputError(
                 f"{self._content.name}: a part of the text is filled with NUL bytes, as after an "
                 "interrupted write, so an unknown number of rows is lost; restore the file"
@@ -205,13 +216,6 @@ def _read_cached_schema(content: Content, request: RowRequest) -> Schema:
     if reader:
         _schemas[reader] = request, schema
     return schema
-
-
-def _has_zero_fill(text: memoryview, is_final: bool) -> bool:
-    """Return whether `text` has a zeroed block or end, which could pass for a part of one value."""
-    if is_final and text[-len(_ZEROED_END) :] == _ZEROED_END:
-        return True
-    return 0 in bytes(text[:: len(_ZEROED_BLOCK)]) and _ZEROED_BLOCK in bytes(text)
 
 
 open_cursor = TextCursor

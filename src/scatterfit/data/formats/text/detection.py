@@ -13,6 +13,7 @@ from scatterfit.data.formats.delimited.headers import (
     select_header,
     split_first_row,
 )
+from scatterfit.data.formats.delimited.quoting import needs_quotes
 from scatterfit.data.formats.jsonl.json_keys import classify_keys, find_absent_keys
 from scatterfit.data.formats.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
@@ -84,8 +85,12 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     candidates = split_first_row(text, start, config, is_prediction)
     if config.column_names:
         header = apply_column_names(candidates, name, config, is_prediction)
-        return _create_delimited_schema(header, name, config, is_prediction)
-    return _detect_header(candidates, first_line, name, config, is_prediction)
+        schema = _create_delimited_schema(header, name, config, is_prediction)
+    else:
+        schema = _detect_header(candidates, first_line, name, config, is_prediction)
+    if schema.may_be_unquoted and needs_quotes(text[:FIRST_READ_SIZE], schema):
+        return replace(schema, may_be_unquoted=False)
+    return schema
 
 
 def _detect_header(
@@ -138,12 +143,15 @@ def _create_delimited_schema(
             f"{name}: {len(header.names)} columns are more than the limit of {MAX_COLUMN_COUNT}"
         )
     label, fields = match_columns(header.names, config, name, has_label=not is_prediction)
-    is_criteo = config.format == "criteo" and not header.size
+    quoting = "none" if config.format == "criteo" and not header.size else header.quoting
+    trained = config.features.delimiters if is_prediction and config.features else ()
     indices = {fold_name(column): index for index, column in enumerate(header.names)}
     return Schema(
         "tsv" if header.delimiter == "\t" else "csv",
         delimiter=header.delimiter,
-        quoting="none" if is_criteo else header.quoting,
+        quoting=quoting or "standard",
+        may_be_unquoted=quoting is None,
+        is_quoting_inherited=bool(trained and header.quoting),
         header_size=header.size,
         column_count=len(header.names),
         column_names=tuple(header.names),
