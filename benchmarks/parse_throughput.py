@@ -7,6 +7,7 @@ the page cache. scatterfit's time includes hashing. The libraries only decode.
 import argparse
 import gzip
 import io
+import json
 import secrets
 import statistics
 import tempfile
@@ -18,6 +19,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
+import pyarrow.json
 import pyarrow.parquet as pq
 import zstandard
 
@@ -37,6 +39,8 @@ TYPES = {name: pa.string() if name.startswith("C") else pa.int64() for name in N
 def read_with_library(source, name):
     if "parquet" in name:
         return pq.read_table(source, use_threads=False)
+    if "jsonl" in name:
+        return pyarrow.json.read_json(source, pyarrow.json.ReadOptions(use_threads=False))
     is_criteo = "criteo" in name
     return pyarrow.csv.read_csv(
         source,
@@ -66,6 +70,8 @@ def iterate_contents(text):
     yield "quoted.csv", encode_table(pyarrow.csv.write_csv, table)
     yield "csv.gz", gzip.compress(csv, 1)
     yield "csv.zst", zstandard.compress(csv)
+    rows = (row for batch in table.to_batches() for row in batch.to_pylist())
+    yield "jsonl", "".join(f"{json.dumps(row)}\n" for row in rows).encode()
     yield "parquet", encode_table(pq.write_table, table, row_group_size=50_000)
     yield "one-row-group.parquet", encode_table(pq.write_table, table)
     codes = {
