@@ -41,6 +41,9 @@ class SharedResource:
                 heapq.heapify(self._users)
                 self._set_timer()
 
+    def has_users(self) -> bool:
+        return bool(self._users)
+
     def get_consumed_amount(self) -> float:
         self._advance()
         return self.total_amount - sum(user[0] - self._served for user in self._users)

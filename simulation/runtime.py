@@ -103,6 +103,9 @@ class SimulatedRuntime(Process):
     def get_cpu_seconds(self) -> float:
         return self.processor.get_consumed_amount()
 
+    def is_waiting_for_cpu(self) -> bool:
+        return self.processor.has_users()
+
     def free_unreachable_objects(self) -> None:
         pass
 

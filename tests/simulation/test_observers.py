@@ -65,6 +65,17 @@ def test_a_starved_worker_with_short_tasks_replaces_itself():
     assert world.functions.started[0].end_time < 3 + 20 + 100 * INVOKER_IMPORT_SECONDS
 
 
+def test_a_worker_whose_imports_wait_for_the_image_is_not_starved(monkeypatch):
+    load_model = SimulatedRuntime.load_model
+
+    async def load_after_image_read(self, *arguments):
+        await asyncio.sleep(20)
+        return await load_model(self, *arguments)
+
+    monkeypatch.setattr(SimulatedRuntime, "load_model", load_after_image_read)
+    assert "starved of CPU time" not in list_exit_reasons(simulate_and_check(SCENARIO))
+
+
 @pytest.mark.parametrize(("pause_count", "expected_count"), [(1, 0), (300, 1)])
 def test_a_worker_that_keeps_waking_up_late_replaces_itself(pause_count, expected_count):
     period = 90 / pause_count

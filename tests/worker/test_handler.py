@@ -114,3 +114,18 @@ def test_a_root_creates_its_client_before_it_imports_numba(monkeypatch, has_desc
 def test_the_handler_imports_no_numpy():
     code = "import sys, scatterfit.service.handler; print('numpy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"
+
+
+@pytest.mark.parametrize(
+    ("target", "expected_count"),
+    [("time.sleep(60)", 1), ("hashlib.pbkdf2_hmac('sha1', b'', b'', 10**9)", 2)],
+)
+def test_only_a_thread_that_computes_is_runnable(target, expected_count):
+    script = f"""
+import hashlib, os, threading, time
+from scatterfit.worker.handler import count_runnable_threads
+threading.Thread(target=lambda: {target}).start()
+time.sleep(0.5)
+os._exit(count_runnable_threads())
+"""
+    assert subprocess.run([sys.executable, "-c", script]).returncode == expected_count

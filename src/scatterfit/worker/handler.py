@@ -9,7 +9,9 @@ import sys
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from importlib import import_module
+from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
 
@@ -83,6 +85,7 @@ class LambdaRuntime(LambdaLauncher):
         self._input_executor = ThreadPoolExecutor(MAX_READER_COUNT, THREAD_NAME_PREFIX)
         self._has_kernels = asyncio.Event()
         self._inputs: Inputs | None = None
+        self._disk_read_count = 0
 
     def get_remaining_seconds(self) -> float:
         return float(self._context.get_remaining_time_in_millis()) / 1000
@@ -92,6 +95,12 @@ class LambdaRuntime(LambdaLauncher):
 
     def get_cpu_seconds(self) -> float:
         return time.process_time()
+
+    def is_waiting_for_cpu(self) -> bool:
+        previous_count = self._disk_read_count
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        self._disk_read_count = usage.ru_majflt + usage.ru_inblock
+        return self._disk_read_count == previous_count and count_runnable_threads() > 1
 
     def free_unreachable_objects(self) -> None:
         gc.collect()
@@ -139,6 +148,15 @@ class LambdaRuntime(LambdaLauncher):
     def _decode_inputs(self, run: Run) -> Inputs:
         self._inputs = self._inputs or msgspec.json.decode(run.spec.inputs, type=Inputs)
         return self._inputs
+
+
+def count_runnable_threads() -> int:
+    """Return the threads of this process that run or wait for a CPU, including the caller."""
+    states = []
+    for path in Path("/proc/self/task").glob("*/stat"):
+        with suppress(OSError):  # The thread has ended.
+            states.append(path.read_text().rpartition(")")[2].split()[0])
+    return states.count("R")
 
 
 def _create_model(run: Run, summary: InputSummary) -> Model:

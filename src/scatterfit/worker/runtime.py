@@ -39,6 +39,9 @@ class Runtime(WorkerLauncher, Protocol):
     def get_cpu_seconds(self) -> float:
         """Return the CPU time of all threads since an arbitrary origin."""
 
+    def is_waiting_for_cpu(self) -> bool:
+        """Return whether another thread is runnable, and none has read the disk since last time."""
+
     def free_unreachable_objects(self) -> None:
         """Run Python's cycle collector, whose own schedule ignores the size of buffers."""
 

@@ -106,6 +106,10 @@ class Progress:
             return self.finished_task_count > 0
         return self.has_waited_for_others or (default and not self.has_started_task)
 
+    def is_past_startup(self) -> bool:
+        """Return whether a task has received rows or has finished, so that the code is loaded."""
+        return self.row_attempt is not None or self.finished_task_count > 0
+
     def get_busy_seconds(self) -> float:
         return get_monotonic_time() - self.busy_start_time if self.busy_count else 0.0
 

@@ -35,7 +35,8 @@ async def hand_over_when_starved(
     """Start a successor and exit, since the successor may be queued behind this invocation.
 
     A busy worker needs the CPU if it has no pending request, or if it wakes up late.
-    A tick counts as two at most, so that a pause of the process is not starvation.
+    A tick counts as two at most, so that a pause of the process is not starvation. During the
+    startup a thread must also be runnable, because imports wait for the container image.
     """
     min_cpu_share = MIN_CPU_FRACTION * min(1.0, memory_mb / MEMORY_MB_PER_VCPU)
     starved_seconds = 0.0
@@ -50,6 +51,8 @@ async def hand_over_when_starved(
             starved_seconds = max(0.0, starved_seconds - cpu_ratio * seconds)
         elif not progress.busy_count:
             starved_seconds = max(0.0, starved_seconds - IDLE_DECAY_FRACTION * seconds)
+        elif not (progress.is_past_startup() or runtime.is_waiting_for_cpu()):
+            continue
         elif is_late or not client.pending_request_count:
             starved_seconds += seconds
     async with TaskScope() as scope:
