@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import json
 import random
 from pathlib import Path
 
@@ -112,11 +113,31 @@ def test_sidecar_files_are_left_out_but_data_with_their_names_is_not(root):
         "a-manifest.csv": b"s3://logs/out/a.csv\n",
         "part_manifest": b'{\n  "entries": [\n    {"url":"s3://logs/out/a.csv"}\n  ]\n}\n',
         "day=1_$folder$": b"folder",
+        "schema.pbtxt": b'feature {\n  name: "ad_id"\n  type: INT\n}\n',
+        "schema.json": b'{"feature": [{"name": "ad_id", "type": "INT"}]}',
+        "bigquery_schema.json": b'[\n  {\n    "mode": "NULLABLE",\n    "name": "ad_id"\n  }\n]',
+        "clicks.avsc": b'{"namespace": "ads", "type": "record", "name": "click", "fields": []}',
     }
     files = {f"out/{name}": sidecar for name, sidecar in sidecars.items()}
     files |= {f"out/data/{name}": content for name in sidecars}
     dataset = inspect_job(write_files(files), root + "out").train
-    assert (len(dataset.files), dataset.summary.row_count) == (4, 400)
+    assert (len(dataset.files), dataset.summary.row_count) == (8, 800)
+
+
+@pytest.mark.parametrize("root", ["", "s3://logs/"], ids=["disk", "bucket"])
+def test_unfinished_and_replaced_writes_are_left_out(root):
+    content = ENCODERS["csv"](generate_rows(100))
+    vacuumed, replaced, failed, current = (f"part-00000-tid-{i}-a-5-1-c000.csv" for i in range(4))
+    retried = current.replace("-5-1-", "-4-1-")
+    names = [vacuumed, replaced, failed, current, retried, "a.csv._COPYING_", "b.csv.tmp"]
+    files = dict.fromkeys(names, content) | {f"_started_{index}": b"" for index in (1, 2, 3)}
+    files["_committed_1"] = json.dumps({"added": [replaced], "removed": []}).encode()
+    files["_committed_3"] = json.dumps({"added": [current], "removed": [replaced]}).encode()
+    client = write_files({f"out/day=1/{name}": data for name, data in files.items()})
+    for pattern in ("out", "out/*/*.csv"):
+        dataset = inspect_job(client, root + pattern).train
+        assert [Path(file.name).name for file in dataset.files] == [vacuumed, current]
+    assert inspect_job(client, root + "out/*/*.tmp").train.summary.row_count == 100
 
 
 @pytest.mark.parametrize("root", ["", "s3://logs/"], ids=["disk", "bucket"])

@@ -32,6 +32,7 @@ from scatterfit.data.sources.table_formats import (
     find_tables,
 )
 from scatterfit.data.sources.table_order import sort_live_files
+from scatterfit.data.sources.unfinished_writes import remove_unfinished_files
 from scatterfit.errors import InvalidInputError
 
 _METADATA_PATTERN = re.compile(
@@ -147,6 +148,7 @@ class FileSelector:
         roots = tuple(directory for table in tables for directory in paths[table])
         files = [self._describe_file(n, listing) for n in listing.files if not n.startswith(roots)]
         check_plain_names(file.name for file in files)
+        files = remove_unfinished_files(files, listing.pattern, self._file_system)
         groups = [(file.name, [file]) for file in self._remove_sidecars(files)]
         for table in tables:
             live_files = self._select_live_files(table, paths[table].values(), listing)

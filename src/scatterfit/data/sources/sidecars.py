@@ -1,4 +1,4 @@
-"""Recognizes the files that Athena, Redshift and Hadoop write next to the data."""
+"""Recognizes the files that Athena, Redshift, Hadoop and NVTabular write next to the data."""
 
 import re
 
@@ -14,6 +14,13 @@ _CONTENTS_BY_SUFFIX = {
     ".metadata": re.compile(rb"\n.*[\x00-\x08\x0e-\x1f]", re.DOTALL),
     "-manifest.csv": re.compile(_URL_LIST),
     "manifest": re.compile(_URL_LIST + rb'|\s*\{\s*"entries"\s*:\s*\[\s*(\{\s*"url"|\])'),
+    ".pbtxt": re.compile(rb"\s*(#.*\n\s*)*\w+\s*[{:]"),
+    ".avsc": re.compile(rb'\s*\{.*"type"\s*:\s*"record"', re.DOTALL),
+    # Of NVTabular, Spark and BigQuery.
+    "schema.json": re.compile(
+        rb'\s*(\{\s*("type"\s*:\s*"struct"\s*,\s*)?"(feature|fields)"\s*:\s*)?\[\s*\{\s*'
+        rb'"(name|metadata|mode|description)"'
+    ),
 }
 
 
