@@ -28,6 +28,7 @@ from scatterfit.cli.display import (
     exit_with_result,
     print_disk_usage_note,
 )
+from scatterfit.config.data import Quoting
 from scatterfit.config.model import ModelConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.local.servers import open_local_platform
@@ -142,11 +143,14 @@ def predict_rows(
         bool,
         typer.Option("--trust-code", help="Import and call the builder of a `torch` model."),
     ] = False,
+    quoting: Annotated[
+        Quoting | None, typer.Option(help="The quoting of CSV and TSV files, as in `data.quoting`.")
+    ] = None,
 ) -> None:
     """Print one prediction per row, in input order. For clicks, it is the probability."""
     model = scatterfit.load_model(model_directory, trust_code=trust_code)
     with allow_closed_output():
-        for predictions in model.iterate_predictions(paths):
+        for predictions in model.iterate_predictions(paths, quoting=quoting):
             column_count = predictions.shape[1] if predictions.ndim == 2 else 1
             line = "\t".join(["%.9g"] * column_count) + "\n"
             sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))

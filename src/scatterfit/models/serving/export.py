@@ -22,7 +22,7 @@ import xxhash
 from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.config.sql.program import check_expressions
@@ -103,22 +103,28 @@ class TrainedModel:
         """For types `dcn` and `torch`: the loaded `module`."""
         return cast("Network", self.predictor)
 
-    def iterate_predictions(self, source: PredictionInput) -> Iterator[NDArray[np.float64]]:
+    def iterate_predictions(
+        self, source: PredictionInput, *, quoting: Quoting | None = None
+    ) -> Iterator[NDArray[np.float64]]:
         """Yield the predictions for the rows of `source`, in batches, in input order.
 
         After the last batch, logs one note if fields have mostly unseen or missing values.
         """
         options = get_row_options(self.description.model)
-        batches = iterate_input_batches(source, self.description.data, options)
+        batches = iterate_input_batches(source, self.description.data, options, quoting)
         return self._predict_batches(self._shift_detector.observe_batches(batches))
 
-    def predict(self, source: PredictionInput) -> NDArray[np.float64]:
+    def predict(
+        self, source: PredictionInput, *, quoting: Quoting | None = None
+    ) -> NDArray[np.float64]:
         """Return one prediction per row of local files, an Arrow table or a data frame, in order.
 
         It is a probability, for task `regression` a value, and for task `multiclass` a row of
-        probabilities.
+        probabilities. `quoting` declares for CSV and TSV files what `data.quoting` does in a job.
         """
-        return np.concatenate(list(self.iterate_predictions(source)) or [np.empty(0)])
+        return np.concatenate(
+            list(self.iterate_predictions(source, quoting=quoting)) or [np.empty(0)]
+        )
 
     @cached_property
     def _shift_detector(self) -> ShiftDetector:

@@ -3,11 +3,15 @@ import csv
 import pandas as pd
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+import scatterfit
+from scatterfit.cli.commands import app
 from scatterfit.config.data import DataConfig
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.serving.serving_input import iterate_input_batches
+from tests.data.expressions.test_expression_parity import train_model
 from tests.data.expressions.test_expression_sources import read_hashes
 from tests.data.helpers import MemoryStorage, list_rows
 
@@ -80,3 +84,15 @@ def test_stored_default_of_an_earlier_release_is_no_declaration(tmp_path):
         read_hashes(
             tmp_path / "rows", replace(config, features=replace(config.features, version=4))
         )
+
+
+def test_command_line_and_api_accept_the_quoting_of_the_files(tmp_path):
+    (tmp_path / "rows").write_text('label,query\n1,"a\n0,b"\n')
+    train_model(tmp_path / "rows", tmp_path / "model", categorical=["query"], quoting="none")
+    model = scatterfit.load_model(tmp_path / "model")
+    for quoting, expected_count in (("none", 2), ("standard", 1)):
+        assert len(model.predict(tmp_path / "rows", quoting=quoting)) == expected_count
+        arguments = ["predict", f"{tmp_path}/model", f"{tmp_path}/rows", "--quoting", quoting]
+        assert len(CliRunner().invoke(app, arguments).stdout.split()) == expected_count
+    with pytest.raises(InvalidInputError, match="quoting is 'double'"):
+        model.predict(tmp_path / "rows", quoting="double")

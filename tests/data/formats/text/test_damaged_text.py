@@ -91,7 +91,7 @@ def test_record_joined_to_a_truncated_one_is_skipped_and_counted(following_count
         rows, skipped_count = read_text(text, SKIPPING_CONFIG)
         is_delimited = record[:size].rstrip().endswith(b"}")
         assert rows == read_text(record)[0] * (following_count + is_delimited), record[:size]
-        assert skipped_count in (2, 2 - is_delimited)
+        assert 2 - is_delimited <= skipped_count <= 3  # The value of `c` may be a record too.
 
 
 @pytest.mark.parametrize("suffix", [b"}", b"]}", b', "b": 3}', b" x"])
