@@ -28,6 +28,12 @@ def deploy_stack(
     kms_key: Annotated[
         list[str] | None, typer.Option(metavar="ARN", help="A KMS key of the logs. Repeatable.")
     ] = None,
+    glue_table: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="URL", help="An iceberg:// table in Glue for later schedules. Repeatable."
+        ),
+    ] = None,
     job: Annotated[
         list[Path] | None, typer.Option(metavar="FILE", help="A job to schedule. Repeatable.")
     ] = None,
@@ -66,6 +72,7 @@ def deploy_stack(
         settings = {
             "log_locations": logs,
             "kms_key_arns": kms_key,
+            "glue_tables": glue_table,
             "memory_sizes_mb": memory_mb,
             "lifetimes_seconds": lifetime_seconds,
         }
@@ -91,8 +98,8 @@ def deploy_stack(
 
 def _print_template(deployment: Deployment, jobs: list[Job]) -> None:
     if jobs:
-        from scatterfit.service.api.deployment import check_scheduled_jobs
+        from scatterfit.service.api.deployment import add_scheduled_jobs
 
-        check_scheduled_jobs(deployment, jobs)
+        deployment = add_scheduled_jobs(deployment, jobs)
         print("note: a template has no jobs: use `scatterfit schedule` afterwards", file=sys.stderr)
     print(json.dumps(create_template(deployment), indent=2))

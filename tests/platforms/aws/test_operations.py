@@ -1,16 +1,19 @@
 """The CloudFormation calls, against botocore's Stubber, which validates them."""
 
 import datetime
+import json
 
 import botocore.session
 import pytest
 from botocore.stub import ANY, Stubber
 
 import scatterfit
+from scatterfit.config.job import load_job_template
 from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws import operations, stack
-from scatterfit.platforms.aws.template import DESCRIPTION
+from scatterfit.platforms.aws.template import DESCRIPTION, create_template
 from scatterfit.platforms.selection import load_platform
+from scatterfit.service.api.deployment import add_scheduled_jobs
 
 DEPLOYMENT = scatterfit.Deployment(
     image="123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1",
@@ -162,3 +165,12 @@ def test_job_on_a_catalog_table_is_scheduled(stubber, monkeypatch):
     url = "iceberg://prod/ads.clicks/dt={date-1}"
     scatterfit.deploy(DEPLOYMENT, jobs=[JOB | {"data": {"train": url}}])
     assert [job.data.train for job in scheduled] == [(url,)]
+
+
+@pytest.mark.parametrize("catalog_type", ["glue", "rest"])
+def test_functions_can_read_the_glue_table_of_a_scheduled_job(monkeypatch, catalog_type):
+    monkeypatch.setenv("PYICEBERG_CATALOG__PROD__TYPE", catalog_type)
+    job = load_job_template(JOB | {"data": {"train": "iceberg://prod/ads.clicks/dt={date-1}"}})
+    text = json.dumps(create_template(add_scheduled_jobs(DEPLOYMENT, [job])))
+    parts = ["glue:GetTable", ":catalog", ":database/ads", ":table/ads/clicks", "PROD__TYPE"]
+    assert [part for part in parts if part in text] == (parts if catalog_type == "glue" else [])

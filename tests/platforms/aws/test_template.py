@@ -14,7 +14,12 @@ from tests.jobs import run_command
 
 IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"
 KMS_KEY = "arn:aws:kms:eu-west-1:123456789012:key/1234abcd"
-DEPLOYMENT = Deployment(image=IMAGE, log_locations=("s3://ads/logs/",), kms_key_arns=(KMS_KEY,))
+DEPLOYMENT = Deployment(
+    image=IMAGE,
+    log_locations=("s3://ads/logs/",),
+    kms_key_arns=(KMS_KEY,),
+    glue_tables=("iceberg://prod/ads.clicks",),
+)
 
 
 def list_resources(resource_type, deployment=DEPLOYMENT):
@@ -23,7 +28,16 @@ def list_resources(resource_type, deployment=DEPLOYMENT):
 
 
 def test_printed_template_passes_cfn_lint(tmp_path):
-    options = "--image", IMAGE, "--logs", "s3://ads/logs/", "--kms-key", KMS_KEY
+    options = (
+        "--image",
+        IMAGE,
+        "--logs",
+        "s3://ads/logs/",
+        "--glue-table",
+        *DEPLOYMENT.glue_tables,
+        "--kms-key",
+        KMS_KEY,
+    )
     text = run_command(tmp_path, "deploy", *options, "--print-template").stdout
     assert json.loads(text) == create_template(DEPLOYMENT)
     assert cfnlint.api.lint(text, regions=["eu-west-1"]) == []

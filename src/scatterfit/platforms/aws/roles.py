@@ -35,12 +35,23 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
         ("s3:DeleteObject",): deletable + [f"{bucket}/runs/*" for bucket in buckets[1:]],
         ("s3:GetObject",): [f"arn:aws:s3:::{path}" for path in sorted(log_objects)],
         ("kms:Decrypt",): list(deployment.kms_key_arns),
+        ("glue:GetTable",): _list_glue_arns(deployment),
         ("lambda:InvokeFunction",): [{"Fn::Sub": function_arn + name} for name in function_names],
         ("logs:CreateLogStream", "logs:PutLogEvents"): [get_arn("LogGroup")],
     }
     role = _create_role({"Principal": {"Service": "lambda.amazonaws.com"}}, resources_by_actions)
     _check_policy_size(deployment, role["Properties"]["Policies"][0]["PolicyDocument"])
     return role
+
+
+def _list_glue_arns(deployment: Deployment) -> list[Json]:
+    """Reading a table needs the permission on its database and on the catalog too."""
+    names: set[str] = set()
+    for url in deployment.glue_tables:
+        database, table = url.rpartition("/")[2].lower().split(".")
+        names |= {"catalog", f"database/{database}", f"table/{database}/{table}"}
+    prefix = "arn:aws:glue:${AWS::Region}:${AWS::AccountId}:"
+    return [{"Fn::Sub": prefix + name} for name in sorted(names)]
 
 
 def _check_policy_size(deployment: Deployment, policy: Json) -> None:

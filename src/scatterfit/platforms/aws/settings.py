@@ -20,6 +20,7 @@ _IMAGE_URI = re.compile(
     r"[a-z0-9._/-]+(:[\w.-]+|@sha256:[0-9a-f]{64})"
 )
 _LOG_LOCATION = re.compile(r"s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[^*?${}\x00-\x1f]*)?")
+_GLUE_TABLE = r"\Aiceberg://[A-Za-z0-9_-]+/[A-Za-z0-9_-]+\.[A-Za-z0-9_-]+\Z"
 _KMS_KEY_ARN = r"\Aarn:aws:kms:[a-z0-9-]+:\d{12}:key/[a-z0-9-]+\Z"
 
 
@@ -34,6 +35,9 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
     """The s3:// buckets, directories or objects that workers may read."""
     kms_key_arns: tuple[Annotated[str, msgspec.Meta(pattern=_KMS_KEY_ARN)], ...] = ()
     """The keys that encrypt the logs, if they use SSE-KMS."""
+    glue_tables: tuple[Annotated[str, msgspec.Meta(pattern=_GLUE_TABLE)], ...] = ()
+    """The tables in the stack's Glue catalog that scheduled jobs may read, each as
+    `iceberg://CATALOG/DATABASE.TABLE`."""
     bucket_count: Annotated[int, msgspec.Meta(ge=1, le=24)] = DEFAULT_BUCKET_COUNT
     """The number of buckets that runs are striped over, from 1 to 24."""
     memory_sizes_mb: tuple[Annotated[int, msgspec.Meta(ge=128, le=10240)], ...] = (

@@ -72,6 +72,8 @@ def _create_bucket(name: str) -> Json:
 
 def _create_function(deployment: Deployment, name: str, memory_mb: int, seconds: int) -> Json:
     """The function is outside any VPC, where a fleet would share a few GB/s."""
+    catalogs = (url.split("/")[2].upper().replace("-", "_") for url in deployment.glue_tables)
+    variables = {f"PYICEBERG_CATALOG__{name}__TYPE": "glue" for name in catalogs}
     return {
         "Type": "AWS::Lambda::Function",
         "Properties": {
@@ -84,6 +86,7 @@ def _create_function(deployment: Deployment, name: str, memory_mb: int, seconds:
             "Role": get_arn("FunctionRole"),
             "RecursiveLoop": "Allow",  # Otherwise the 16th handover in a chain is dropped.
             "LoggingConfig": {"LogGroup": {"Ref": "LogGroup"}},
+            **({"Environment": {"Variables": variables}} if variables else {}),
         },
     }
 

@@ -6,8 +6,17 @@ from pathlib import Path
 
 import msgspec
 
-from scatterfit.config.job import Job, JobSource, convert_table, load_job_template
+from scatterfit.config.job import (
+    CATALOG_URL,
+    Job,
+    JobSource,
+    convert_table,
+    list_patterns,
+    load_job_template,
+)
 from scatterfit.config.platform import PlatformConfig
+from scatterfit.data.sources.selection import translate_import_errors
+from scatterfit.data.sources.table_formats import ICEBERG
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.operations import apply_deployment, check_scheduled_job
 from scatterfit.platforms.aws.settings import Deployment
@@ -27,17 +36,35 @@ def deploy(
     """
     deployment = convert_table(msgspec.to_builtins(deployment), Deployment, "deploy")
     loaded_jobs = [load_job_template(job) for job in jobs]
-    check_scheduled_jobs(deployment, loaded_jobs)
+    deployment = add_scheduled_jobs(deployment, loaded_jobs)
     platform = apply_deployment(deployment, platform_path)
     for job in loaded_jobs:
         schedule(job, platform=platform)
     return platform
 
 
-def check_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> None:
+def add_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> Deployment:
+    """Return `deployment` with the Glue tables of `jobs`. Refuses a job that it cannot run."""
     for job in jobs:
         check_scheduled_job(deployment, job)
         if sum(other.name == job.name for other in jobs) > 1:
             raise InvalidJobError(
                 f"several jobs have name = {job.name!r}, and a name has only one schedule"
             )
+    glue_tables = sorted({*deployment.glue_tables, *filter(_is_glue_table, _list_tables(jobs))})
+    values = msgspec.to_builtins(deployment) | {"glue_tables": glue_tables}
+    return convert_table(values, Deployment, "deploy")
+
+
+def _list_tables(jobs: Sequence[Job]) -> set[str]:
+    inputs = (value for job in jobs for value in (job.data.train, job.data.holdout))
+    patterns = (pattern for value in inputs for pattern in list_patterns(value))
+    return {match[0] for match in map(CATALOG_URL.match, patterns) if match}
+
+
+def _is_glue_table(url: str) -> bool:
+    with translate_import_errors(ICEBERG, url):
+        from pyiceberg.utils.config import Config
+
+    properties = Config().get_catalog_config(url.split("/")[2]) or {}
+    return str(properties.get("type")).lower() == "glue"
