@@ -57,7 +57,12 @@ SetOption = Annotated[
 RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run id.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 OutputOption = Annotated[
-    Path | None, typer.Option("--output", metavar="DIR", help="Export the model to DIR.")
+    str | None,
+    typer.Option(
+        "--output",
+        metavar="DIR",
+        help="Export to this directory or s3:// URL. With a registry, only a promoted model.",
+    ),
 ]
 DetachOption = Annotated[bool, typer.Option("--detach", help="Start the workers and return.")]
 CheckOption = Annotated[

@@ -118,9 +118,9 @@ def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
 
 
-def print_output_path(run_id: str, path: Path, is_json: bool) -> None:
+def print_output_path(run_id: str, path: str, is_json: bool) -> None:
     if is_json:
-        print_json({"run_id": run_id, "path": str(path)})
+        print_json({"run_id": run_id, "path": path})
     else:
         print(escape_message(path))
 

@@ -1,7 +1,6 @@
 """Commands for schedules and the registry."""
 
 from datetime import date
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -91,7 +90,7 @@ def list_models(
 @registry_app.command("export")
 def export_model(
     name: NameArgument,
-    directory: Annotated[Path, typer.Argument(metavar="DIR", help="The output directory.")],
+    directory: Annotated[str, typer.Argument(metavar="DIR", help="A directory or s3:// URL.")],
     number: Annotated[
         int | None, typer.Option(min=1, help="The model number. Default: the latest.")
     ] = None,

@@ -1,6 +1,5 @@
 """The command that writes the HTML report."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -14,12 +13,12 @@ from scatterfit.cli.display import print_output_path
 def write_report(
     run_id: RunArgument,
     output_path: Annotated[
-        Path | None, typer.Option("--output", metavar="FILE", help="Default: ./RUN.html")
+        str | None, typer.Option("--output", metavar="FILE", help="Default: ./RUN.html")
     ] = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Write an HTML page about a run. It has the quality, the bill by cause and the workers."""
-    output_path = output_path or Path(f"{run_id}.html")
+    output_path = output_path or f"{run_id}.html"
     scatterfit.write_report(run_id, output_path, platform=platform)
     print_output_path(run_id, output_path, is_json)

@@ -145,14 +145,16 @@ def prune_runs(
 @app.command("export")
 def export_model(
     run_id: RunArgument,
-    directory: Annotated[Path | None, typer.Argument(metavar="[DIR]", help="Default: RUN")] = None,
-    output: Annotated[Path | None, typer.Option(metavar="DIR", help="The same as DIR.")] = None,
+    directory: Annotated[
+        str | None, typer.Argument(metavar="[DIR]", help="A directory or s3:// URL. Default: RUN")
+    ] = None,
+    output: Annotated[str | None, typer.Option(metavar="DIR", help="The same as DIR.")] = None,
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
     """Write the model of a run that has succeeded."""
-    if directory and output and directory != output:
+    if directory and output and Path(directory) != Path(output):
         raise InvalidJobError(f"DIR is {directory}, but --output is {output}")
-    output_directory = directory or output or Path(run_id)
+    output_directory = directory or output or run_id
     scatterfit.export(run_id, output_directory, platform=platform)
     print_output_path(run_id, output_directory, is_json)

@@ -4,7 +4,6 @@ import dataclasses
 import os
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -27,6 +26,7 @@ from scatterfit.service.maintenance.orphans import prune_orphans
 from scatterfit.service.maintenance.pruning import PruneResult, describe_skipped_run, prune_run
 from scatterfit.service.maintenance.repair import verify_and_restore_copy
 from scatterfit.service.maintenance.verification import Verification, verify_run
+from scatterfit.service.outputs import open_output
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.runs.liveness import add_platform_failures, is_known_dead, wait_for_workers
 from scatterfit.service.runs.logs import LogEntry, read_logs
@@ -175,10 +175,14 @@ def prune_all(*, kept_count: int = 1, platform: PlatformSource = None) -> list[P
 def export(
     run_id: str, output_directory: str | os.PathLike[str], *, platform: PlatformSource = None
 ) -> None:
-    """Write the model of a run that has succeeded."""
+    """Write the model of a run that has succeeded to a directory or an s3:// URL."""
     from scatterfit.service.runs.export import export_run  # The other operations need no kernel.
 
-    operate_on_run(run_id, platform, lambda _, run: export_run(run, Path(output_directory)))
+    async def write_output(connection: Connection, run: Run) -> None:
+        async with open_output(connection, output_directory) as directory:
+            await export_run(run, directory)
+
+    operate_on_run(run_id, platform, write_output)
 
 
 def iterate_versions(

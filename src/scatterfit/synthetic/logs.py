@@ -12,6 +12,7 @@ from typing import NamedTuple
 from isal import igzip
 
 from scatterfit.core.concurrency import get_core_count
+from scatterfit.core.output_paths import parse_output_url
 from scatterfit.errors import InvalidJobError, ScatterfitError
 from scatterfit.synthetic.retail_workload import RetailWorkload
 from scatterfit.synthetic.rows import (
@@ -62,6 +63,8 @@ def generate_logs(
     of the three paths exists. The job file is written last, and a failure removes the output.
     A `RetailWorkload` has files for each hour, so it excludes `file_count` and `compress`.
     """
+    if parse_output_url(directory):
+        raise InvalidJobError(f"{directory}: logs are generated only in a local directory")
     check_range("row_count", row_count, 1, MAX_ROW_COUNT)
     if holdout_row_count is None:
         holdout_row_count = min(max(row_count // 10, 1), MAX_DEFAULT_HOLDOUT_ROW_COUNT)

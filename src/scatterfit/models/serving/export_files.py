@@ -6,13 +6,14 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from safetensors import SafetensorError, safe_open
 
+from scatterfit.core.output_paths import OutputPath
 from scatterfit.errors import InvalidJobError
 
 TENSOR_FILE_NAME = "model.safetensors"
 DESCRIPTION_FILE_NAME = "model.json"
 METADATA_KEY = "scatterfit"
+PREFIX_SIZE = 1 << 20
 
 
 class ExportHeader(msgspec.Struct, frozen=True):
@@ -21,7 +22,7 @@ class ExportHeader(msgspec.Struct, frozen=True):
     scatterfit_format_version: int
 
 
-def check_export_directory(directory: str | os.PathLike[str]) -> None:
+def check_export_directory(directory: OutputPath) -> None:
     """Raise `InvalidJobError` if an export to `directory` would fail or replace another file."""
     directory = Path(directory)
     parent = next(path for path in (directory, *directory.parents) if os.path.lexists(path))
@@ -31,23 +32,24 @@ def check_export_directory(directory: str | os.PathLike[str]) -> None:
         raise InvalidJobError(
             f"cannot export to {directory}: {parent} is not a directory that can be written to"
         ) from error
-    readers = {TENSOR_FILE_NAME: _read_description, DESCRIPTION_FILE_NAME: Path.read_bytes}
-    for name, read_file in readers.items():
+    for name in (TENSOR_FILE_NAME, DESCRIPTION_FILE_NAME):
         try:
-            msgspec.json.decode(read_file(directory / name), type=ExportHeader)
+            with (directory / name).open("rb") as file:
+                check_replaced_file(directory, name, file.read(PREFIX_SIZE))
         except FileNotFoundError:
             continue
-        except (OSError, SafetensorError, msgspec.DecodeError) as error:
-            raise InvalidJobError(
-                f"cannot export to {directory}: {name} exists and is not a scatterfit export"
-            ) from error
+        except OSError as error:
+            raise InvalidJobError(f"cannot export to {directory}: {error}") from error
+
+
+def check_replaced_file(directory: OutputPath, name: str, prefix: bytes) -> None:
+    """Raise `InvalidJobError` unless the first `PREFIX_SIZE` bytes of a file are an export's."""
+    if b"scatterfit_format_version" not in prefix:
+        raise InvalidJobError(
+            f"cannot export to {directory}: {name} exists and is not a scatterfit export"
+        )
 
 
 def get_description(content: Any) -> bytes:
     """Return the JSON text in the metadata of an open tensor file."""
     return str((content.metadata() or {}).get(METADATA_KEY, "{}")).encode()
-
-
-def _read_description(file: Path) -> bytes:
-    with safe_open(file, framework="numpy") as content:
-        return get_description(content)

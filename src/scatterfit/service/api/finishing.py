@@ -1,20 +1,21 @@
 """What an attached client does after the start: follow, gate, export and bill."""
 
 import asyncio
+import logging
 import math
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.core.output_paths import OutputPath
 from scatterfit.errors import StoreError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import add_available_bill
+from scatterfit.service.outputs import open_output
 from scatterfit.service.runs.follow import (
     ProgressCallback,
     follow_run,
@@ -32,13 +33,13 @@ OUTAGE_EXIT_MARGIN_SECONDS = 22.0
 OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
 """The bill may come from the store, whose outage must not delay the report of a stall."""
 
-OutputDirectory = str | os.PathLike[str] | None
+_logger = logging.getLogger(__name__)
 
 
 async def finish_run(
     connection: Connection,
     run: Run,
-    output_directory: OutputDirectory,
+    output_directory: OutputPath | None,
     on_progress: ProgressCallback | None,
     watcher: DeathWatcher | None = None,
 ) -> RunResult:
@@ -76,8 +77,15 @@ async def finish_run(
             # The gate may have started a replay, whose invocations belong to the bill.
             exits = scope.start(wait_for_workers(connection.platform, run))
         if result.state == "succeeded" and output_directory is not None:
-            with _add_run_note(run, "its export"):
-                await export_run(run, Path(output_directory), await preload)
+            if result.promotion is None or result.promotion.is_promoted:
+                with _add_run_note(run, "its export"):
+                    async with open_output(connection, output_directory) as directory:
+                        await export_run(run, directory, await preload)
+            else:
+                _logger.warning(
+                    f"note: {output_directory} is unchanged, because the model is not promoted; "
+                    f"`scatterfit export {result.run_id} DIR` writes it elsewhere"
+                )
         await exits
     bill_deadline = get_monotonic_time() + OUTAGE_BILL_TIMEOUT_SECONDS
     if not result.is_version_lower_bound:  # A recorded stall may be due to a hanging bucket too.

@@ -5,26 +5,26 @@ import logging
 import time
 from contextlib import ExitStack
 from functools import partial
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, JobSource, describe_settings
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
+from scatterfit.core.output_paths import OutputPath, parse_output_url
 from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.invoker import LambdaLauncher
-from scatterfit.models.serving.export_files import check_export_directory
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.run import Run
-from scatterfit.service.api.finishing import OutputDirectory, finish_run
+from scatterfit.service.api.finishing import finish_run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.maintenance.repair import restore_registry_copies
 from scatterfit.service.operations import operate_on_run, read_billed_status
+from scatterfit.service.outputs import check_local_output, check_store_output, open_output
 from scatterfit.service.runs.follow import (
     ProgressCallback,
     describe_store_failure,
@@ -59,22 +59,23 @@ _logger = logging.getLogger(__name__)
 
 def train(
     job: JobSource,
-    output_directory: OutputDirectory = None,
+    output_directory: OutputPath | None = None,
     *,
     platform: PlatformSource = None,
     on_progress: ProgressCallback | None = None,
 ) -> RunResult:
     """Run `job` to its end, and export the model if it succeeded.
 
+    `output_directory` may be an s3:// URL. With a registry, only a promoted model is exported.
     In a `dict`, `data.train` and `data.holdout` may be pandas or Polars frames or Arrow tables.
     A job or input that is found invalid before the run starts raises `InvalidJobError` or
     `InvalidInputError`. After that, the result's `state` and `reason` tell the outcome.
     """
     start_time = time.monotonic()
-    if output_directory is not None:
-        check_export_directory(output_directory)
+    check_local_output(output_directory)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
+        await check_store_output(connection, output_directory)
         launcher = connection.platform.create_launcher()
         watcher = DeathWatcher(launcher, partial(find_dead_launch, connection.platform))
         async with TaskScope() as scope:
@@ -109,7 +110,7 @@ def submit(job: JobSource, *, platform: PlatformSource = None) -> RunResult:
 
 def resume(
     run_id: str,
-    output_directory: OutputDirectory = None,
+    output_directory: OutputPath | None = None,
     *,
     changes: RunChanges = NO_CHANGES,
     detach: bool = False,
@@ -123,12 +124,12 @@ def resume(
     that has succeeded, which raises `RepairError` if that is impossible.
     """
     start_time = time.monotonic()
-    if output_directory is not None:
-        if detach:
-            raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
-        check_export_directory(output_directory)
+    if output_directory is not None and detach:
+        raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
+    check_local_output(output_directory)
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
+        await check_store_output(connection, output_directory)
         launcher = connection.platform.create_launcher()
         control = await find_last_control_record(run)
         requested, _ = changes.apply_to(control, run.spec.shard_count)
@@ -163,28 +164,29 @@ def resume(
 
 
 def train_reference(
-    job: JobSource, output_directory: OutputDirectory = None, *, platform: PlatformSource = None
+    job: JobSource, output_directory: OutputPath | None = None, *, platform: PlatformSource = None
 ) -> RunResult:
     """Do the computation of `job` in this process. s3:// input and warm starts need a store."""
     start_time = time.monotonic()
-    if output_directory is not None:
-        check_export_directory(output_directory)
+    check_local_output(output_directory)
     with ExitStack() as stack:
         job = stack.enter_context(open_job(job))
         start_compilation(job.model)
         connection = None
-        if has_store_input(job) or may_warm_start(job):
+        has_store_output = output_directory is not None and parse_output_url(output_directory)
+        if has_store_output or has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))
         result = run_coroutine(_compute_reference(job, connection, output_directory))
     return add_total_seconds(result, start_time)
 
 
 async def _compute_reference(
-    job: Job, connection: Connection | None, output_directory: OutputDirectory
+    job: Job, connection: Connection | None, output_directory: OutputPath | None
 ) -> RunResult:
     from scatterfit.reference import run_reference
     from scatterfit.service.runs.export import write_export
 
+    await check_store_output(connection, output_directory)
     client = connection.client if connection else None
     base = None
     job, inputs = await freeze_inputs(job, connection)
@@ -209,10 +211,16 @@ async def _compute_reference(
         _logger.warning(revision.describe())
         summary = revision.summary
     if output_directory is not None:
-        directory = Path(output_directory)
-        write_export(
-            directory, reference.replica, job, summary, reference.metrics, reference.profile, None
-        )
+        async with open_output(connection, output_directory) as directory:
+            write_export(
+                directory,
+                reference.replica,
+                job,
+                summary,
+                reference.metrics,
+                reference.profile,
+                None,
+            )
     result = summarize_history(tuple(reference.history), job.training, "succeeded")
     return replace(
         result,

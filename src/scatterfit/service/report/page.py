@@ -9,16 +9,20 @@ from xml.etree.ElementTree import Element, tostring
 
 import msgspec
 
+from scatterfit.core.output_paths import parse_output_url
 from scatterfit.core.segments import tabulate_segments
-from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.selection import PlatformSource
+from scatterfit.protocol.run import Run
+from scatterfit.service.connection import Connection
 from scatterfit.service.operations import operate_on_run
+from scatterfit.service.outputs import translate_output_errors
 from scatterfit.service.report import quality, timelines
 from scatterfit.service.report.causes import itemize_bill
 from scatterfit.service.report.claim_intervals import ClaimInterval, list_claim_intervals
 from scatterfit.service.report.history import RunHistory, read_history
 from scatterfit.service.report.markup import create_element, create_note, create_table
 from scatterfit.service.report.steps import Cause, StepTotal, compute_step_table
+from scatterfit.storage.interface import Location
 
 MAX_EVENT_COUNT = 500
 CONTENT_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
@@ -27,12 +31,18 @@ CONTENT_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 def write_report(
     run_id: str, output_path: str | os.PathLike[str], *, platform: PlatformSource = None
 ) -> None:
-    """Write the report of a run in any state."""
-    page = render_page(operate_on_run(run_id, platform, read_history))
-    try:
-        Path(output_path).write_text(page, encoding="utf-8")
-    except OSError as error:
-        raise InvalidJobError(f"{output_path}: {error.strerror}") from None
+    """Write the report of a run in any state to a file or an s3:// URL."""
+    url = parse_output_url(output_path)
+
+    async def write_page(connection: Connection, run: Run) -> None:
+        page = render_page(await read_history(connection, run)).encode()
+        with translate_output_errors(output_path):
+            if url:
+                await connection.client.put(Location(*url), page)
+            else:
+                Path(output_path).write_bytes(page)
+
+    operate_on_run(run_id, platform, write_page)
 
 
 def render_page(history: RunHistory) -> str:
