@@ -11,11 +11,17 @@
 has no copy and no marker of its number.
 
 A submission, the gate, `registry promote` and `registry rollback` first do the same for each outcome whose number follows
-the registry's last. That costs one or two GETs per run of the job. An incomplete run is an error, except that a rollback
+the registry's last. That costs one or two GETs per unpromoted run of the job. An incomplete run is an error, except that a rollback
 reserves its number and appends an intact entry. Serving reads no outcomes, so it continues with the earlier model.
 
-**Status:** open for a run that started after `index/` was copied, until `prune --all` restores its marker. The store's
-interface has no listing of directories, so finding it would take a listing of every run's objects. That was not built.
+A run that started after `index/` was copied is found by one listing of the directories under `runs/`, and gets its
+marker again. Runs that a marker of the registry names are skipped, so the requests do not grow with the chain.
 
-**Test:** `tests/nightly/test_missing_entries.py`, where `test_entry_of_an_unindexed_run_is_restored` is expected to fail,
+A rollback has no outcome, so restoring the promotion after it left a damaged number, and the undone model in the lineage.
+The run of that promotion now stores the preceding entries. Inferring them from `warm_start_run` was rejected, since a
+run from scratch has none.
+
+**Status:** fixed. For a run that an earlier release promoted, the number of such a rollback stays damaged.
+
+**Test:** `tests/nightly/test_missing_entries.py`,
 and the two tests of a run `promoted_during_the_copy` in `tests/service/test_copied_store.py`.

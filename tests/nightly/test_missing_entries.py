@@ -11,6 +11,7 @@ from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import Registry
 from scatterfit.nightly.verdicts import open_registry, read_promotion
+from scatterfit.service.maintenance.repair import restore_registry_copies
 from scatterfit.service.runs import promotion
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
@@ -88,12 +89,28 @@ def test_incomplete_run_is_an_error_until_a_rollback_reserves_its_number(runs):
     restore_entries(runs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the index lists the runs")
 def test_entry_of_an_unindexed_run_is_restored(runs):
     delete_models(runs, 3)
     delete_objects(runs[0], runs[2].keys.index_marker.key)
     restore_entries(runs)
     assert len(list_entries(runs)) == 3
+    assert asyncio.run(runs[2].client.head(runs[2].keys.index_marker))
+
+
+@pytest.mark.parametrize("command", ["submit", "resume"])
+def test_operator_entries_are_restored_with_the_promotion_after_them(runs, command):
+    asyncio.run(roll_back(runs[0]))
+    asyncio.run(promote_manually(runs[2], asyncio.run(read_promotion(runs[2])), 0.0))
+    asyncio.run(roll_back(runs[0], 1))
+    run = finish_night(runs[0].client.store, 4)
+    assert asyncio.run(promote_run(run, compare_stored_metrics, 0.0)).model_number == 7
+    expected = list_entries(runs)
+    delete_objects(run, *(f"/job/{number:06}" for number in range(4, 8)))
+    if command == "submit":
+        restore_entries(runs)
+    else:
+        asyncio.run(restore_registry_copies(run))
+    assert list_entries(runs) == expected
 
 
 def test_registry_has_its_models_if_every_listing_is_empty(runs, monkeypatch):
@@ -118,4 +135,6 @@ def test_reader_accepts_a_refusal_for_an_absent_entry(runs, monkeypatch):
         return await get(location, *arguments)
 
     monkeypatch.setattr(client.store, "get", get_existing_object)
-    assert asyncio.run(Registry(client, "bucket", "job", is_read_only=True).find_last_number()) == 3
+    assert (
+        asyncio.run(Registry(client, ["bucket"], "job", is_read_only=True).find_last_number()) == 3
+    )

@@ -70,7 +70,7 @@ def test_racing_and_crashing_promotions_keep_the_registry_ordered(seed):
         ]
         outcomes = await asyncio.gather(*map(promote_with_crashes, runs * 2))
         client = runs[0].client
-        entries = await Registry(client, "bucket", "job").list_entries()
+        entries = await Registry(client, ["bucket"], "job").list_entries()
         objects = await client.list_objects(Location("bucket", "runs/"))
         await client.delete(Location("bucket", info.key) for info in objects)
         for entry in entries:
@@ -102,7 +102,7 @@ def test_damage_to_one_copy_of_an_entry_changes_nothing(action, number, prefix):
         store = MemoryStore()
         for day in (1, 2, 3, 4):
             run, _ = await promote_night(store, day)
-        registry = Registry(run.client, "bucket", "job")
+        registry = Registry(run.client, ["bucket"], "job")
         entries = await registry.list_entries()
         await damage_object(
             run.client, Location("bucket", f"{prefix}/job/{number:06}.json"), action
@@ -129,7 +129,7 @@ def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(ac
         await damage_object(
             run.client, Location("bucket", "backups/registry/job/000002.json"), action
         )
-        entries = await Registry(run.client, "bucket", "job").list_entries()
+        entries = await Registry(run.client, ["bucket"], "job").list_entries()
         assert [isinstance(entry, DamagedEntry) for entry in entries] == [False, True]
         run, refusal = await promote_night(store, 4)
         assert "registry.require_comparison = false" in refusal.failures[0]
@@ -189,7 +189,7 @@ def roll_back(run, number=None):
 
 
 async def list_run_ids(run):
-    return [entry.run_id for entry in await Registry(run.client, "bucket", "job").list_entries()]
+    return [entry.run_id for entry in await Registry(run.client, ["bucket"], "job").list_entries()]
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -215,7 +215,9 @@ def test_rollbacks_undo_promotions_like_a_stack(seed):
                 with pytest.raises(InvalidJobError, match="has no previous model"):
                     await roll_back(run)
             assert await list_run_ids(run) == [f"night-{stack[-1]}" for stack in stacks]
-            recent = await Registry(run.client, "bucket", "job").list_recent_entries(len(stacks), 3)
+            recent = await Registry(run.client, ["bucket"], "job").list_recent_entries(
+                len(stacks), 3
+            )
             assert [entry.date.day for entry in recent] == stacks[-1][-3:]
             # The base is of an earlier date, also when the served date is repeated.
             job = replace(run.spec.job, date=recent[-1].date)

@@ -65,7 +65,7 @@ async def has_holdout(run):
 
 
 async def damage_entry(run, number, action):
-    for location in open_registry(run).get_copies(number):
+    for location in open_registry(run).list_copies(number)[0]:
         await damage_object(run.client, location, action)
 
 
@@ -193,7 +193,7 @@ def test_deleted_last_entry_keeps_its_number(has_late_write):
         late_entry = replace(await open_registry(run).select_entry(2), run_id="late")
         await damage_entry(run, 2, "delete")
         if has_late_write:
-            location = open_registry(run).get_copies(2).primary
+            location = open_registry(run).list_copies(2)[0].primary
             await run.client.create(location, encode_record(late_entry))
         entries = await open_registry(run).list_entries()
         assert [isinstance(entry, DamagedEntry) for entry in entries] == [False, True]

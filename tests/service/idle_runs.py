@@ -78,7 +78,7 @@ async def commit_result(run, log_loss=0.4):
         await run.commit(Manifest(run_id=run.spec.run_id, round_index=round_index, **fields))
 
 
-async def start_idle_run(store=None, run_id="run", submit_time=0.0, **tables):
+async def start_idle_run(store=None, run_id="run", submit_time=0.0, buckets=("bucket",), **tables):
     """Return a run of 4 shards and 1 round, launched at time 0, whose workers never start."""
     workers = {"count": 4, "memory_mb": 1024}
     training = {"shard_count": 4, "round_count": 1, "epoch_count": 1}
@@ -88,7 +88,7 @@ async def start_idle_run(store=None, run_id="run", submit_time=0.0, **tables):
         run_id=run_id,
         submit_time=submit_time,
         kernel_version=KERNEL_VERSION,
-        buckets=("bucket",),
+        buckets=buckets,
         job=job,
         shard_count=4,
         round_count=1,

@@ -276,3 +276,19 @@ def test_verify_restores_the_records_of_a_model_whose_run_is_deleted(tmp_path, r
         problems = scatterfit.verify(run_id, platform=platform).problems
         assert ["`verify` has restored it" in problem for problem in problems] == [True] * 3
         assert scatterfit.verify(run_id, platform=platform).is_valid
+
+
+@pytest.mark.parametrize("command", ["train", "resume"])
+def test_released_registry_gains_a_mirror(tmp_path, released_store, command):
+    run_id, digest = read_runs(released_store)["promoted"]
+    with open_copy(released_store, tmp_path) as platform:
+        if command == "train":
+            scatterfit.train(create_job(tmp_path, 2), platform=platform)
+        else:
+            scatterfit.resume(run_id, platform=platform)
+        expected_entries = scatterfit.list_models("clicks", platform=platform)
+        locations = [item for item in list_locations(platform, "") if item.bucket == "copy-0"]
+        asyncio.run(Connection(platform).client.delete(locations))
+        assert scatterfit.list_models("clicks", platform=platform) == expected_entries
+        scatterfit.export_promoted("clicks", tmp_path / "model", number=1, platform=platform)
+    assert read_digest(tmp_path / "model") == digest

@@ -22,7 +22,7 @@ async def roll_back_registry(
 
     The model is chosen once, so callers that race from the same entry go back one step in all.
     """
-    registry = Registry(client, buckets[0], name)
+    registry = Registry(client, buckets, name)
     if number is None:
         number = await _find_previous_number(registry, name)
     entry = await registry.select_entry(number)
@@ -39,7 +39,7 @@ async def promote_manually(run: Run, outcome: Promotion, now: float) -> Registry
     await _restore_model(run.client, buckets, run.spec.run_id)
     await restore_missing_entries(run.client, buckets, run.spec.job.name)
     await run.client.create(run.keys.manual_request, b"")
-    registry = Registry(run.client, buckets[0], run.spec.job.name)
+    registry = Registry(run.client, buckets, run.spec.job.name)
     entry = await registry.serve_model(replace(await describe_model(run, 0), is_manual=True))
     if not outcome.is_promoted:
         record = replace(

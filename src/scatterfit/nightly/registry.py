@@ -4,6 +4,9 @@ Each entry is stored twice, so that the loss of one object loses neither a model
 An empty *marker* follows the two copies. Its key, which corruption cannot alter, keeps the number's
 run and what a rollback has undone.
 
+The first bucket decides a race for a number. A second bucket then gets a *mirror* of all three
+objects, and readers consult both, so either bucket may be emptied or restored to an older state.
+
 The last entry is the served model. Its *lineage* is the entries from the last to the first, without
 those that a rollback has undone.
 """
@@ -11,27 +14,39 @@ those that a rollback has undone.
 import datetime
 import logging
 import re
-from collections.abc import AsyncIterator, Callable
-from contextlib import suppress
-from typing import Any, NamedTuple
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Any
 
 import msgspec
 
 from scatterfit.config.job import NAME_PATTERN
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.core.metrics import Metrics
-from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError, StoreUnavailableError
+from scatterfit.errors import (
+    BucketNotFoundError,
+    CorruptObjectError,
+    InvalidJobError,
+    StoreError,
+    StoreUnavailableError,
+)
+from scatterfit.nightly.registry_keys import Marker, RegistryKeys, list_registry_keys
+from scatterfit.nightly.reported_numbers import list_indexed_run_ids, read_reported_runs
 from scatterfit.protocol.backups import (
+    StoredRecord,
     create_both_copies,
+    create_missing_copies,
+    find_intact_copy,
     read_copy,
     read_either_copy,
-    restore_copies,
+    try_create_object,
 )
-from scatterfit.protocol.keys import RUN_INDEX_PREFIX, KeyLayout, RecordCopies
-from scatterfit.protocol.records import list_record_indices, read_record
+from scatterfit.protocol.keys import KeyLayout, RecordCopies
+from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+
+CHECKED_ENTRY_COUNT = 14
+"""A new entry repairs corrupt copies of this many last entries, and deleted copies of all."""
 
 _logger = logging.getLogger(__name__)
 
@@ -61,22 +76,17 @@ class DamagedEntry(msgspec.Struct, frozen=True):
     error: str
 
 
-class _Marker(NamedTuple):
-    """The part of an entry that outlasts both copies."""
+class PrecedingEntries(msgspec.Struct, frozen=True):
+    """The entries directly before a run's first that serve an earlier run again, as rollbacks do.
 
-    restored_number: int
-    """0 unless the entry is a rollback."""
-    run_id: str
+    No outcome names them, so that run stores them for a backup that has only the run.
+    """
 
-
-def _get_marker(entry: RegistryEntry) -> _Marker:
-    return _Marker(entry.restored_number or 0, entry.run_id)
+    entries: list[RegistryEntry]
 
 
-class _Outcome(msgspec.Struct, frozen=True):
-    """The part of a run's `Promotion` that names an entry."""
-
-    model_number: int | None = None
+def _get_marker(entry: RegistryEntry) -> Marker:
+    return Marker(entry.restored_number or 0, entry.run_id)
 
 
 def check_job_name(name: str) -> str:
@@ -93,72 +103,114 @@ class Registry:
     """
 
     def __init__(
-        self, client: StoreClient, bucket: str, name: str, is_read_only: bool = False
+        self, client: StoreClient, buckets: Sequence[str], name: str, is_read_only: bool = False
     ) -> None:
+        assert not isinstance(buckets, str)
         self._is_read_only = is_read_only
         self._client = client
-        self._bucket = bucket
+        self._bucket = buckets[0]
         self._name = check_job_name(name)
-        self._prefixes = RecordCopies(
-            Location(bucket, f"registry/{name}/"), Location(bucket, f"backups/registry/{name}/")
-        )
-        self._marker_prefix = Location(bucket, f"backups/numbers/{name}/")
-        self._markers: dict[int, _Marker] = {}
-        """As of the last call of `find_last_number`."""
+        self._bucket_keys = list_registry_keys(buckets, name)
+        self._markers: dict[int, Marker] = {}
+        """Like the following attributes, as of the last call of `find_last_number`."""
+        self._marked_numbers: dict[RegistryKeys, set[int]] = {}
+        self._last_number = 0
 
     async def find_last_number(self) -> int:
         """Return the highest number that is taken, or 0 for an empty registry."""
-        is_restricted = False
-        try:
-            self._markers |= await self._list_markers()
-        except StoreError as error:
-            if isinstance(error, StoreUnavailableError) or not self._is_read_only:
-                raise
-            _logger.warning("note: a deleted last entry would go unnoticed: %s", error)
-            is_restricted = True
-        primary_numbers, backup_numbers = await gather(map(self._list_numbers, self._prefixes))
+        first_keys = self._bucket_keys[0]
+        for keys in list(self._bucket_keys):
+            await self._update_markers(keys)
+        primary_numbers, backup_numbers = await self._list_numbers(first_keys)
         last_number = max([0, *primary_numbers, *backup_numbers, *self._markers])
         while await self._has_unlisted_entry(last_number + 1):
             last_number += 1
-        if last_number in self._markers or is_restricted:
-            return last_number
-        # Without markers, as in earlier releases, only the runs show that an entry was deleted.
-        return max([last_number, *await self.read_reported_runs()])
+        if last_number not in self._markers and first_keys in self._marked_numbers:
+            # Without markers, as in earlier releases, only the runs show that an entry was deleted.
+            run_ids = await list_indexed_run_ids(self._client, self._bucket)
+            reported = await read_reported_runs(self._client, self._bucket, self._name, run_ids)
+            last_number = max([last_number, *reported])
+        self._last_number = last_number
+        return last_number
+
+    async def _update_markers(self, keys: RegistryKeys) -> None:
+        """The mirror's markers replace the others, since the first bucket may have lost a write."""
+        is_mirror = keys is not self._bucket_keys[0]
+        try:
+            markers = await keys.list_markers(self._client)
+        except StoreError as error:
+            is_deleted = is_mirror and isinstance(error, BucketNotFoundError)
+            if not (is_deleted or self._is_expected_refusal(error)):
+                raise
+            _logger.warning("note: a deleted last entry could go unnoticed: %s", error)
+            if is_mirror:
+                del self._bucket_keys[1:]
+        else:
+            self._markers |= markers
+            self._marked_numbers.setdefault(keys, set()).update(markers)
+
+    def _is_expected_refusal(self, error: StoreError) -> bool:
+        return self._is_read_only and not isinstance(error, StoreUnavailableError)
+
+    async def _list_numbers(self, keys: RegistryKeys) -> list[set[int]]:
+        return await gather(keys.list_numbers(self._client, key) for key in keys.entry_prefixes)
 
     async def _has_unlisted_entry(self, number: int) -> bool:
         """A malformed page ends a listing without an error, so only a GET confirms the end."""
-        copies = self.get_copies(number)
+        keys = [location for copies in self.list_copies(number) for location in copies]
         try:
-            return any(await gather(read_copy(self._client, key, RegistryEntry) for key in copies))
+            return any(await gather(read_copy(self._client, key, RegistryEntry) for key in keys))
         except CorruptObjectError as error:
             raise StoreUnavailableError(
-                f"the store does not list {copies.primary.key}, but returns data for it: {error}"
+                f"the store does not list {keys[0].key}, but returns data for it: {error}"
             ) from None
         except StoreError as error:
             # S3 can answer 403 for an absent key if the caller may list only some prefixes.
-            if isinstance(error, StoreUnavailableError) or not self._is_read_only:
+            if not self._is_expected_refusal(error):
                 raise
             return False
 
     async def read_entry(self, number: int) -> RegistryEntry | DamagedEntry:
         """Return the entry of a number that `find_last_number` has found to be taken."""
-        copies = self.get_copies(number)
         try:
-            stored = await wait_briefly(
-                lambda: read_either_copy(self._client, copies, RegistryEntry)
-            )
+            stored = await wait_briefly(lambda: self._read_either_bucket(number))
         except CorruptObjectError as error:
             return DamagedEntry(number, str(error))
         if stored is None:
-            return DamagedEntry(number, f"{copies.primary.key} is missing")
-        if self._markers.get(number) not in (None, _get_marker(stored.record)):
-            return DamagedEntry(number, f"{copies.primary.key} was replaced by a late write")
+            return DamagedEntry(number, f"{self.list_copies(number)[0].primary.key} is missing")
+        for keys in self._bucket_keys[1:]:
+            # An entry that is reported must stay, although its writer may have left no mirror.
+            if number == self._last_number == max(self._marked_numbers[keys], default=0) + 1:
+                await try_create_object(self._client, keys.get_copies(number).backup, stored.data)
         return stored.record
+
+    async def _read_either_bucket(self, number: int) -> StoredRecord[RegistryEntry] | None:
+        errors = []
+        for copies in self.list_copies(number):
+            try:
+                stored = await read_either_copy(self._client, copies, RegistryEntry)
+            except CorruptObjectError as error:
+                errors.append(str(error))
+                continue
+            if stored and self._matches_marker(stored.record):
+                return stored
+            if stored:
+                errors.append(f"{copies.primary.key} was replaced by a late write")
+        if errors:
+            raise CorruptObjectError(errors[0])
+        return None
+
+    def _matches_marker(self, entry: RegistryEntry) -> bool:
+        return self._markers.get(entry.number) in (None, _get_marker(entry))
+
+    def list_marked_run_ids(self) -> set[str]:
+        """Return the runs that the markers name, as of the last call of `find_last_number`."""
+        return {marker.run_id for marker in self._markers.values()}
 
     async def list_run_numbers(self, run_id: str) -> list[int]:
         """Return the numbers of the entries that name `run_id`, also damaged ones, in order."""
 
-        async def read_marker(number: int) -> _Marker | None:
+        async def read_marker(number: int) -> Marker | None:
             return self._markers.get(number) or self._find_marker(await self.read_entry(number))
 
         markers = await map_concurrently(read_marker, range(1, await self.find_last_number() + 1))
@@ -241,6 +293,8 @@ class Registry:
         """
         number = await self.find_last_number()
         served = await self.read_entry(number) if number else None
+        if isinstance(served, RegistryEntry) and served.run_id == entry.run_id:
+            await self._complete_entry(number)  # Its writer may have been killed.
         while not (isinstance(served, RegistryEntry) and served.run_id == entry.run_id):
             number += 1
             served = await self.create_entry(msgspec.structs.replace(entry, number=number))
@@ -250,76 +304,82 @@ class Registry:
         """Return the entry that holds `entry.number`. The previous number must be taken."""
         # A deletion reopens the key, so the conditional write alone could reuse a number.
         if entry.number > await self.find_last_number():
-            copies = self.get_copies(entry.number)
-            stored = await create_both_copies(self._client, copies, entry)
-            holder: RegistryEntry | DamagedEntry = stored.record
+            holder: RegistryEntry | DamagedEntry = await self._create_copies(entry)
         else:
             holder = await self.read_entry(entry.number)
-        await map_concurrently(self._restore_entry, range(1, entry.number + 1))
-        # The next command must find what this one reports.
-        await wait_briefly(lambda: self._restore_entry(entry.number))
+        await self._complete_entry(entry.number)
         return holder
 
     async def recreate_entry(self, entry: RegistryEntry) -> None:
         """Store a past entry unless the registry has a copy or a marker of its number."""
         await self.find_last_number()
-        copies = self.get_copies(entry.number)
-        has_copy = any(await map_concurrently(self._client.head, copies))
+        locations = [location for copies in self.list_copies(entry.number) for location in copies]
+        has_copy = any(await map_concurrently(self._client.head, locations))
         if entry.number not in self._markers and not has_copy:
-            await create_both_copies(self._client, copies, entry)
-            await wait_briefly(lambda: self._restore_entry(entry.number))
+            await self._create_copies(entry)
+            await wait_briefly(lambda: self.restore_entry(entry.number))
 
-    async def _restore_entry(self, number: int) -> RegistryEntry | None:
-        """Give an entry two intact copies and its marker. Return None if no copy is intact."""
-        stored = await restore_copies(self._client, self.get_copies(number), RegistryEntry)
-        if stored is None:
+    async def _create_copies(self, entry: RegistryEntry) -> RegistryEntry:
+        """Return the entry that wins its number. The mirror gets the first bucket's winner."""
+        for copies in self.list_copies(entry.number):
+            entry = (await create_both_copies(self._client, copies, entry)).record
+        return entry
+
+    async def _complete_entry(self, last_number: int) -> None:
+        """Store all that follows the copies of an entry, and repair the entries before it."""
+        # The next command must find what this one reports.
+        await wait_briefly(lambda: self.restore_entry(last_number))
+        await self._store_preceding_entries(last_number)
+        complete_numbers = set(range(last_number - CHECKED_ENTRY_COUNT))
+        for keys in self._bucket_keys:
+            listings = await self._list_numbers(keys)
+            complete_numbers.intersection_update(self._marked_numbers[keys], *listings)
+        numbers = (number for number in range(1, last_number) if number not in complete_numbers)
+        await map_concurrently(self.restore_entry, numbers)
+
+    async def _store_preceding_entries(self, last_number: int) -> None:
+        markers = sorted(self._markers.items(), reverse=True)
+        first_numbers = set({marker.run_id: number for number, marker in markers}.values())
+        entries = []
+        number = last_number - 1
+        while number in self._markers and number not in first_numbers:
+            if isinstance(entry := await self.read_entry(number), RegistryEntry):
+                entries.append(entry)
+            number -= 1
+        if entries and last_number in first_numbers:
+            keys = KeyLayout(self._markers[last_number].run_id, [self._bucket])
+            data = encode_record(PrecedingEntries(entries[::-1]))
+            await self._client.create(keys.preceding_entries, data)
+
+    async def restore_entry(self, number: int) -> RegistryEntry | None:
+        """Give a taken number its copies and marker in each bucket. None if no copy is intact."""
+        for copies in reversed(self.list_copies(number)):
+            stored = await find_intact_copy(self._client, copies, RegistryEntry)
+            if stored and self._matches_marker(stored.record):
+                break
+        else:
             return None
-        if number not in self._markers:
-            await self._create_marker(number, _get_marker(stored.record))
+        for copies in self.list_copies(number):
+            await create_missing_copies(self._client, copies, RegistryEntry, stored.data)
+        await self._create_markers(number, _get_marker(stored.record))
         return stored.record
 
     async def reserve_number(self, number: int, run_id: str) -> None:
         """Keep other runs from taking the number of a lost model. Its entry is then damaged."""
-        await self._create_marker(number, _Marker(0, run_id))
+        await self._create_markers(number, Marker(0, run_id))
 
-    async def _create_marker(self, number: int, marker: _Marker) -> None:
-        key = f"{self._marker_prefix.key}{number:06}-{marker.restored_number}-{marker.run_id}"
-        await self._client.create(Location(self._bucket, key), b"")
+    async def _create_markers(self, number: int, marker: Marker) -> None:
+        for keys in self._bucket_keys:
+            if number not in self._marked_numbers[keys]:
+                await self._client.create(keys.get_marker(number, marker), b"")
+                self._marked_numbers[keys].add(number)
         self._markers[number] = marker
 
-    def get_copies(self, number: int) -> RecordCopies:
-        return RecordCopies(
-            *(Location(bucket, f"{key}{number:06}.json") for bucket, key in self._prefixes)
-        )
+    def list_copies(self, number: int) -> list[RecordCopies]:
+        """Return the copies of an entry in the first bucket, and then those of its mirror."""
+        return [keys.get_copies(number) for keys in self._bucket_keys]
 
-    def _find_marker(self, entry: RegistryEntry | DamagedEntry) -> _Marker | None:
+    def _find_marker(self, entry: RegistryEntry | DamagedEntry) -> Marker | None:
         if isinstance(entry, RegistryEntry):
             return _get_marker(entry)
         return self._markers.get(entry.number)
-
-    async def _list_markers(self) -> dict[int, _Marker]:
-        listing = await self._client.list_objects(self._marker_prefix)
-        matches = (re.search(r"/([0-9]+)-([0-9]+)-([^/]+)\Z", info.key) for info in listing)
-        return {int(match[1]): _Marker(int(match[2]), match[3]) for match in filter(None, matches)}
-
-    async def _list_numbers(self, prefix: Location) -> set[int]:
-        return await list_record_indices(self._client, prefix, digit_count=6)
-
-    async def read_reported_runs(self) -> dict[int, str]:
-        """Return the run of each number in the readable promotion outcomes of the job's runs."""
-
-        async def read_number(run_id: str) -> int | None:
-            keys = KeyLayout(run_id, [self._bucket])
-            for location in (keys.promotion, keys.manual_promotion):
-                with suppress(CorruptObjectError):
-                    outcome = await read_record(self._client, location, _Outcome)
-                    if outcome and outcome.model_number:
-                        return outcome.model_number
-            return None
-
-        markers = await self._client.list_objects(Location(self._bucket, RUN_INDEX_PREFIX))
-        run_ids = (info.key.removeprefix(RUN_INDEX_PREFIX) for info in markers)
-        # A run id is the job's name, a date, a time and a random suffix.
-        own_run_ids = [run_id for run_id in run_ids if run_id.rsplit("-", 3)[0] == self._name]
-        numbers = await map_concurrently(read_number, own_run_ids)
-        return {number: id_ for number, id_ in zip(numbers, own_run_ids, strict=True) if number}

@@ -87,7 +87,7 @@ async def write_open_verdict(run: Run, verdict: Promotion) -> None:
 
 
 def open_registry(run: Run) -> Registry:
-    return Registry(run.client, run.spec.buckets[0], run.spec.job.name)
+    return Registry(run.client, run.spec.buckets, run.spec.job.name)
 
 
 async def find_model_number(run: Run) -> int | None:

@@ -49,7 +49,7 @@ async def find_base_run(client: StoreClient, buckets: Sequence[str], job: Job) -
     if run_id is None and job.warm_start_version is not None:
         raise InvalidJobError("warm_start_version needs warm_start_run")
     if run_id is None and may_warm_start(job) and job.date is not None:
-        run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
+        run_id = await _find_earlier_model(Registry(client, buckets, job.name), job.date)
     if run_id is None:
         return None
     base = await open_model(client, buckets, run_id)

@@ -77,7 +77,7 @@ async def read_either_copy(
         return primary and (await read_copy(client, copies.backup, record_type) or primary)
     except CorruptObjectError:
         # The writer may be between its two requests.
-        if stored := await wait_briefly(lambda: _find_intact_copy(client, copies, record_type)):
+        if stored := await wait_briefly(lambda: find_intact_copy(client, copies, record_type)):
             return stored
         raise
 
@@ -97,7 +97,7 @@ async def create_both_copies(
         )
     if await client.create(copies.backup, stored.data):
         return stored
-    return await _find_intact_copy(client, copies, record_type) or stored
+    return await find_intact_copy(client, copies, record_type) or stored
 
 
 async def try_create_object(client: StoreClient, location: Location, data: bytes) -> None:
@@ -112,7 +112,7 @@ async def restore_copies(
     client: StoreClient, copies: RecordCopies, record_type: type[Record]
 ) -> StoredRecord[Record] | None:
     """Give the record two intact copies again, and return it. None if no copy is intact."""
-    if stored := await _find_intact_copy(client, copies, record_type):
+    if stored := await find_intact_copy(client, copies, record_type):
         await create_missing_copies(client, copies, record_type, stored.data)
     return stored
 
@@ -139,9 +139,10 @@ async def find_spare(
         index += 1
 
 
-async def _find_intact_copy(
+async def find_intact_copy(
     client: StoreClient, copies: RecordCopies, record_type: type[Record]
 ) -> StoredRecord[Record] | None:
+    """Return the copy that counts, or None if none is intact. This does not wait for a writer."""
     return (
         await read_intact_copy(client, copies.backup, record_type)
         or (await find_spare(client, copies, copies.backup, record_type))[1]

@@ -71,6 +71,10 @@ class KeyLayout:
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
         self.manual_promotion = self._get_record("promotion/manual.json")
+        self.preceding_entries = self._get_record("promotion/preceding-entries.json")
+        self.chain_copies = RecordCopies(
+            self._get_record("chain.json"), self._get_record("backups/chain")
+        )
         self.manual_request = Location(buckets[0], f"backups/manual-requests/{run_id}")
         self.open_verdict = self._get_record("promotion/open-verdict.json")
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")

@@ -2,80 +2,177 @@
 
 A copy has the run's keys under `MODEL_ROOT`, and opens as a `Run`. It holds only the spec, the
 last version and the result. The spec is written last, so a copy that opens is complete.
+
+With several buckets, a second copy, the *mirror*, has each of these keys in the next bucket. The
+loss of a bucket damages both copies, so each reads the slices that it lacks from the other.
 """
 
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from itertools import permutations
+from operator import methodcaller
 from typing import TypeVar
 
-from scatterfit.core.concurrency import map_concurrently
-from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissingError, StoreError
-from scatterfit.protocol.backups import create_missing_copies, read_either_copy
-from scatterfit.protocol.keys import MODEL_ROOT, RecordCopies
-from scatterfit.protocol.manifest import Manifest
+import msgspec
+
+from scatterfit.core.concurrency import gather, map_concurrently
+from scatterfit.errors import (
+    BucketNotFoundError,
+    CorruptObjectError,
+    DamagedVersionError,
+    InvalidJobError,
+    ObjectMissingError,
+    StoreError,
+)
+from scatterfit.protocol.backups import (
+    StoredRecord,
+    create_missing_copies,
+    find_intact_copy,
+)
+from scatterfit.protocol.keys import MODEL_ROOT, KeyLayout, RecordCopies
 from scatterfit.protocol.outputs import check_digest
-from scatterfit.protocol.records import Record
+from scatterfit.protocol.relocation import relocate_spec
 from scatterfit.protocol.run import Run, open_run, read_run
-from scatterfit.protocol.sections import Payloads, encode_object
+from scatterfit.protocol.sections import Payloads, Section, encode_object
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import Version, open_version
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
 
 Result = TypeVar("Result")
+
+MAX_TRANSFERRED_BYTES = 256 * 2**20
+"""The size of the slices that are checked or copied concurrently."""
 
 _logger = logging.getLogger(__name__)
 
 
-def get_model_copy(run: Run) -> Run:
-    """Return a view of the copy of `run`, whether or not the copy exists."""
-    return Run(run.client, run.spec, run.spec_digest, MODEL_ROOT)
+class _AnyRecord(msgspec.Struct):
+    """Records are copied as bytes, because other objects name them by their checksums."""
+
+
+def list_model_copies(run: Run) -> list[Run]:
+    """Return views of the copy of `run` and of its mirror, which need not exist.
+
+    Each view reads only its own objects.
+    """
+    spec = run.spec
+    copies = []
+    for offset in range(min(2, len(spec.buckets))):
+        copy = Run(run.client, spec, run.spec_digest, MODEL_ROOT)
+        buckets = spec.buckets[offset:] + spec.buckets[:offset]
+        copy.keys = KeyLayout(spec.run_id, buckets, spec.shard_count, MODEL_ROOT)
+        copies.append(copy)
+    return copies
+
+
+def _list_linked_copies(run: Run) -> list[Run]:
+    copies = list_model_copies(run)
+    for copy, other_copy in permutations(copies, 2):
+        copy.other_copy = other_copy
+    return copies
 
 
 async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> None:
-    """Write each object of the copy that is missing or corrupt. Callers may race, die and repeat.
+    """Write each object of the copies that is missing or corrupt. Callers may race, die and repeat.
 
-    `run` has succeeded, or is the copy itself. An object that is intact in neither raises
-    `CorruptObjectError`. `slice_indices` limits the slices that are checked.
+    `run` has succeeded, or is a copy itself. An object that is intact nowhere raises
+    `CorruptObjectError`. `slice_indices` limits the slices that are checked. If it is empty, they
+    are those that the listing of a copy lacks.
     """
-    client = run.client
-    copy = get_model_copy(run)
+    targets = list_model_copies(run)
+    runs = targets if run.is_copy else [run, *targets]
     version_number = run.spec.round_count
+
+    async def copy_record(get_copies: Callable[[Run], RecordCopies]) -> None:
+        stored = await _read_any_copy(run.client, list(map(get_copies, runs)))
+        await _create_records(targets, get_copies, stored.data)
+
     # The headers of a version's slices name the manifest of the previous version.
-    for index in range(version_number - 1, run.topology.result_round_index + 1):
-        await _copy_record(
-            client, run.get_manifest_copies(index), copy.get_manifest_copies(index), Manifest
-        )
-    source = await open_version(run, version_number)
-    target = await open_version(copy, version_number)
+    round_indices = range(version_number - 1, run.topology.result_round_index + 1)
+    await gather(copy_record(methodcaller("get_manifest_copies", i)) for i in round_indices)
+    source = await open_version(targets[0] if run.is_copy else run, version_number)
+    versions = await gather(open_version(target, version_number) for target in targets)
     indices = run.topology.shards if slice_indices is None else slice_indices
-    await map_concurrently(lambda index: _copy_slice(source, target, index), indices)
-    await _copy_record(client, run.keys.spec_copies, copy.keys.spec_copies, RunSpec)
+    await map_concurrently(
+        lambda index: _copy_slice(source, versions, index),
+        indices or await _list_missing_slices(versions),
+        get_slice_concurrency(source),
+    )
+    for holder in runs:  # Only some runs have this record.
+        if chain := await find_intact_copy(run.client, holder.keys.chain_copies, _AnyRecord):
+            await _create_records(targets, lambda target: target.keys.chain_copies, chain.data)
+            break
+    await copy_record(lambda holder: holder.keys.spec_copies)
 
 
-async def _copy_record(
-    client: StoreClient, source: RecordCopies, target: RecordCopies, record_type: type[Record]
+def get_slice_concurrency(version: Version) -> int:
+    """Return how many whole slices of `version` may be in memory at a time."""
+    return min(32, max(2, MAX_TRANSFERRED_BYTES // max(1, version.expected_slice_size)))
+
+
+async def _read_any_copy(
+    client: StoreClient, sources: Sequence[RecordCopies]
+) -> StoredRecord[_AnyRecord]:
+    async def read_once() -> StoredRecord[_AnyRecord] | None:
+        for copies in sources:
+            if stored := await find_intact_copy(client, copies, _AnyRecord):
+                return stored
+        return None
+
+    if stored := await wait_briefly(read_once):
+        return stored
+    raise CorruptObjectError(f"{sources[0].primary.key} is missing or corrupt")
+
+
+async def _create_records(
+    targets: Sequence[Run], get_copies: Callable[[Run], RecordCopies], data: bytes
 ) -> None:
-    """Keep the stored bytes, because other objects name the record by its checksum."""
-    stored = await wait_briefly(lambda: read_either_copy(client, source, record_type))
-    if stored is None:
-        raise CorruptObjectError(f"{source.primary.key} is missing")
-    await create_missing_copies(client, target, record_type, stored.data)
+    await gather(
+        create_missing_copies(target.client, get_copies(target), _AnyRecord, data)
+        for target in targets
+    )
 
 
-async def _copy_slice(source: Version, target: Version, slice_index: int) -> None:
-    outputs = target.outputs
-    task = Task(target.manifest.round_index, Step.SLICE, slice_index)
-    is_corrupt = False
-    try:
-        if sections := await outputs.read_object(task, target.expected_slice_size):
-            check_digest(sections[0], target.manifest.slice_digests[slice_index])
-            return
-    except CorruptObjectError:
-        is_corrupt = True
-    sections = await source.read_slice(slice_index, source.expected_slice_size)
+async def _list_missing_slices(versions: Sequence[Version]) -> list[int]:
+    copy = versions[0].outputs.run
+    prefixes = copy.keys.list_striped_prefixes("versions")
+    listings = await map_concurrently(copy.client.list_objects, prefixes)
+    locations = {
+        Location(prefix.bucket, info.key)
+        for prefix, listing in zip(prefixes, listings, strict=True)
+        for info in listing
+    }
+    tasks = (Task(copy.spec.round_count, Step.SLICE, index) for index in copy.topology.shards)
+    return [
+        task.shard_index
+        for task in tasks
+        if any(version.outputs.get_location(task) not in locations for version in versions)
+    ]
+
+
+async def _copy_slice(source: Version, targets: Sequence[Version], slice_index: int) -> None:
+    outputs = source.outputs
+    client = outputs.run.client
+    task = Task(source.manifest.round_index, Step.SLICE, slice_index)
+    sections: list[Section] | None = None
+    missing_locations = []
+    corrupt_locations = []
+    for target in targets:
+        try:
+            if stored := await target.outputs.read_object(task, source.expected_slice_size):
+                check_digest(stored[0], source.manifest.slice_digests[slice_index])
+                sections = stored
+            else:
+                missing_locations.append(target.outputs.get_location(task))
+        except CorruptObjectError:
+            corrupt_locations.append(target.outputs.get_location(task))
+    if not (missing_locations or corrupt_locations):
+        return
+    sections = sections or await source.read_slice(slice_index, source.expected_slice_size)
     header = sections[0].header
     data = encode_object(
         outputs.get_identity(task),
@@ -84,16 +181,37 @@ async def _copy_slice(source: Version, target: Version, slice_index: int) -> Non
         Payloads([section.payload for section in sections]),
         outputs.get_slot_sizes(task),
     )
-    if is_corrupt:  # The manifest fixes the payloads, so a late write cannot change the model.
-        await outputs.run.client.put(outputs.get_location(task), b"".join(data))
-    else:
-        await outputs.run.client.create(outputs.get_location(task), data)
+    await gather(client.create(location, data) for location in missing_locations)
+    # The manifest fixes the payloads, so a late write cannot change the model.
+    await gather(client.put(location, b"".join(data)) for location in corrupt_locations)
+
+
+async def read_model_copy(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run | None:
+    """Return the copy of a run's model, or else its mirror, or None if neither exists."""
+    try:
+        copy = await read_run(client, buckets, run_id, MODEL_ROOT)
+    except CorruptObjectError:
+        if mirror := await _read_mirror(client, buckets, run_id):
+            return mirror
+        raise
+    return _list_linked_copies(copy)[0] if copy else await _read_mirror(client, buckets, run_id)
+
+
+async def _read_mirror(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run | None:
+    if len(buckets) == 1:
+        return None
+    keys = KeyLayout(run_id, buckets[1:], root=MODEL_ROOT)
+    with suppress(BucketNotFoundError):
+        if stored := await find_intact_copy(client, keys.spec_copies, RunSpec):
+            spec = await relocate_spec(client, stored.record, buckets, keys.prefix)
+            return _list_linked_copies(Run(client, spec, stored.checksum))[-1]
+    return None
 
 
 async def open_model(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run:
-    """Return the copy of a run's model, or the run itself if no copy opens."""
+    """Return a copy of a run's model, or the run itself if no copy opens."""
     try:
-        copy = await read_run(client, buckets, run_id, MODEL_ROOT)
+        copy = await read_model_copy(client, buckets, run_id)
     except CorruptObjectError:
         if run := await read_run(client, buckets, run_id):
             return run
@@ -117,19 +235,34 @@ async def read_model(
     read: Callable[[Run], Awaitable[Result]],
     slice_indices: Sequence[int] | None = None,
 ) -> Result:
-    """Apply `read` to a result of `open_model`. While the run exists, it repairs its copy.
+    """Apply `read` to a result of `open_model`. The other copy or the run repairs a damaged one.
 
     `slice_indices` are the slices that `read` uses, by default all.
     """
-    spec = model.spec
     try:
-        return await read(model)
-    except (CorruptObjectError, ObjectMissingError):
-        if not (model.is_copy and (run := await read_run(model.client, spec.buckets, spec.run_id))):
-            raise
-    result = await read(run)
+        result, source = await read(model), model
+        # All workers of a warm start find the same slices missing, so they leave that to the gate.
+        if not model.has_read_other_copy or slice_indices is not None:
+            return result
+    except (CorruptObjectError, ObjectMissingError) as damage:
+        result, source = await _read_other_source(model, read, damage)
     try:
-        await copy_model(run, slice_indices)
+        await copy_model(source, slice_indices)
     except (CorruptObjectError, StoreError) as error:  # A server may lack write access.
-        _logger.warning("note: the registry's copy of run %s stays damaged: %s", spec.run_id, error)
+        run_id = model.spec.run_id
+        _logger.warning("note: the registry's copy of run %s stays damaged: %s", run_id, error)
     return result
+
+
+async def _read_other_source(
+    model: Run, read: Callable[[Run], Awaitable[Result]], damage: Exception
+) -> tuple[Result, Run]:
+    """Return the result of `read` and the copy or run that gave it, or raise `damage` again."""
+    # A read of a slice has already tried the other copy, but a read of a manifest has not.
+    if model.other_copy is not None and not isinstance(damage, DamagedVersionError):
+        with suppress(CorruptObjectError, ObjectMissingError):
+            return await read(model.other_copy), model.other_copy
+    spec = model.spec
+    if model.is_copy and (run := await read_run(model.client, spec.buckets, spec.run_id)):
+        return await read(run), run
+    raise damage

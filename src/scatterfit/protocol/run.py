@@ -49,6 +49,9 @@ class Run:
         self.keys = KeyLayout(spec.run_id, spec.buckets, spec.shard_count, root)
         self.is_copy = root == MODEL_ROOT
         """Whether this is the registry's copy of the final model: see model_copies.py."""
+        self.other_copy: Run | None = None
+        """For such a copy, the one that has each object in another bucket."""
+        self.has_read_other_copy = False
         grid = create_grid(spec.shard_count, spec.max_one_level_shard_count)
         self.topology = Topology(grid, spec.round_count)
         self.latest: Commit | None = None

@@ -32,6 +32,11 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
         """Whether the run's release backs up every record, and copies every promoted model."""
         return self.kernel_version >= 4
 
+    @property
+    def has_mirrors(self) -> bool:
+        """Whether the run's release mirrors a promoted model and its entry in other buckets."""
+        return self.kernel_version >= 6
+
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:
     """Return why this release cannot interpret the slices of a run, or None if it can."""

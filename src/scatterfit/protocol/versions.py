@@ -31,6 +31,9 @@ class Version:
     def __init__(self, run: Run, parent: Commit, commit: Commit) -> None:
         self.manifest = commit.manifest
         self.outputs = RoundOutputs(run, parent, commit.manifest.generation)
+        self._stored_outputs = [self.outputs]
+        if run.other_copy is not None:
+            self._stored_outputs += [RoundOutputs(run.other_copy, parent, self.outputs.generation)]
         self._run = run
         self._parent = parent
 
@@ -77,11 +80,13 @@ class Version:
 
         async def read_any_generation() -> list[Section] | None:
             corruption = None
-            try:
-                if sections := await read_generation(self.outputs):
-                    return sections
-            except CorruptObjectError as error:
-                corruption = str(error)
+            for outputs in self._stored_outputs:
+                try:
+                    if sections := await read_generation(outputs):
+                        self._run.has_read_other_copy |= outputs is not self.outputs
+                        return sections
+                except CorruptObjectError as error:
+                    corruption = str(error)
             if await self._run.is_pruned(version):
                 raise VersionPrunedError(f"version {version} of {self.manifest.run_id} was pruned")
             for generation in await list_replayed_generations(self._run, version):

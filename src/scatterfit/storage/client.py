@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sized
 from contextlib import contextmanager, suppress
 from functools import partial
 from random import Random
@@ -21,9 +21,18 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.storage.hedging import IS_RETRY, Hedger, observe_slow_transfers
-from scatterfit.storage.interface import Body, Location, ObjectInfo, Store, list_body_parts
+from scatterfit.storage.interface import (
+    Body,
+    DirectoryLister,
+    Location,
+    ObjectInfo,
+    Store,
+    get_directory_names,
+    list_body_parts,
+)
 
 Result = TypeVar("Result")
+Listing = TypeVar("Listing", bound=Sized)
 
 MAX_BACKOFF_SECONDS = 2.0
 MAX_CONFIRMATION_COUNT = 8
@@ -171,6 +180,12 @@ class StoreClient:
             listings.append(objects)
         return _select_majority(listings[-3:])
 
+    async def list_directories(self, prefix: Location) -> set[str]:
+        """Return the names of the directories directly under `prefix`, from one listing."""
+        if not isinstance(self.store, DirectoryLister):
+            return get_directory_names(prefix, await self._list_once(prefix))
+        return await self._send_listing(self.store.list_directories, prefix)
+
     async def delete(self, locations: Iterable[Location]) -> None:
         keys_by_bucket: dict[str, list[str]] = {}
         for bucket, key in locations:
@@ -284,9 +299,14 @@ class StoreClient:
         return await self.retry(send_request)
 
     async def _list_once(self, prefix: Location) -> list[ObjectInfo]:
+        return await self._send_listing(self.store.list_objects, prefix)
+
+    async def _send_listing(
+        self, list_prefix: Callable[[Location], Awaitable[Listing]], prefix: Location
+    ) -> Listing:
         # The probe needs no existing key, but the empty one cannot be requested.
         directory = Location(prefix.bucket, prefix.key.removesuffix("/") or "-")
-        request = partial(self.store.list_objects, prefix)
+        request = partial(list_prefix, prefix)
         try:
             objects = await self._retry_batch(request, directory)
         except StoreError as error:

@@ -1,8 +1,8 @@
 """The store interface. Each call is one attempt: `StoreClient` adds retries and hedging."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextvars import ContextVar
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.errors import StoreError
@@ -81,3 +81,17 @@ class Store(Protocol):
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         """Delete `keys`. A missing key is not an error."""
+
+
+@runtime_checkable
+class DirectoryLister(Protocol):
+    """An optional method of a `Store`, which saves listing every object of a tree."""
+
+    async def list_directories(self, prefix: Location) -> set[str]:
+        """Return the names of the directories directly under `prefix.key`, which ends in `/`."""
+
+
+def get_directory_names(prefix: Location, objects: Iterable[ObjectInfo]) -> set[str]:
+    """Return the result of `list_directories`, given all `objects` under `prefix`."""
+    paths = (info.key.removeprefix(prefix.key) for info in objects)
+    return {path.partition("/")[0] for path in paths if "/" in path}

@@ -33,6 +33,7 @@ from scatterfit.storage.interface import (
     Location,
     ObjectInfo,
     RangeOutsideObjectError,
+    get_directory_names,
     list_body_parts,
 )
 from scatterfit.storage.send_queues import report_upload_progress
@@ -64,6 +65,8 @@ _ECHOED_CREDENTIALS = re.compile(
 _RESPONSE_NOISE = re.compile(r"Generic S3 error: |Server returned non-2xx |<\?xml.*?\?>\s*")
 _STATUS = re.compile(r"status code: (\d{3}) ")
 _UNADDRESSABLE_KEY = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
+_INVALID_PATH_ERROR = "Encountered object with invalid path"
+"""obstore fails a whole listing for one key that it cannot address."""
 _ERROR_TYPES: dict[type[Exception], type[errors.StoreError]] = {
     exceptions.AlreadyExistsError: errors.ObjectExistsError,
     exceptions.PreconditionError: errors.ObjectChangedError,
@@ -267,11 +270,21 @@ class S3Store:
         try:
             objects = sorted(await self._list_paths(prefix))
         except errors.StoreError as error:
-            # obstore fails the whole listing for one key that it cannot address.
-            if "Encountered object with invalid path" not in str(error):
+            if _INVALID_PATH_ERROR not in str(error):
                 raise
             objects = sorted(await self._boto_requests.list_objects(prefix))
         return [info for info in objects if info.size or not _has_children(info.key, objects)]
+
+    async def list_directories(self, prefix: Location) -> set[str]:
+        try:
+            with _translate_errors(prefix):
+                client = self._get_client(prefix.bucket)
+                level = await obstore.list_with_delimiter_async(client, prefix.key)
+        except errors.StoreError as error:
+            if _INVALID_PATH_ERROR not in str(error):
+                raise
+            return get_directory_names(prefix, await self.list_objects(prefix))
+        return {path.removeprefix(prefix.key) for path in level["common_prefixes"]}
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         if keys:

@@ -125,9 +125,9 @@ def test_filter_on_a_redefined_feature_of_the_incumbent_is_not_compared(train_ni
 def test_damaged_model_is_not_promoted_and_does_not_block_the_registry(train_night, platform):
     async def damage_and_judge_again(run_id):
         run = await Connection(platform).open_run(run_id)
-        await damage_object(run.client, run.keys.get_output(Task(2, Step.SLICE, 0), 0), "corrupt")
         copy = await open_model(run.client, run.spec.buckets, run_id)
-        await damage_object(run.client, copy.keys.get_output(Task(2, Step.SLICE, 0), 0), "corrupt")
+        for keys in (run.keys, copy.keys, copy.other_copy.keys):
+            await damage_object(run.client, keys.get_output(Task(2, Step.SLICE, 0), 0), "corrupt")
         await run.client.delete(
             [*run.keys.promotion_copies, run.keys.get_verdict(0), *copy.keys.spec_copies]
         )

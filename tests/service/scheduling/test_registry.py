@@ -115,6 +115,11 @@ def test_run_repairs_a_damaged_copy_while_it_exists(tmp_path, platform):
     delete_runs(platform)
     assert scatterfit.verify(first.run_id, platform=platform).is_valid
     asyncio.run(Connection(platform).client.put(location, b"damaged"))
+    (problem,) = scatterfit.verify(first.run_id, platform=platform).problems
+    assert "`verify` has restored it" in problem
+    for copy in asyncio.run(list_locations(platform, f"models/{first.run_id}/versions/")):
+        if copy.key == location.key:
+            asyncio.run(Connection(platform).client.put(copy, b"damaged"))
     assert not scatterfit.verify(first.run_id, platform=platform).is_valid
     with pytest.raises(CorruptObjectError, match="damaged"):
         export_digest(tmp_path, platform, 1)
@@ -223,3 +228,23 @@ def test_released_registry_rolls_back_and_its_runs_can_be_promoted(tmp_path):
         assert export_digest(tmp_path, platform) == second.model_digest
         assert scatterfit.rollback("clicks", platform=platform).restored_number == 1
         assert export_digest(tmp_path, platform) == first.model_digest
+
+
+@pytest.mark.parametrize("bucket_index", [0, 1])
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_chain_continues_after_the_loss_of_a_bucket(tmp_path, platform, bucket_index, is_emptied):
+    def list_bucket():
+        locations = asyncio.run(list_locations(platform, ""))
+        return {item for item in locations if item.bucket == platform.store.buckets[bucket_index]}
+
+    scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    restored_locations = set() if is_emptied else list_bucket()
+    second = scatterfit.train(create_job(tmp_path, 1), platform=platform)
+    expected_entries = scatterfit.list_models("clicks", platform=platform)
+    expected = scatterfit.train_reference(create_job(tmp_path, 2), platform=platform)
+    asyncio.run(Connection(platform).client.delete(list_bucket() - restored_locations))
+    assert scatterfit.list_models("clicks", platform=platform) == expected_entries
+    assert export_digest(tmp_path, platform) == second.model_digest
+    third = scatterfit.train(create_job(tmp_path, 2), platform=platform)
+    assert (third.warm_start_run, third.model_digest) == (second.run_id, expected.model_digest)
+    assert (third.promotion.model_number, third.promotion.is_compared) == (3, True)

@@ -6,7 +6,6 @@ from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import CorruptObjectError, RepairError, StoreError
 from scatterfit.nightly.missing_entries import restore_run_entry
-from scatterfit.nightly.registry import RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, open_registry
 from scatterfit.protocol.backups import restore_copies
 from scatterfit.protocol.control import Control
@@ -62,23 +61,26 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
 async def restore_registry_copies(run: Run) -> None:
     """Restore the registry's copy of the model from `run`, and the entries that name it."""
     if run.is_copy or await has_model_copy(run):
-        await copy_model(run, [] if run.is_copy else None)
+        await copy_model(run)
         registry = open_registry(run)
         if not run.is_copy:
             await restore_run_entry(run)
         for number in await registry.list_run_numbers(run.spec.run_id):
-            await restore_copies(run.client, registry.get_copies(number), RegistryEntry)
+            await registry.restore_entry(number)
 
 
 async def verify_and_restore_copy(copy: Run) -> Verification:
-    """Check the model of a deleted run, and restore its records, which no `resume` can."""
+    """Check the model of a deleted run, and restore its objects, which no `resume` can."""
     result = await verify_model_copy(copy)
     if not result.is_valid:
-        remedy = ""
         with suppress(CorruptObjectError, StoreError):
             await restore_registry_copies(copy)
-            remedy = "; `verify` has restored it from its other copy"
-        result.problems = [problem.replace(RESUME_REMEDY, remedy) for problem in result.problems]
+        remaining_problems = (await verify_model_copy(copy)).problems
+        remedy = "; `verify` has restored it from its other copy"
+        result.problems = [
+            problem.removesuffix(RESUME_REMEDY) + ("" if problem in remaining_problems else remedy)
+            for problem in result.problems
+        ]
     return result
 
 

@@ -30,7 +30,7 @@ from scatterfit.protocol.control import Control, find_last_control_record
 from scatterfit.protocol.coverage import check_complete
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
-from scatterfit.protocol.model_copies import get_model_copy
+from scatterfit.protocol.model_copies import list_model_copies
 from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Payloads, Section
@@ -83,7 +83,7 @@ async def verify_run(run: Run) -> Verification:
         parent = commit
     result.problems += await _verify_other_records(run, control)
     if await has_model_copy(run):
-        result.problems += (await verify_model_copy(get_model_copy(run))).problems
+        result.problems += (await verify_model_copy(run)).problems
     if outcome := await read_unregistered_promotion(run):
         result.problems.append(
             f"the run was promoted as model {outcome.model_number}, but no entry of the registry "
@@ -98,13 +98,35 @@ async def has_model_copy(run: Run) -> bool:
     outcome = run.spec.job.registry and await read_stored_promotion(run)
     if not outcome or (outcome.failures and not outcome.is_promoted):
         return False
-    prefix = Location(run.spec.buckets[0], get_model_copy(run).keys.prefix)
+    prefix = Location(run.spec.buckets[0], list_model_copies(run)[0].keys.prefix)
     return run.spec.has_all_copies or bool(await run.client.list_objects(prefix))
 
 
-async def verify_model_copy(copy: Run) -> Verification:
-    """Check the registry's copy of a model, and the entries that name it."""
-    result = Verification(run_id=copy.spec.run_id)
+async def verify_model_copy(run: Run) -> Verification:
+    """Check the registry's copy of the model of `run`, its entries, and the mirrors of both."""
+    result = Verification(run_id=run.spec.run_id)
+    copy, *mirrors = list_model_copies(run)
+    await _verify_copy(copy, "the registry's copy", result)
+    for mirror in mirrors:
+        if run.spec.has_mirrors or await run.client.head(mirror.keys.spec):
+            mirror_result = Verification(run_id=run.spec.run_id)
+            await _verify_copy(mirror, "the registry's mirror", mirror_result)
+            result.problems += mirror_result.problems
+    registry = open_registry(run)
+    for number in await registry.list_run_numbers(run.spec.run_id):
+        if isinstance(entry := await registry.read_entry(number), DamagedEntry):
+            result.problems.append(f"the entry of model {number} is damaged: {entry.error}")
+            continue
+        for copies in registry.list_copies(number)[: 1 + run.spec.has_mirrors]:
+            try:
+                await _read_record(run, copies, RegistryEntry, result.problems)
+            except CorruptObjectError as error:
+                result.problems.append(f"{error}{RESUME_REMEDY}")
+    result.is_valid = not result.problems
+    return result
+
+
+async def _verify_copy(copy: Run, description: str, result: Verification) -> None:
     version = copy.spec.round_count
     try:
         await _read_record(copy, copy.keys.spec_copies, RunSpec, result.problems)
@@ -114,16 +136,8 @@ async def verify_model_copy(copy: Run) -> Verification:
         problems = await verify_version(copy, await open_version(copy, version))
     except CorruptObjectError as error:
         problems = [str(error)]
-    result.problems += (f"the registry's copy: {problem}" for problem in problems)
+    result.problems += (f"{description}: {problem}" for problem in problems)
     result.verified_versions = [] if problems else [version]
-    registry = open_registry(copy)
-    for number in await registry.list_run_numbers(copy.spec.run_id):
-        if isinstance(entry := await registry.read_entry(number), DamagedEntry):
-            result.problems.append(f"the entry of model {number} is damaged: {entry.error}")
-        else:
-            await _read_record(copy, registry.get_copies(number), RegistryEntry, result.problems)
-    result.is_valid = not result.problems
-    return result
 
 
 async def find_last_round_index(run: Run, control: Control) -> int:

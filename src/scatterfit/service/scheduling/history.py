@@ -223,7 +223,7 @@ async def _read_lineage(
 
     It reaches down to `min_number`, and has at least `HISTORY_DATE_COUNT` runs.
     """
-    registry = Registry(connection.client, connection.buckets[0], job.name)
+    registry = Registry(connection.client, connection.buckets, job.name)
     lineage: Lineage = {}
     last_number = await registry.find_last_number()
     skipped_numbers = set(range(1, last_number + 1)[-2 * HISTORY_DATE_COUNT :])

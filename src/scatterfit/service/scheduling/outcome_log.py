@@ -28,7 +28,7 @@ async def log_outcomes(connection: Connection, name: str, now: float) -> None:
         for date in (due_date - datetime.timedelta(1), due_date)
         if date >= schedule.first_date
     }
-    registry = Registry(connection.client, connection.buckets[0], name)
+    registry = Registry(connection.client, connection.buckets, name)
     last_number = await registry.find_last_number() if schedule.job.registry else 0
     dates = [
         date

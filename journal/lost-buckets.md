@@ -1,0 +1,40 @@
+# A registry that outlasts one bucket
+
+The problem: all three objects of an entry were in the first bucket. After it was emptied, the next night was promoted as
+model 1 with exit status 0. And a key's bucket depends on the key below its prefix, so `models/RUN/…/slice-3` was in the
+same bucket as `runs/RUN/…/slice-3`. Losing one of three buckets broke all three models that were tried.
+
+## Entries
+
+| Option | Outcome |
+| --- | --- |
+| A marker of the highest number in the other buckets | Not built. It turns the wrong answer into an error, but serving stops and the chain is lost |
+| Move the backup to the second bucket | Not built. Old and new entries would have different layouts, and a lost bucket would leave a single copy |
+| A majority of all buckets | Not built. Two buckets have no majority, and each lookup would list up to 24 buckets |
+| The first bucket decides the race, and the second mirrors all three objects | Chosen. Objects are written once, so an older state of a bucket only lacks objects, and the union of the two is the truth |
+
+A lookup costs one more LIST and two more GETs. The watchdog makes one a minute for each schedule, which adds $0.008 a day
+(computed at list prices). Listing the mirror's entries too would have tripled that, and the GETs of the next number find them anyway.
+
+The mirror's keys have a suffix, because one store's second bucket may be another's first. A writer can die between the two
+buckets, so a reader that sees the last entry without a mirror writes one, as readers do for a manifest's backup.
+
+A promotion used to read all copies of all entries, which the mirror would have doubled. It now reads the last 14, and
+those that a listing lacks. Its requests at nights 17 and 30 are equal (measured on the store in memory).
+
+## Models
+
+| Option | Outcome |
+| --- | --- |
+| Put the one copy's slices in other buckets than the run's | Not built. It is free, but users may delete runs, and the run's records are all in the first bucket |
+| Two whole copies in one bucket each | Not built. A warm start of 300 workers makes 90,000 GETs, which take 16 s at one bucket's 5,500 a second (projected) |
+| A parity slice for each group of slices | Not built. It would store 1.14 times a model on 8 buckets instead of 2, but hashing does not spread a group over distinct buckets, and range reads would need a decoder |
+| A second copy with every key in the next bucket | Chosen. It is the same `Run` with rotated buckets, and the first copy keeps its released layout |
+
+A lost bucket damages both copies, so the fallback is for each slice. It precedes the 4.5 s that a reader waits for a
+missing object. Workers do not repair what they read from the mirror, since all of them would repeat the same writes.
+
+For 50 million parameters, the mirror adds 353 MB, or $0.008 a month, and 310 PUTs, or $0.0016 (computed at list prices).
+
+Schedules are not mirrored. They are overwritten and deleted, so the union of two buckets could revive a removed one.
+`schedules --check` fails if none is left.

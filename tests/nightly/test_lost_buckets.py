@@ -1,0 +1,154 @@
+"""The registry after one of several buckets is emptied or restored to an older state."""
+
+import asyncio
+import datetime
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.nightly.manual_entries import roll_back_registry
+from scatterfit.nightly.missing_entries import restore_missing_entries
+from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.registry import Registry
+from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.model_copies import open_promoted_model
+from scatterfit.protocol.outcome import read_evaluation, record_success
+from scatterfit.service.runs.reader import read_version
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.memory import MemoryStore
+from tests.nightly.test_promotion import compare_stored_metrics
+from tests.service.idle_runs import commit_result, start_idle_run
+
+
+@pytest.fixture(autouse=True)
+def _skip_retry_delays(monkeypatch):
+    monkeypatch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
+
+
+class SnapshotStore(MemoryStore):
+    """Keeps the state before each creation, and refuses creations after `write_limit` of them."""
+
+    def __init__(self):
+        super().__init__()
+        self.snapshots = []
+        self.write_limit = None
+
+    async def create(self, location, data):
+        if len(self.snapshots) == self.write_limit:
+            raise StoreError("the writer was killed")
+        self.snapshots.append(dict(self.objects))
+        await super().create(location, data)
+
+    def restore_bucket(self, bucket, snapshot):
+        self.objects = {key: value for key, value in self.objects.items() if key.bucket != bucket}
+        self.objects |= {key: value for key, value in snapshot.items() if key.bucket == bucket}
+
+
+class Deployment:
+    def __init__(self, bucket_count, store=None):
+        self.store = store or SnapshotStore()
+        self.client = StoreClient(self.store, Random(0))
+        self.buckets = tuple(f"bucket-{index}" for index in range(bucket_count))
+        self.date = datetime.date(2024, 1, 1)
+
+    async def promote_night(self):
+        self.date += datetime.timedelta(1)
+        await restore_missing_entries(self.client, self.buckets, "job")
+        run_id = f"job-{self.date:%Y%m%d}-000000-0123abcd"
+        run = await start_idle_run(
+            self.store, run_id, buckets=self.buckets, date=self.date, registry={}
+        )
+        run.client = self.client
+        await commit_result(run)
+        await record_success(run, await find_latest_control(run), "worker", 0.0)
+        return await promote_run(run, compare_stored_metrics, 0.0)
+
+    async def roll_back(self, number):
+        return await roll_back_registry(self.client, self.buckets, "job", number)
+
+    async def list_entries(self):
+        return await Registry(self.client, self.buckets, "job", is_read_only=True).list_entries()
+
+    async def assert_model_is_readable(self, entry):
+        model = await open_promoted_model(self.client, self.buckets, entry.run_id)
+        assert (await read_evaluation(model)).model_digest == entry.model_digest
+        assert list(map(bytes, (await read_version(model, 1)).slices)) == [b"parameters"] * 4
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_registry_outlasts_repeated_losses_of_one_bucket(seed):
+    random = Random(seed)
+    deployment = Deployment(random.choice([2, 3, 5]))
+    store = deployment.store
+
+    async def apply_random_losses():
+        await deployment.promote_night()
+        for loss_index in range(5):
+            for _ in range(random.randrange(3)):
+                if random.random() < 0.6:
+                    await deployment.promote_night()
+                else:
+                    with suppress(InvalidJobError):  # The first model has no previous one.
+                        await deployment.roll_back(None)
+            expected = await deployment.list_entries()
+            bucket = random.choice(deployment.buckets[:2] + deployment.buckets)
+            store.restore_bucket(bucket, random.choice([{}, random.choice(store.snapshots)]))
+            assert await deployment.list_entries() == expected
+            for entry in expected if loss_index == 0 else expected[-1:]:
+                await deployment.assert_model_is_readable(entry)
+            outcome = await deployment.promote_night()
+            assert (outcome.model_number, outcome.is_compared) == (len(expected) + 1, True)
+
+    asyncio.run(apply_random_losses())
+
+
+@pytest.mark.parametrize("first_index", range(3))
+@pytest.mark.parametrize("second_index", range(3))
+def test_naming_the_served_model_restores_its_redundancy(first_index, second_index):
+    deployment = Deployment(3)
+
+    async def empty_two_buckets():
+        for _ in range(2):
+            await deployment.promote_night()
+        expected = await deployment.list_entries()
+        deployment.store.restore_bucket(deployment.buckets[first_index], {})
+        await deployment.roll_back(2)
+        deployment.store.restore_bucket(deployment.buckets[second_index], {})
+        assert await deployment.list_entries() == expected
+        await deployment.assert_model_is_readable(expected[-1])
+
+    asyncio.run(empty_two_buckets())
+
+
+@pytest.mark.parametrize("write_count", range(1, 6))
+def test_reported_entry_of_a_killed_writer_outlasts_the_first_bucket(write_count):
+    deployment = Deployment(2)
+    store = deployment.store
+
+    async def kill_rollback():
+        for _ in range(2):
+            await deployment.promote_night()
+        store.write_limit = len(store.snapshots) + write_count
+        with pytest.raises(StoreError, match="killed"):
+            await deployment.roll_back(1)
+        store.write_limit = None
+        expected = await deployment.list_entries()
+        assert expected[-1].restored_number == 1
+        store.restore_bucket(deployment.buckets[0], {})
+        assert await deployment.list_entries() == expected
+
+    asyncio.run(kill_rollback())
+
+
+def test_requests_of_a_promotion_do_not_grow_with_the_registry():
+    deployment = Deployment(2, MemoryStore())
+
+    async def count_requests():
+        usage = deployment.client.usage = type(deployment.client.usage)()
+        await deployment.promote_night()
+        return usage.requests
+
+    counts = [asyncio.run(count_requests()) for _ in range(30)]
+    assert counts[16] == counts[-1]
