@@ -1,0 +1,1 @@
+"""Raw streams of impressions, clicks and conversions, with duplicates and late records."""

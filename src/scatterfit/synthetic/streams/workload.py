@@ -1,0 +1,29 @@
+"""The parameters of synthetic streams. Importing this module does not import NumPy."""
+
+import datetime
+
+from scatterfit.config.section import ConfigSection
+from scatterfit.synthetic.workload import check_range
+
+FIRST_DAY = datetime.datetime(2026, 3, 2, tzinfo=datetime.UTC)
+"""A Monday. The generator counts all times in milliseconds from it."""
+HOUR_MS = 3_600_000
+DAY_MS = 24 * HOUR_MS
+WINDOW_SECONDS = {"clicks": (-300, 3600), "conversions": (-300, 604_800)}
+"""The delays, both ends included, at which an event of each stream labels its impression."""
+
+
+class StreamWorkload(ConfigSection, frozen=True, kw_only=True):
+    """The impressions have the indices 0 to `row_count` - 1, in time order."""
+
+    row_count: int
+    """The number of distinct impressions. There is a user for every 50, and an item for 125."""
+    day_count: int = 14
+    """The days with impressions. The holdout is from the day after them."""
+    seed: int = 0
+    """Selects the true model and the rows."""
+
+    def __post_init__(self) -> None:
+        check_range("day_count", self.day_count, 1, 365)
+        check_range("row_count", self.row_count, self.day_count, 10**11)
+        check_range("seed", self.seed, 0, 2**32 - 1)
