@@ -34,6 +34,10 @@ class WorkerImageError(ScatterfitError):
     """The installed code cannot compute a run: its kernel version differs, or it lacks a module."""
 
 
+class MemoryLimitError(ScatterfitError):
+    """Decoding an input file needs more memory than the function has."""
+
+
 class ModelError(ScatterfitError):
     """The computation fails reproducibly, so a retry cannot succeed."""
 

@@ -65,7 +65,7 @@ class DatasetProfile:
     download_size: float = 0.0
     """The bytes that a stream downloads and releases together."""
     decoded_size: int = 0
-    """See `Layout.compute_stream_size`."""
+    """See `Layout.decoded_size`."""
     window_size: int = 0
     """The part of `decoded_size` that fills only while a cursor is read."""
     uses_arrow: bool = False
@@ -107,7 +107,7 @@ def profile_inputs(
     profile = create_profile(train)
     # The memory is planned from the training rounds, and must also suffice to open the holdout.
     if inputs.holdout:
-        size = inputs.holdout.layout.compute_stream_size(profile.stream_count)
+        size = inputs.holdout.layout.decoded_size
         profile = replace(profile, decoded_size=max(profile.decoded_size, size))
     return InputProfile(train.summary, skew, profile, holdout, train.order)
 
@@ -128,9 +128,6 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         stream_count = STREAM_COUNT if order.shuffles_blocks else plan.count_groups()
         get_count = max(get_count, plan.count_blocks())
         opening_seconds += max(0, plan.count_blocks() - len(dataset.files)) * BLOCK_SECONDS
-    decoded_size = layout.compute_stream_size(stream_count)
-    sampled_size = layout.decoded_size - layout.max_excess_size
-    unusual_page_size = min(2 * layout.page_size, decoded_size - sampled_size)
     return DatasetProfile(
         row_count=dataset.summary.row_count,
         record_size=dataset.parsed_row_size,
@@ -143,8 +140,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         entry_get_count=1 + layout.range_count,
         stream_count=stream_count,
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
-        decoded_size=decoded_size,
-        window_size=min(layout.window_size, decoded_size) + unusual_page_size,
+        decoded_size=layout.decoded_size,
+        window_size=layout.window_size,
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

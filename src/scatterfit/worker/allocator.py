@@ -5,6 +5,8 @@ import gc
 import threading
 import time
 
+from scatterfit.core.memory import trim_heap
+
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
@@ -37,5 +39,4 @@ def release_previous_invocation() -> None:
         if thread.name.startswith(THREAD_NAME_PREFIX):
             thread.join(max(0.0, deadline - time.monotonic()))
     gc.collect()
-    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim_heap(0)
+    trim_heap()

@@ -11,6 +11,7 @@ from scatterfit.errors import (
     InputUnavailableError,
     InvalidInputError,
     InvalidJobError,
+    MemoryLimitError,
     ModelError,
     StoreError,
     StoreUnavailableError,
@@ -39,10 +40,11 @@ REPAIRABLE_ERRORS = (
     ImportError,
     InputUnavailableError,
     InvalidJobError,
+    MemoryLimitError,
     StoreError,
     WorkerImageError,
 )
-"""Faults of the store or of the installed code. They stall the run until someone repairs them."""
+"""Faults of the store or of the function. They stall the run until someone repairs them."""
 FINAL_ERRORS = (InvalidInputError, ModelError)
 """Failures that follow from the spec, so that every attempt would repeat them."""
 

@@ -56,10 +56,6 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
     window_size: int = 0
     """The bytes of an unusually large zstd window, which each cursor holds."""
-    max_excess_size: int = 0
-    """The part of `decoded_size` that no sampled file needs."""
-    total_excess_size: int = 0
-    """The sum of that part over all files."""
     delimiter: str | None = None
     """None unless the file is delimited text."""
 
@@ -67,11 +63,6 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     def decoded_size(self) -> int:
         """The memory of a cursor besides its downloads: the footer, large pages or the window."""
         return 10 * self.footer_size + 2 * self.page_size + self.window_size
-
-    def compute_stream_size(self, stream_count: int) -> int:
-        """Return the mean `decoded_size` of streams that have all the unusual files open."""
-        excess_size = min(self.max_excess_size, self.total_excess_size // stream_count)
-        return self.decoded_size - self.max_excess_size + excess_size
 
     def copy_memory_sizes(self, layouts: Iterable["Layout"]) -> "Layout":
         """Return this layout with the footer, pages and window of the most demanding one."""

@@ -11,7 +11,6 @@ from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
-from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.inspection.counting import count_rows, is_countable
 from scatterfit.data.inspection.order_choice import choose_order
 from scatterfit.data.malformed_rows import check_skipped_row_count
@@ -75,7 +74,7 @@ def inspect_samples(
         summary=summarize_samples(samples, columns),
         is_exact=sampler.is_exact,
         is_resident=sampler.is_exact,
-        layout=sampler.measure_layout(RowRequest(config, columns)),
+        layout=sampler.layout,
     )
     if order_seed is not None:
         stride = 1 + rows.row_count // SKEW_ROW_COUNT

@@ -4,18 +4,18 @@ import math
 import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
-from contextlib import nullcontext
+from contextlib import contextmanager
 from dataclasses import replace
 from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.formats.text.cursor import TextCursor
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.sample_units import Unit, spread_parts
@@ -48,6 +48,33 @@ class SizeLimit:
             self._free_size -= size
         if self._free_size < 0:
             raise SizeLimitError
+
+
+class _DecoderSlots:
+    """Limits the threads that decode. As a `FileSource`, it frees a slot during a download."""
+
+    def __init__(self, source: FileSource, count: int) -> None:
+        self._source = source
+        self._semaphore = threading.Semaphore(count)
+        self._holder_ids: set[int] = set()
+
+    @contextmanager
+    def hold_slot(self) -> Iterator[None]:
+        with self._semaphore:
+            self._holder_ids.add(threading.get_ident())
+            try:
+                yield
+            finally:
+                self._holder_ids.remove(threading.get_ident())
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        if threading.get_ident() not in self._holder_ids:
+            return self._source.read_file(file, start, end)
+        self._semaphore.release()
+        try:
+            return self._source.read_file(file, start, end)
+        finally:
+            self._semaphore.acquire()
 
 
 def list_reads(
@@ -92,9 +119,9 @@ def read_parts(
     offsets = [0, *accumulate(file.size for file in files)]
     limit = SizeLimit(max_size)
     # A short sample takes many short calls, for which threads would only contend for the GIL.
-    text_decoders = threading.Semaphore(1 if max_size == math.inf else concurrency)
+    slots = _DecoderSlots(source, 1 if max_size == math.inf else concurrency)
     readers = {
-        is_expensive: RangeReader(files, request._replace(reads_heads=not is_expensive), source)
+        is_expensive: RangeReader(files, request._replace(reads_heads=not is_expensive), slots)
         for is_expensive in (False, True)
     }
 
@@ -107,12 +134,10 @@ def read_parts(
     def read_unit(read: UnitRead) -> list[RowSample]:
         whole = read.parts[0][0]._replace(end=read.parts[-1][0].end)
         cursor = readers[read.is_expensive].open_cursor(whole)
-        # Other formats wait for downloads while they decode.
-        decoders = text_decoders if isinstance(cursor, TextCursor) else nullcontext()
         samples = []
         for (file_index, start, end), is_probe in read.parts:
             deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
-            with decoders:
+            with slots.hold_slot():
                 batches = list(limit_batches(cursor.read_rows(start, end), read.row_stride))
             position = (offsets[file_index] + start) / offsets[-1]
             rows = collect_batches(batches, request.columns)

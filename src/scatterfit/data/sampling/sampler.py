@@ -20,7 +20,6 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import list_whole_ranges
-from scatterfit.data.sampling.cursor_sizes import add_unsampled_sizes
 from scatterfit.data.sampling.sample_reads import (
     SizeLimit,
     SizeLimitError,
@@ -46,7 +45,7 @@ from scatterfit.data.sampling.sample_units import (
 from scatterfit.data.sampling.strata import choose_probed_files, number_partitions
 from scatterfit.data.sources.caching import CachingSource
 from scatterfit.data.sources.content import PlainContent, open_content, read_head
-from scatterfit.data.sources.reading import CONCURRENCY, FileReader, map_ahead
+from scatterfit.data.sources.reading import CONCURRENCY, map_ahead
 
 SMALL_INPUT_SIZE = 64 << 20
 """An input of up to this uncompressed size is read whole."""
@@ -83,7 +82,6 @@ class Sampler:
         """`effort` scales the samples and their download. Below 1, they are only drawn heads."""
         self.files = files
         self.source = CachingSource(source, 2 * MAX_DOWNLOAD_SIZE)
-        self._uncached_source = source
         self.layout = Layout()
         """That of a typical file, after the first call."""
         self._offsets = [0, *accumulate(file.size for file in files)]
@@ -140,17 +138,6 @@ class Sampler:
         """Return the delimiters of the files that `read_samples` has described."""
         delimiters = {layout.delimiter for layout in self._file_layouts.values()}
         return tuple(sorted(filter(None, delimiters)))
-
-    def measure_layout(self, request: RowRequest) -> Layout:
-        """After `read_samples`, return `layout` with the memory that unsampled files need."""
-
-        def open_reader(file: InputFile) -> FileReader:
-            if self.is_exact:  # The heads are in the cache.
-                return read_head(file, self.source)
-            return FileReader(file, self._uncached_source)
-
-        layouts = self._file_layouts
-        return add_unsampled_sizes(self.layout, self.files, layouts, request, open_reader)
 
     def _describe_files(
         self, file_indices: Iterable[int], request: RowRequest

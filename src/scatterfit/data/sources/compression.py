@@ -8,15 +8,19 @@ from itertools import chain
 from typing import Any, NamedTuple
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.memory import check_free_memory
 from scatterfit.errors import InvalidInputError
 
 MAGIC_SIZE = 10
-MAX_FRAME_HEADER_SIZE = 18
 MAX_USUAL_WINDOW_SIZE = 8 << 20
 """That of zstd without `--long` or `--ultra`."""
 
 _INPUT_SIZES = {"gzip": 128 << 10, "zstd": 4 << 10}
 """The bytes for one call of a decompressor. They expand to at most about 128 MiB."""
+_MAX_FRAME_HEADER_SIZE = 18
+_WINDOW_STEP_SIZE = 4 << 20
+_WINDOW_MARGIN_SIZE = 64 << 20
+"""Covers a step of each other stream too."""
 _PADDING = b"\0\r\n"
 """What some writers put after a gzip member."""
 _MAGIC_PATTERNS = {
@@ -101,9 +105,30 @@ def _split_evenly(blocks: Iterable[Buffer], size: int) -> Iterator[Buffer]:
         yield remainder
 
 
+class _WindowCheck:
+    """Checks the memory for one zstd frame's window, which takes only what its content fills."""
+
+    def __init__(self, name: str) -> None:
+        self._subject = f"{name}: the zstd window"
+        self._header = b""
+        self._window_size = self._filled_size = self._checked_size = 0
+
+    def add_step(self, stored: Buffer, content_size: int) -> None:
+        """Record that `stored` gave `content_size` bytes, and check the next ones."""
+        if missing_size := _MAX_FRAME_HEADER_SIZE - len(self._header):
+            self._header += stored[:missing_size]
+            self._window_size = get_large_window_size(self._header)
+        self._filled_size += content_size
+        if self._checked_size <= self._filled_size < self._window_size:
+            size = min(_WINDOW_MARGIN_SIZE, self._window_size - self._filled_size)
+            check_free_memory(size, self._subject, self._window_size - self._filled_size - size)
+            self._checked_size = self._filled_size + _WINDOW_STEP_SIZE
+
+
 def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -> Iterator[Piece]:
     create_decompressor, error_type = _load_codec(compression)
     decompressor = create_decompressor()
+    window_check = _WindowCheck(name)
     header = b""
     for chunk, end in _pass_blocks(_split_evenly(blocks, _INPUT_SIZES[compression])):
         data = header + chunk if header else chunk
@@ -115,10 +140,12 @@ def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -
                     header = data
                     break
                 decompressor = create_decompressor()
+                window_check = _WindowCheck(name)
             try:
                 content = decompressor.decompress(data)
             except error_type as error:
                 raise InvalidInputError(f"{name}: {_describe_error(error, compression)}") from error
+            window_check.add_step(data, len(content))
             data = decompressor.unused_data
             yield Piece(content, end - len(data))
     if header or not decompressor.eof:

@@ -2,10 +2,11 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from itertools import accumulate
 
+import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
@@ -206,15 +207,20 @@ class ParquetCursor:
         start = self._decoder_rows.start
         return self._decoder.decode_rows(first - start, last - start)
 
-    def _list_byte_ranges(self, group_indices: Sequence[int]) -> list[range]:
+    def _list_byte_ranges(
+        self,
+        group_indices: Sequence[int],
+        get_range: Callable[[pq.ColumnChunkMetaData], range] = get_byte_range,
+    ) -> list[range]:
         groups = map(self._footer.metadata.row_group, group_indices)
         chunks = (group.column(leaf.leaf_index) for group in groups for leaf in self._leaves)
         with translate_parquet_errors(self._name):
-            return list(map(get_byte_range, chunks))
+            return list(map(get_range, chunks))
 
     def _download_span(self, group_indices: list[int], size: int) -> Span:
         if self._reads_heads and size > READ_SIZE * len(group_indices):
-            return Span(group_indices, self._reader, _MIN_BUFFER_SIZE)
+            ranges = _coalesce_ranges(self._list_byte_ranges(group_indices[:1], _get_head_range))
+            return Span(group_indices, self._reader.prefetch_ranges(ranges), _MIN_BUFFER_SIZE)
         if size > MAX_SPAN_SIZE + READ_SIZE:
             buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))
             return Span(group_indices, self._reader, buffer_size)
@@ -258,6 +264,12 @@ def _load_into_memory(content: SequentialContent) -> FileReader:
                 "compression"
             )
     return FileReader(replace(content.file, size=len(data), etag=""), _MemorySource(data))
+
+
+def _get_head_range(chunk: pq.ColumnChunkMetaData) -> range:
+    """Return the offsets of the dictionary, and of what usually covers the first data page."""
+    offsets = get_byte_range(chunk)
+    return offsets[: chunk.data_page_offset - offsets.start + 2 * _MIN_BUFFER_SIZE]
 
 
 def _coalesce_ranges(ranges: Sequence[range]) -> list[range]:

@@ -20,7 +20,13 @@ from scatterfit.data.formats.parquet.footer import (
     get_stored_schema,
     open_reader,
 )
-from scatterfit.data.formats.parquet.page_sizes import check_page_sizes, measure_whole_pages
+from scatterfit.data.formats.parquet.page_sizes import (
+    FIRST_HEADER_READ_SIZE,
+    MAX_WHOLE_PAGE_SIZE,
+    Chunks,
+    check_page_sizes,
+    measure_whole_pages,
+)
 from scatterfit.data.formats.parquet.pages import (
     MAX_UNCHECKED_CHUNK_SIZE,
     InvalidEntryError,
@@ -46,13 +52,9 @@ MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
 
 _MIN_LARGE_PAGE_SIZE = 8 << 20
-_MEASURED_SIZE = 64 << 10
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
 _PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
-
-Chunks = Sequence[pq.ColumnChunkMetaData]
-"""One column of consecutive row groups."""
 
 
 class Span(NamedTuple):
@@ -107,14 +109,14 @@ class SpanDecoder:
         schema = get_stored_schema(footer.metadata)
         other_chunks = {}
         few_valued = []
+        columns = []
         for leaf in leaves:
             chunks = [group.column(leaf.leaf_index) for group in groups]
             _check_value_size(span.reader.file.name, leaf, chunks, row_counts)
             column = schema.column(leaf.leaf_index)
             entry_type = _choose_entry_type(leaf, column, chunks[0], self._row_count)
             entry_type = entry_type if is_paged else None
-            for chunk in chunks:
-                check_page_sizes(span.reader, chunk, splits_data_pages=entry_type is not None)
+            columns.append((chunks, entry_type is not None))
             if entry_type is not None:
                 arguments = (entry_type, column.max_definition_level > 0, span.buffer_size)
                 opener = partial(PageDecoder, span.reader, chunks[0], *arguments)
@@ -124,6 +126,7 @@ class SpanDecoder:
             is_plain = is_paged and column.logical_type.type in _PLAIN_TYPES
             if is_plain and _has_few_strings(leaf, chunks[0]):
                 few_valued.append(leaf)
+        check_page_sizes(span.reader, columns)
         self._batches = _read_batches(
             span, footer, other_chunks, few_valued, row_counts, self._batch_size
         )
@@ -184,7 +187,7 @@ def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) 
         if chunk.total_uncompressed_size >= _MIN_LARGE_PAGE_SIZE:
             kind = _choose_entry_type(leaf, schema.column(leaf.leaf_index), chunk, group.num_rows)
             calls.append(partial(measure_whole_pages, reader, chunk, kind is not None))
-    sizes = map_ahead(lambda measure_pages: measure_pages(_MEASURED_SIZE), calls)
+    sizes = map_ahead(lambda measure: measure(FIRST_HEADER_READ_SIZE, MAX_WHOLE_PAGE_SIZE), calls)
     return sum(size for size in sizes if size >= _MIN_LARGE_PAGE_SIZE)
 
 

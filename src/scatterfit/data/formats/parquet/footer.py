@@ -1,6 +1,7 @@
 """Reads and validates the footer of a Parquet file."""
 
 import io
+import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import count
@@ -11,6 +12,7 @@ import pyarrow.parquet as pq
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.memory import MIN_CHECKED_SIZE, check_free_memory
 from scatterfit.data.arrow.column_selection import FieldPath
 from scatterfit.data.arrow.parquet_projection import ColumnPaths
 from scatterfit.data.sources.reading import FileReader
@@ -21,6 +23,7 @@ MAX_FOOTER_SIZE = 32 << 20
 
 _TAIL_SIZE = 64 << 10
 """What pyarrow reads first. It ends with the size of the footer and 4 magic bytes."""
+_PEAK_SIZE_FACTOR = 20
 _MAX_CACHED_FOOTER_COUNT = 16
 _MAX_CACHED_SIZE = 4 << 20
 
@@ -58,6 +61,8 @@ class Leaf(NamedTuple):
 
 
 _footers: dict[InputFile, Footer] = {}
+_large_footer_lock = threading.Lock()
+"""Otherwise concurrent checks would count the same free memory."""
 
 
 def read_footer(reader: FileReader) -> Footer:
@@ -175,8 +180,8 @@ def open_reader(
     return reader
 
 
-def read_trailer(reader: FileReader) -> tuple[FileReader, int, bytes]:
-    """Return a reader that holds the file's end, the size of the footer and the magic bytes."""
+def _read_trailer(reader: FileReader) -> tuple[FileReader, int]:
+    """Return a reader that holds the file's end, and the size of the footer, or 0 if invalid."""
     file = reader.file
     tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
     trailer = bytes(tail_reader.read_range(max(0, file.size - 8), file.size))
@@ -185,17 +190,30 @@ def read_trailer(reader: FileReader) -> tuple[FileReader, int, bytes]:
         raise InvalidInputError(
             f"{file.name}: the Parquet footer is encrypted; write a copy without Parquet encryption"
         )
-    if trailer[4:] == b"PAR1" and MAX_FOOTER_SIZE < size < file.size:
+    if trailer[4:] != b"PAR1" or size >= file.size:  # pyarrow reports it.
+        return tail_reader, 0
+    if size > MAX_FOOTER_SIZE:
         raise InvalidInputError(
             f"{file.name}: the Parquet footer has {size} bytes, more than the limit of "
             f"{MAX_FOOTER_SIZE}; write larger row groups, fewer columns or smaller files"
         )
-    return tail_reader, size, trailer[4:]
+    return tail_reader, size
 
 
 def _decode_footer(reader: FileReader) -> Footer:
-    file = reader.file
-    tail_reader, size, _ = read_trailer(reader)
+    tail_reader, size = _read_trailer(reader)
+    peak_size = _PEAK_SIZE_FACTOR * size
+    if peak_size < MIN_CHECKED_SIZE:
+        return _decode_metadata(tail_reader, size)
+    end = reader.file.size
+    tail_reader = reader.prefetch_ranges([range(max(0, end - 8 - size), end)])
+    with _large_footer_lock:
+        check_free_memory(peak_size, f"{reader.file.name}: the Parquet footer")
+        return _decode_metadata(tail_reader, size)
+
+
+def _decode_metadata(tail_reader: FileReader, size: int) -> Footer:
+    file = tail_reader.file
     has_unsupported_type = False
     try:
         with RandomAccessFile(tail_reader) as source:

@@ -1,0 +1,55 @@
+"""Checks that a large allocation fits into the function's memory. Imports no kernel.
+
+The platform kills a process that exceeds its memory, and every successor would repeat the task.
+"""
+
+import ctypes
+import math
+import mmap
+import os
+from pathlib import Path
+
+from scatterfit.errors import MemoryLimitError
+
+MIN_CHECKED_SIZE = 8 << 20
+"""The planned memory covers smaller allocations."""
+
+
+def trim_heap() -> None:
+    """Return the heap's free pages to the system. This has no effect without glibc."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
+
+
+def read_resident_size() -> int:
+    return int(Path("/proc/self/statm").read_bytes().split()[1]) * mmap.PAGESIZE
+
+
+def has_free_memory(size: int) -> bool:
+    """Return whether `size` more bytes fit. Outside a function, they always do."""
+    if size < MIN_CHECKED_SIZE or (memory_mb := _get_memory_mb()) is None:
+        return True
+    return read_resident_size() + size <= memory_mb << 20
+
+
+def check_free_memory(size: int, subject: str, later_size: int = 0) -> None:
+    """Raise `MemoryLimitError` unless `size` more bytes fit.
+
+    The advice also covers the `later_size` bytes that `subject` may need afterwards.
+    """
+    if has_free_memory(size):
+        return
+    trim_heap()
+    if has_free_memory(size):
+        return
+    memory_mb = _get_memory_mb() or 0
+    added_mb = math.ceil((size + later_size) / 2**20)
+    raise MemoryLimitError(
+        f"{subject} needs up to {added_mb} MB more, which is not free in workers.memory_mb = "
+        f"{memory_mb}; resume with --memory-mb {memory_mb + added_mb}"
+    )
+
+
+def _get_memory_mb() -> int | None:
+    text = os.environ.get("AWS_LAMBDA_FUNCTION_MEMORY_SIZE")
+    return int(text) if text else None
