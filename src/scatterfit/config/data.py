@@ -57,6 +57,9 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """`count` if a row stands for `weight` impressions, or `importance` if it is a sampled one."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only rows for which it is true are used."""
+    max_search_mb: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = 1024
+    """If `filter` keeps no sampled row, the client reads all of an input of up to this size, and
+    refuses a larger one."""
     numeric: ColumnNames = ()
     """The names of the numeric columns."""
     categorical: ColumnNames = ()

@@ -96,4 +96,5 @@ def test_run_stalls_with_the_cause_and_resumes_with_the_advised_memory(tmp_path)
     result = scatterfit.train(job)
     assert result.state == "stalled"
     advice = re.search(r"logs\.parquet: a page of column 'ad' .*--memory-mb (\d+)", result.reason)
-    assert scatterfit.resume(result.run_id, memory_mb=int(advice[1])).state == "succeeded"
+    changes = scatterfit.RunChanges(memory_mb=int(advice[1]))
+    assert scatterfit.resume(result.run_id, changes=changes).state == "succeeded"

@@ -223,7 +223,7 @@ def test_any_mixture_of_files_is_estimated_without_repeating_a_row(large_input, 
 @pytest.mark.parametrize("encoding", ENCODERS)
 @pytest.mark.parametrize(("max_size", "sampled_count"), [(1 << 20, 310), (1000, 10)])
 def test_rows_of_a_filter_are_found_in_a_very_large_input(
-    large_input, monkeypatch, caplog, encoding, max_size, sampled_count
+    large_input, monkeypatch, encoding, max_size, sampled_count
 ):
     monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
     monkeypatch.setattr(f"{SAMPLING}.MAX_KEPT_SIZE", max_size)
@@ -232,17 +232,33 @@ def test_rows_of_a_filter_are_found_in_a_very_large_input(
     inspection = inspect_tables(tables, encoding, config)
     assert inspection.dataset.summary.row_count == 310
     assert inspection.rows.row_count == sampled_count
-    assert "data.filter keeps none of" in caplog.text
     with pytest.raises(InvalidInputError, match=r"data\.filter keeps no row$"):
         inspect_tables(tables, encoding, replace(config, filter="second < 0"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a selective filter looks the same")
-def test_filter_without_rows_is_refused_before_a_full_pass(large_input, monkeypatch):
+def test_filter_without_sampled_rows_is_refused_before_a_full_pass(large_input, monkeypatch):
     monkeypatch.setattr(f"{SAMPLING}.SAMPLE_COUNT", 1)
-    content = encode_csv(generate_table(2_000_000))
+    content = encode_csv(generate_table(1_000_000, row=np.arange(1_000_000)))
     storage = MemoryStorage(content)
-    config = replace(CONFIG, filter="ad < 0")
-    with pytest.raises(InvalidInputError, match=r"data\.filter keeps no row$"):
+    config = replace(CONFIG, filter="row = 500001", max_search_mb=12)
+    with pytest.raises(InvalidInputError, match=r"keeps no row .* data\.max_search_mb = 13 "):
         inspect_samples(Sampler(storage.files, storage), config, DEFAULT_OPTIONS, 0, None)
-    assert sum(storage.read_sizes) < len(content)
+    assert sum(storage.read_sizes) < len(content) / 2
+    inspection = inspect_contents({"part": content}, replace(config, max_search_mb=13))
+    assert inspection.dataset.summary.row_count == 1
+
+
+@pytest.mark.parametrize("day", [11, 23])
+def test_one_day_of_a_wide_table_is_found_without_a_full_pass(monkeypatch, day):
+    wide = {f"c{index}": np.random.default_rng(index).random(1000) for index in range(30)}
+    contents = {
+        f"part-{index}": encode_table(generate_table(1000, day=[index] * 1000, **wide))
+        for index in range(40)
+    }
+    settings = {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 10, "MIN_DRAW_COUNT": 2}
+    for name, value in (settings | {"MAX_DOWNLOAD_SIZE": 50_000}).items():
+        monkeypatch.setattr(f"{SAMPLING}.{name}", value)
+    config = replace(CONFIG, categorical=("ad", *wide), filter=f"day = {day}", max_search_mb=1)
+    inspection = inspect_contents(contents, config)
+    assert inspection.dataset.summary.row_count == 1000
+    assert {sample.file_index for sample in inspection.samples} <= set(range(day - 2, day + 3))

@@ -3,7 +3,6 @@
 See journal/input-sampling.md.
 """
 
-import logging
 import math
 import statistics
 from bisect import bisect_right
@@ -17,6 +16,8 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.dataset import describe_files
+from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import list_whole_ranges
@@ -46,14 +47,13 @@ from scatterfit.data.sampling.strata import choose_probed_files, number_partitio
 from scatterfit.data.sources.caching import CachingSource
 from scatterfit.data.sources.content import PlainContent, open_content, read_head
 from scatterfit.data.sources.reading import CONCURRENCY, map_ahead
+from scatterfit.errors import InvalidInputError
 
 SMALL_INPUT_SIZE = 64 << 20
 """An input of up to this uncompressed size is read whole."""
 PARSED_SIZE_RATIO = 4
 """A field has at least one byte of text, and a hash of four. Only crosses and expressions, or a
 format that is denser than text, give larger rows, and the input then is not small."""
-COUNTED_SIZE_RATIO = 16
-"""Up to this multiple of `SMALL_INPUT_SIZE`, reading all rows costs little more than a sample."""
 DESCRIBED_FILE_COUNT = 16
 SAMPLE_COUNT = 128
 SAMPLE_ROW_COUNT = 512
@@ -71,8 +71,6 @@ SEARCH_CONCURRENCY = 8
 """Each file that is read whole takes about 100 MB."""
 ROW_GROUP_CONCURRENCY = 8
 """Each open row group holds a footer and a page of every column."""
-
-_logger = logging.getLogger(__name__)
 
 
 class Sampler:
@@ -100,8 +98,7 @@ class Sampler:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
         is_first_call = self.size and self.layout == Layout()
         if is_first_call:
-            self.layout = self._describe_layout(request)
-            self._head_size = max(1, estimate_head_size(self.layout))
+            self._set_layout(request)
         if self.is_exact:
             try:
                 if is_first_call and self.layout.expansion != 1:
@@ -161,7 +158,7 @@ class Sampler:
             (file.limit_concurrency(count) for file in self._file_layouts.values()), default=1
         )
 
-    def _describe_layout(self, request: RowRequest) -> Layout:
+    def _set_layout(self, request: RowRequest) -> None:
         """Describe evenly spaced files, which include the first and the last."""
         offsets = select_evenly(self.size, DESCRIBED_FILE_COUNT)
         indices = [bisect_right(self._offsets, offset) - 1 for offset in offsets]
@@ -173,7 +170,8 @@ class Sampler:
         typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
         typical = replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
-        return typical.copy_memory_sizes(self._file_layouts.values())
+        self.layout = typical.copy_memory_sizes(self._file_layouts.values())
+        self._head_size = max(1, estimate_head_size(self.layout))
 
     def _check_uncompressed_size(self) -> None:
         limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
@@ -199,21 +197,24 @@ class Sampler:
         return list(chain.from_iterable(samples))
 
     def _search_kept_rows(self, request: RowRequest, samples: list[RowSample]) -> list[RowSample]:
-        """Read all rows if `samples` have none, or almost none and that is affordable."""
+        """Read all rows if `samples` have almost none and `data.max_search_mb` allows it."""
         row_count = sum(sample.rows.row_count for sample in samples)
         excluded_count = sum(sample.rows.excluded_row_count for sample in samples)
-        read_size = self.size * self.layout.read_fraction
-        is_affordable = read_size <= COUNTED_SIZE_RATIO * SMALL_INPUT_SIZE
+        read_mb = math.ceil(self.size * self.layout.read_fraction / 2**20)
+        is_affordable = read_mb <= request.config.max_search_mb
         if row_count >= MIN_KEPT_FRACTION * excluded_count or (row_count and not is_affordable):
             return samples
+        wholes = list_whole_ranges(self.files)
         if not is_affordable:
-            _logger.warning(
-                "note: data.filter keeps none of %d sampled rows, so all %d MiB are searched",
-                excluded_count,
-                read_size / 2**20,
+            wholes = [wholes[index] for index in self._locate_kept_files(request)]
+        if not wholes:
+            raise InvalidInputError(
+                f"{describe_files(self.files)}: data.filter keeps no row among {excluded_count:,} "
+                "sampled ones. If it is right, select fewer files with data.train or "
+                f"data.train_range, or set data.max_search_mb = {read_mb} to search all rows"
             )
         reads = []
-        for whole in filter(attrgetter("size"), list_whole_ranges(self.files)):
+        for whole in filter(attrgetter("size"), wholes):
             parts = split_range(whole, math.ceil(SAMPLE_COUNT * whole.size / self.size))
             reads.append(UnitRead([(part, False) for part in parts], True))
         count = min(self._concurrency, SEARCH_CONCURRENCY)
@@ -223,6 +224,27 @@ class Sampler:
                 found = read_parts(self.files, self.source, request, reads, count, MAX_KEPT_SIZE)
                 return list(chain.from_iterable(found))
             self._search_stride *= SEARCH_STRIDE_FACTOR
+
+    def _locate_kept_files(self, request: RowRequest) -> list[int]:
+        """Return the files around the kept rows of a denser sample, which decodes no feature."""
+        if self.layout.is_streamed:  # Only in a columnar format are those heads cheaper.
+            return []
+        config = replace(
+            request.config,
+            numeric=(),
+            categorical=tuple(request.config.list_field_names()[:1]),  # None means Criteo's.
+            crosses=(),
+            segments=(),
+            holdout_fraction=None,
+            features=replace(request.columns.features, fields=()),
+        )
+        request = RowRequest(config, get_columns(config))
+        sampler = Sampler(self.files, self.source)
+        sampler._set_layout(request)
+        samples = sampler._sample_rows(request, MAX_EFFORT)
+        bounds = [0, *(sample.file_index for sample in samples), len(self.files) - 1]
+        indices = [index for index, sample in enumerate(samples) if sample.rows.row_count]
+        return sorted({file for i in indices for file in range(bounds[i], bounds[i + 2] + 1)})
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
         units = self._choose_units(request, effort, SAMPLE_ROW_COUNT)
