@@ -7,6 +7,7 @@ A command can hang.
 
 **Cause:** `find_spare` reads until a key is absent.
 
-**Status:** open. No fix was tried.
+**Fix:** It gives up after 32 corrupt spares, and reports an unavailable store. A corrupt record would have been the wrong
+error, since callers repair those.
 
-**Test:** None.
+**Test:** `tests/nightly/test_missing_entries.py::test_run_is_unavailable_if_every_response_is_an_error_page`.

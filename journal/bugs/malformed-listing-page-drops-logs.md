@@ -14,8 +14,8 @@ continues if it has more. That costs one request per listed directory. `prune --
 spec or control record before it deletes its marker or its inputs.
 
 An empty listing of input is repeated with boto3, whose response shows whether the page is a listing. That costs the client
-one request per empty directory and the import of boto3. If boto3 cannot connect, the empty listing is accepted, since
-a store with a private certificate would otherwise be refused.
+one request per empty directory and the import of boto3. If boto3 cannot connect, as to a store with a private certificate, the
+listing of the parent directory must lack the directory.
 
 A registry confirms its last number with a GET of both copies of the next entry, and continues while one exists. That costs
 two requests per lookup. A read-only caller accepts a 403 for them, which S3 can return for an absent key.
@@ -24,9 +24,10 @@ two requests per lookup. A read-only caller accepts a 403 for them, which S3 can
 malformed page. It needed its own selection of certificates and proxies, could not be tested on AWS, and added 0.12 s to
 each cold start on a loaded machine. boto3's client detects them too, but does not trust the system's certificates.
 
-**Status:** open for listings other than those of input and registries, so runs and schedules can appear absent, and where boto3 cannot connect.
-Workers list empty prefixes all the time, and must not import boto3. Also open for a malformed page after an empty one, or
-after one with only the last known key.
+The listings of runs and schedules that a command reports are confirmed like those of input.
 
-**Test:** `tests/storage/test_listing_pages.py`, where `test_malformed_first_page_is_not_an_empty_listing` is expected to
-fail, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/submission/test_uploads.py`.
+**Status:** fixed. Workers and the watchdog do not confirm their listings, since they repeat them and must not import boto3.
+Without boto3, a malformed page of the parent directory too is taken for an empty one. Fetching a presigned listing with
+obstore's HTTP store was not built, since that store needs a `Content-Length`, which a listing need not have.
+
+**Test:** `tests/storage/test_listing_pages.py`, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/submission/test_uploads.py`.

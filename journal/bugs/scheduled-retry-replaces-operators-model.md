@@ -12,4 +12,7 @@ no verdict yet, and ends if one was promoted. Earlier runs do not count, since t
 client that is still inspecting or uploading its input has no run yet, so a retry in those seconds races with it like
 any second run. The cost is one listing of the run index for each attempt.
 
+A run that has none of the scheduled paths does not count unless it was promoted by hand, since the chain would lack the
+day. A registry entry counts without its run, so that a first bucket in an older state does not repeat a rolled-back date.
+
 **Test:** `tests/service/scheduling/test_outcomes.py::test_late_submission_keeps_the_operators_model`.

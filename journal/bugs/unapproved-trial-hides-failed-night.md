@@ -7,6 +7,7 @@
 
 **Cause:** `awaiting_approval` counts as a good outcome.
 
-**Status:** open. A change was undone, because an existing test requires that outcome.
+**Fix:** A run that awaits approval is left out of a date that has an earlier bad outcome or a failing submission. An earlier
+change was undone because two tests required the good outcome. They described the bug, and now require the failure.
 
-**Test:** None.
+**Test:** `tests/service/scheduling/test_outcomes.py::test_failure_stays_until_its_repetition_is_approved`.

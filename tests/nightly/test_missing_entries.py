@@ -11,6 +11,7 @@ from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import Registry
 from scatterfit.nightly.verdicts import open_registry, read_promotion
+from scatterfit.protocol.run import open_run
 from scatterfit.service.maintenance.repair import restore_registry_copies
 from scatterfit.service.runs import promotion
 from scatterfit.storage.interface import Location
@@ -124,6 +125,12 @@ def test_registry_is_unavailable_if_every_response_is_an_error_page(runs, monkey
     monkeypatch.setattr(runs[0].client.store, "get", AsyncMock(return_value=b"<Error/>"))
     with pytest.raises(StoreUnavailableError, match="registry/job/000001"):
         list_entries(runs)
+
+
+def test_run_is_unavailable_if_every_response_is_an_error_page(runs, monkeypatch):
+    monkeypatch.setattr(runs[0].client.store, "get", AsyncMock(return_value=b"<Error/>"))
+    with pytest.raises(StoreUnavailableError, match="absent keys with status 200"):
+        asyncio.run(open_run(runs[0].client, ["bucket"], runs[0].spec.run_id))
 
 
 def test_reader_accepts_a_refusal_for_an_absent_entry(runs, monkeypatch):

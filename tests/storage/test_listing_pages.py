@@ -3,20 +3,22 @@
 import asyncio
 import re
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from random import Random
+from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 from botocore.exceptions import SSLError
 
+import scatterfit
 from scatterfit.config.platform import StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.errors import StoreUnavailableError
 from scatterfit.service.submission.listing import _list_directory, list_input_files
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Location, confirm_listings
 from scatterfit.storage.s3 import S3Store
 
 PAGE_SIZES = [0, 3, 0, 0, 1000, 1]
@@ -43,7 +45,7 @@ class ListingHandler(BaseHTTPRequestHandler):
         self.wfile.write(self.server.alter_page(query, body).encode())
 
     def iterate_entries(self, query):
-        prefix = query["prefix"]
+        prefix = query.get("prefix", "")
         offset = query.get("start-after", "")
         for key in (key for key in self.server.keys if key.startswith(prefix) and key > offset):
             child, slash, _ = key.removeprefix(prefix).partition("/")
@@ -146,11 +148,34 @@ def test_empty_listing_is_accepted_if_boto3_rejects_a_setting(monkeypatch, name,
         assert list_input_keys(store, "logs/day/") == ["logs/day/1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only input listings are confirmed")
-def test_malformed_first_page_is_not_an_empty_listing():
-    keys = ["table/_delta_log/0.json"]
-    with (
-        connect_store(keys, [1000], lambda _, body: MALFORMED_PAGES["error"](body)) as store,
-        suppress(StoreUnavailableError),
-    ):
-        assert asyncio.run(store.list_objects(Location("bucket", "table/_delta_log/")))
+def test_malformed_first_page_is_detected_without_boto3(monkeypatch):
+    def alter_page(query, body):
+        return MALFORMED_PAGES["error"](body) if query["prefix"] == "table/_delta_log/" else body
+
+    monkeypatch.setenv("AWS_PROFILE", "absent")
+    with connect_store(["table/_delta_log/0.json"], [1000], alter_page) as store:
+        client = StoreClient(store, Random(0), retry_timeout_seconds=0)
+        with confirm_listings(), pytest.raises(StoreUnavailableError, match="table/_delta_log/"):
+            asyncio.run(client.list_objects(Location("bucket", "table/_delta_log/")))
+
+
+@pytest.mark.parametrize("list_items", [scatterfit.list_runs, scatterfit.list_schedules])
+@pytest.mark.parametrize("kind", ["error", "html", "no token"])
+def test_malformed_first_page_does_not_make_runs_or_schedules_absent(monkeypatch, list_items, kind):
+    with connect_store([], [1000], lambda _, body: MALFORMED_PAGES[kind](body)) as store:
+        client = StoreClient(store, Random(0), retry_timeout_seconds=0)
+        connection = nullcontext(SimpleNamespace(client=client, buckets=["bucket"]))
+        monkeypatch.setattr(f"{list_items.__module__}.open_connection", lambda _: connection)
+        if kind == "no token":  # An empty page has none, so it stays valid.
+            assert list_items() == []
+        else:
+            with pytest.raises(StoreUnavailableError, match="s3://bucket/"):
+                list_items()
+
+
+@pytest.mark.parametrize("foreign_keys", [[], ["runs//other"]])
+def test_directories_are_listed_across_pages(foreign_keys):
+    names = {f"run-{index}" for index in range(1500)}
+    keys = sorted([*(f"runs/{name}/spec.json" for name in names), "runs/file", *foreign_keys])
+    with connect_store(keys, PAGE_SIZES) as store:
+        assert asyncio.run(store.list_directories(Location("bucket", "runs/"))) - {""} == names

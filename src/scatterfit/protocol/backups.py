@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Generic
 
-from scatterfit.errors import CorruptObjectError, StoreError
+from scatterfit.errors import CorruptObjectError, StoreError, StoreUnavailableError
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import (
     Record,
@@ -26,6 +26,8 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 BACKUP_TIMEOUT_SECONDS = 2.0
+MAX_SPARE_COUNT = 32
+"""Each spare follows the corruption of the previous one, so only a faulty store has that many."""
 
 
 @dataclass(frozen=True)
@@ -131,12 +133,14 @@ async def find_spare(
     client: StoreClient, copies: RecordCopies, copy: Location, record_type: type[Record]
 ) -> tuple[Location, StoredRecord[Record] | None]:
     """Return the first spare key of `copy` that is not corrupt, and its record if it exists."""
-    index = 0
-    while True:
+    for index in range(MAX_SPARE_COUNT):
         location = copies.get_spare(copy, index)
         with suppress(CorruptObjectError):
             return location, await read_copy(client, location, record_type)
-        index += 1
+    raise StoreUnavailableError(
+        f"the store returns invalid data for {MAX_SPARE_COUNT} spare keys of {copy.key}, so it "
+        "answers requests for absent keys with status 200: let proxies pass the status on"
+    )
 
 
 async def find_intact_copy(

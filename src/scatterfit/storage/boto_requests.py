@@ -62,32 +62,30 @@ class BotoRequests:
         with translate_errors(prefix):
             return await self._list_pages(prefix)
 
-    async def confirm_empty_listing(self, prefix: Location) -> None:
-        """Raise `StoreUnavailableError` if the first page of `prefix` is malformed or has objects.
+    async def is_listing_empty(self, prefix: Location) -> bool | None:
+        """Return whether the first page of `prefix` is a well-formed listing without objects.
 
-        boto3 has other settings, certificates and proxies than obstore, so it may fail to connect.
+        None if boto3 cannot connect: it has other settings, certificates and proxies than obstore.
         """
         from botocore import exceptions
 
+        if prefix.bucket in self._unreachable_buckets:
+            return None
         try:
             client = self._get_boto_client(self._config.get_endpoint(prefix.bucket))
         except exceptions.BotoCoreError:
-            return
+            return None
 
-        def is_empty() -> bool:
+        def is_empty() -> bool | None:
             try:
                 page = client.list_objects_v2(Bucket=prefix.bucket, Prefix=prefix.key)
             except exceptions.ConnectionError:
                 self._unreachable_buckets.add(prefix.bucket)
-                return True
+                return None
             keys = (item["Key"] for item in page.get("Contents", []))
             return "IsTruncated" in page and all(key.endswith("/") for key in keys)
 
-        if prefix.bucket in self._unreachable_buckets or await call_in_thread(prefix, is_empty):
-            return
-        raise errors.StoreUnavailableError(
-            f"s3://{prefix.bucket}/{prefix.key}: the first page of the listing is malformed"
-        )
+        return await call_in_thread(prefix, is_empty)
 
     async def _list_pages(self, prefix: Location) -> list[ObjectInfo]:
         objects: list[ObjectInfo] = []

@@ -1,6 +1,7 @@
 """The store interface. Each call is one attempt: `StoreClient` adds retries and hedging."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import NamedTuple, Protocol, runtime_checkable
 
@@ -18,6 +19,16 @@ DIGEST_ETAG_PREFIX = "xxh3"
 
 CONFIRMS_LISTING_END = ContextVar("confirms_listing_end", default=False)
 """Whether a listing may spend requests to prove that no malformed page has ended it early."""
+
+
+@contextmanager
+def confirm_listings() -> Iterator[None]:
+    """Set `CONFIRMS_LISTING_END`. An empty listing then imports boto3, so workers do not."""
+    token = CONFIRMS_LISTING_END.set(True)
+    try:
+        yield
+    finally:
+        CONFIRMS_LISTING_END.reset(token)
 
 
 def list_body_parts(body: Body) -> list[memoryview]:

@@ -279,7 +279,7 @@ class S3Store:
         try:
             with _translate_errors(prefix):
                 client = self._get_client(prefix.bucket)
-                level = await obstore.list_with_delimiter_async(client, prefix.key)
+                level = await obstore.list_with_delimiter_async(client, prefix.key or None)
         except errors.StoreError as error:
             if _INVALID_PATH_ERROR not in str(error):
                 raise
@@ -295,10 +295,26 @@ class S3Store:
         with _translate_errors(prefix):
             path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
             listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
-        if not listing and CONFIRMS_LISTING_END.get():
-            await self._boto_requests.confirm_empty_listing(prefix)
+        if not listing and CONFIRMS_LISTING_END.get() and not await self._is_empty(prefix):
+            raise errors.StoreUnavailableError(
+                f"s3://{prefix.bucket}/{prefix.key}: the first page of the listing is malformed"
+            )
         # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
         return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
+
+    async def _is_empty(self, prefix: Location) -> bool:
+        """Confirm an empty listing with boto3, or else by the listing of the parent directory."""
+        is_empty = await self._boto_requests.is_listing_empty(prefix)
+        if is_empty is not None:
+            return is_empty
+        parent, separator, name = prefix.key.removesuffix("/").rpartition("/")
+        try:
+            names = await self.list_directories(Location(prefix.bucket, parent + separator))
+        except errors.StoreUnavailableError:
+            raise
+        except errors.StoreError:  # The credentials may cover only `prefix`.
+            return True
+        return name not in names
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)

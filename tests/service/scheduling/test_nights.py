@@ -292,7 +292,7 @@ def test_check_fails_until_the_newest_night_has_a_good_outcome(tmp_path, job, pl
     train_night("registry.max_normalized_entropy=0.1", 4)
     assert "is refused" in check_schedules(4)
     run_id = train_night("registry.require_approval=true", 0)["run_id"]
-    assert check_schedules(0) == ""
-    assert scatterfit.list_schedules(platform=platform)[0].dates[0].outcome == "awaiting_approval"
+    assert "is refused" in check_schedules(4)
     scatterfit.promote("clicks", run_id, platform=platform)
+    assert check_schedules(0) == ""
     assert scatterfit.list_schedules(platform=platform)[0].dates[0].outcome == "promoted"

@@ -169,7 +169,39 @@ def test_earlier_run_that_awaits_approval_does_not_hide_a_rollback(nights):
     asyncio.run(roll_back(nights.train_day(2)))
     assert nights.list_outcomes() == ["rolled_back"]
     nights.train_day(2, require_approval=True)
-    assert nights.list_outcomes() == ["awaiting_approval"]
+    assert nights.list_outcomes() == ["rolled_back"]
+
+
+@pytest.mark.parametrize("job", [JOB, APPROVAL_JOB])
+@pytest.mark.parametrize("failure", ["refused", "cancelled", "missing"])
+def test_failure_stays_until_its_repetition_is_approved(nights, job, failure):
+    scatterfit.schedule(job)
+    if failure == "refused":
+        nights.train_day(2, 0.5)
+    elif failure == "cancelled":
+        asyncio.run(cancel_run(RecordingLauncher(), nights.start_run(registry={})))
+    else:
+        with pytest.raises(InvalidInputError, match="no input file"):
+            nights.submit_date()
+    run = nights.train_day(2, require_approval=True)
+    assert nights.list_outcomes() == [failure]
+    asyncio.run(promote_manually(run, asyncio.run(read_promotion(run)), NOW))
+    assert nights.list_outcomes() == ["promoted"]
+
+
+def test_run_on_other_input_does_not_replace_the_submission(nights):
+    nights.train_day(2)
+    scatterfit.schedule(JOB | {"data": {"train": "other", "holdout": "b"}})
+    with pytest.raises(InvalidInputError, match="no input file"):
+        nights.submit_date()
+
+
+def test_rolled_back_date_is_not_submitted_again_after_its_run_is_lost(nights):
+    nights.run_ids = iter(["job-20240102-020100-0123abcd"])
+    run = nights.train_day(2)
+    asyncio.run(roll_back(run))
+    asyncio.run(nights.connection.client.delete([run.keys.index_marker, *run.keys.spec_copies]))
+    assert nights.submit_date() == run.spec.run_id
 
 
 def test_reader_of_the_registry_needs_no_access_to_its_markers(nights, monkeypatch):

@@ -2,18 +2,20 @@
 
 import datetime
 import math
+import time
 from collections.abc import Awaitable, Callable
 from typing import Literal, get_args
 
 import msgspec
 
-from scatterfit.config.job import Job
+from scatterfit.config.job import Job, list_patterns, load_job
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.registry import Registry, RegistryEntry
 from scatterfit.nightly.schedules import Schedule, Submission, SubmissionError, SubmissionKeys
 from scatterfit.nightly.verdicts import Promotion
 from scatterfit.protocol.backups import read_intact_copy
+from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
@@ -112,6 +114,7 @@ async def describe_dates(
         for run_id, date in lineage.items()
         if date is not None and run_id not in run_ids
     )
+    statuses = _omit_unapproved_repetitions(statuses)
     ranks = {run_id: rank for rank, run_id in enumerate(reversed(lineage), start=1)}
     indices = {status.run_id: index for index, status in enumerate(statuses)}
     rollback_indices = {
@@ -137,13 +140,26 @@ async def describe_dates(
     last_overdue_date = job.schedule.get_due_date(now - job.schedule.max_delay_seconds)
 
     async def describe_date(date: datetime.date) -> DateStatus:
-        status = statuses_by_date.get(date) or await _describe_submission(
-            connection, job, date, now
-        )
+        status = statuses_by_date.get(date)
+        if status is None or status.outcome == "awaiting_approval":
+            submission = await _describe_submission(connection, job, date, now)
+            status = submission if status is None or submission.reason else status
         is_missing = status.outcome is None and date <= last_overdue_date
         return msgspec.structs.replace(status, outcome="missing") if is_missing else status
 
     return await map_concurrently(describe_date, dates)
+
+
+def _omit_unapproved_repetitions(statuses: list[DateStatus]) -> list[DateStatus]:
+    """A repetition serves no model until its approval, so a date keeps its failure until then."""
+    failed_dates = set()
+    kept_statuses = []
+    for status in statuses:
+        if status.needs_attention():
+            failed_dates.add(status.date)
+        if status.outcome != "awaiting_approval" or status.date not in failed_dates:
+            kept_statuses.append(status)
+    return kept_statuses
 
 
 async def find_superseding_run(
@@ -152,11 +168,13 @@ async def find_superseding_run(
     """Return a run of `date` that was promoted, or else one that the gate may still promote.
 
     A run from before `schedule.time` does not count, because its logs may have been incomplete.
+    Nor does a run on other input, unless it was promoted by hand.
     """
     assert job.schedule is not None
     if job.registry is None:
         return None
     due_time = datetime.datetime.fromisoformat(f"{date}T{job.schedule.time}Z").timestamp()
+    scheduled_paths = set(list_patterns(load_job(job, date).data.train))
 
     async def read_candidate(connection: Connection, run: Run) -> RunResult | None:
         spec = run.spec
@@ -165,6 +183,9 @@ async def find_superseding_run(
         if registry is None or spec.job.date != date or start_time < due_time:
             return None
         status = await read_listed_status(connection, run)
+        has_other_input = scheduled_paths.isdisjoint(list_patterns(spec.job.data.train))
+        if has_other_input and not await run.client.head(run.keys.manual_request):
+            return None
         is_promoted = status.promotion is not None and status.promotion.is_promoted
         return status if is_promoted or not registry.require_approval else None
 
@@ -173,7 +194,23 @@ async def find_superseding_run(
     statuses = [_describe_run(run, lineage) for run in runs]
     promoted = [s for s in statuses if s.outcome in ("promoted", "rolled_back")]
     unfinished = [s for s in statuses if s.outcome is None and s.promotion is None]
-    return next(reversed(promoted or unfinished), None)
+    found = next(reversed(promoted or unfinished), None)
+    return found or await _find_lost_promotion(connection, job, date, due_time)
+
+
+async def _find_lost_promotion(
+    connection: Connection, job: Job, date: datetime.date, due_time: float
+) -> DateStatus | None:
+    """Return a promoted run of `date` that the first bucket has lost, with its submission."""
+    lineage, undone_entries = await _read_lineage(connection, job, math.inf)
+    run_dates = lineage | {entry.run_id: entry.date for entry in undone_entries}
+    min_run_id = f"{job.name}-{time.strftime('%Y%m%d-%H%M%S', time.gmtime(due_time))}"
+    for run_id, run_date in run_dates.items():
+        spec = KeyLayout(run_id, connection.buckets).spec
+        if run_date == date and run_id >= min_run_id and not await connection.client.head(spec):
+            outcome: Outcome = "promoted" if run_id in lineage else "rolled_back"
+            return DateStatus(date=date, state="unavailable", run_id=run_id, outcome=outcome)
+    return None
 
 
 async def _describe_submission(

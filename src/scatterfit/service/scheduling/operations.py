@@ -27,6 +27,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.scheduling.history import ScheduleStatus, describe_schedule
+from scatterfit.storage.interface import confirm_listings
 
 _logger = logging.getLogger(__name__)
 
@@ -99,7 +100,9 @@ def list_schedules(*, platform: PlatformSource = None) -> list[ScheduleStatus]:
         client = connection.client
         bucket = connection.buckets[0]
         statuses = []
-        for name in await list_schedule_names(client, bucket):
+        with confirm_listings():
+            names = await list_schedule_names(client, bucket)
+        for name in names:
             try:
                 if stored := await read_schedule(client, bucket, name):
                     statuses.append(await describe_schedule(connection, stored, time.time()))
