@@ -16,6 +16,9 @@ from scatterfit.models.serving.export import TrainedModel
 INTRODUCTION = """
 The API mirrors the [commands](cli.md). Import every name from `scatterfit`, except
 `TrainedModel`, which `load_model` returns.
+
+If you call it in another thread, join that thread: Python stops all executors when the main thread
+ends, so a call that outlives it raises `RuntimeError`.
 """
 # The methods of the other classes are internal.
 CLASSES_WITH_METHODS = (scatterfit.Platform, TrainedModel)

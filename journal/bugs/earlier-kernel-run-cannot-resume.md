@@ -6,7 +6,7 @@
 
 **Cause:** The installed kernels would compute other bits than the run's committed versions have.
 
-**Status:** open, and the documented rule: a run never mixes two kernel versions, and a fix would keep every earlier
+**Status:** a documented limit: a run never mixes two kernel versions, and a fix would keep every earlier
 kernel and reader. Nothing is lost. A run on a frame was cancelled at version 6 of 40 by kernel version 4. This release
 verified it, kept its inputs and its last version in `prune --all`, and continued it with the `warm_start_version` that
 the error names. Its own release then resumed it to its reference digest.

@@ -6,7 +6,7 @@
 
 **Cause:** The gate adds two standard errors of the ratio, up to 0.003.
 
-**Status:** open, and kept on purpose. Without the allowance, the gate [refused](../nightly.md) 1 of 14 healthy
+**Status:** a documented limit. Without the allowance, the gate [refused](../nightly.md) 1 of 14 healthy
 nights at 1.0024. A second trial had 30 comparisons of healthy nights from one distribution, with 10,000 training
 rows and 1,000 holdout rows each (measured). An exact bound would refuse 4, at ratios of 1.0024 to 1.0041, and the
 allowance refused none. One of them had a ratio of 1.0033 with a standard error of 0.0015, which is also what a model

@@ -7,7 +7,7 @@
 **Cause:** That is within `max_calibration_ratio = 1.25`, and the log loss ratio is waived if only the
 intercepts differ.
 
-**Status:** open. Dropping each click with probability 0.18 is exactly how a day with an 18% lower click rate is
+**Status:** a documented limit. Dropping each click with probability 0.18 is exactly how a day with an 18% lower click rate is
 generated, so a healthy holiday before an ordinary day has the same files and the same incumbent.
 
 A lower default was tried on 30 healthy nights of 40,000 rows, whose click rates vary with a standard deviation of 8%,

@@ -6,7 +6,7 @@
 
 **Cause:** A range of a log has no checksum, so two equal reads are the only evidence.
 
-**Status:** open. No fix was tried: any number of equally altered reads looks like another log. Use HTTPS.
+**Status:** a documented limit. No fix was tried: any number of equally altered reads looks like another log. Use HTTPS.
 
 **Test:** `tests/storage/test_client.py::test_range_with_the_same_altered_bit_in_two_reads_is_read_again`,
 expected to fail.

@@ -7,7 +7,7 @@
 **Cause:** When the main thread ends, Python stops every `ThreadPoolExecutor`, including asyncio's, before it
 joins the other threads.
 
-**Status:** open. Join the thread in the main thread. Two prototypes were run once each on Python 3.11:
+**Status:** a documented limit. Join the thread in the main thread. Two prototypes were run once each on Python 3.11:
 
 | Prototype | The main thread ends during the call | It ends before the call |
 | --- | --- | --- |

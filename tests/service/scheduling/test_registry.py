@@ -248,3 +248,11 @@ def test_chain_continues_after_the_loss_of_a_bucket(tmp_path, platform, bucket_i
     third = scatterfit.train(create_job(tmp_path, 2), platform=platform)
     assert (third.warm_start_run, third.model_digest) == (second.run_id, expected.model_digest)
     assert (third.promotion.model_number, third.promotion.is_compared) == (3, True)
+
+
+def test_promoted_model_is_exported_to_a_url(tmp_path, platform):
+    scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    url = f"s3://{platform.store.buckets[0]}/served"
+    scatterfit.export_promoted("clicks", url, platform=platform)
+    keys = [key for _, key in asyncio.run(list_locations(platform, "served/"))]
+    assert keys == ["served/model.json", "served/model.safetensors"]

@@ -4,7 +4,6 @@ import datetime
 import logging
 import os
 import time
-from pathlib import Path
 
 from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
 from scatterfit.config.overrides import Overrides
@@ -26,6 +25,7 @@ from scatterfit.protocol.model_copies import open_promoted_model, read_model
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.operations import operate_on_run
+from scatterfit.service.outputs import open_output
 from scatterfit.service.scheduling.history import ScheduleStatus, describe_schedule
 from scatterfit.storage.interface import confirm_listings
 
@@ -135,7 +135,8 @@ def export_promoted(
     async def export_entry(connection: Connection) -> RegistryEntry:
         entry = await _open_registry(connection, name).select_entry(number)
         model = await open_promoted_model(connection.client, connection.buckets, entry.run_id)
-        await read_model(model, lambda run: export_final_version(run, Path(output_directory)))
+        async with open_output(connection, output_directory) as directory:
+            await read_model(model, lambda run: export_final_version(run, directory))
         return entry
 
     with open_connection(platform) as connection:
