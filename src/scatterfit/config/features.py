@@ -65,6 +65,10 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
     first_bin_index: int = 0
     """Negative if a warm start has added lower `boundaries`, so that old bins keep their index."""
+    cycle_hour_count: int = 0
+    """For a timestamp, 24 or 168 if its last bin is divided by the hour of the day or the week."""
+    units_per_hour: int = 0
+    """With `cycle_hour_count`, the difference of two values that are one hour apart."""
     moved_ranges: tuple[tuple[float, float], ...] = ()
     """The ranges of the chain's last consecutive samples that were mostly in an outermost bin."""
     has_provisional_bins: bool = False
@@ -125,8 +129,6 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
-    clock_names: tuple[str, ...] = ()
-    """The numeric fields whose last bin has all rows that follow the training rows."""
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""

@@ -14,7 +14,8 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     hashes = np.empty(len(values), np.uint32)
     if field.boundaries:
         boundaries = _round_up(field.boundaries)
-        column_kernels.hash_bins(field.hash_key, boundaries, field.first_bin_index, values, hashes)
+        cycle = field.cycle_hour_count, field.units_per_hour
+        column_kernels.hash_bins(field.hash_key, boundaries, field.first_bin_index, *cycle, values, hashes)
     else:
         column_kernels.hash_numbers(field.hash_key, values, hashes)
     return hashes

@@ -18,6 +18,7 @@ from scatterfit.data.features.canonical_kernels import (
 from scatterfit.data.features.notations import CLASS_MASK, FRACTION, HEXADECIMAL, ONE_DECIMAL
 from scatterfit.data.features.value_kernels import (
     convert_label,
+    get_cycle_hour,
     has_time_unit,
     hash_first_word,
     hash_number,
@@ -43,6 +44,8 @@ def hash_bins(
     hash_key: int,
     boundaries: NDArray[np.float32],
     first_index: int,
+    hour_count: int,
+    units_per_hour: int,
     values: NDArray[np.float64],
     hashes: NDArray[np.uint32],
 ) -> None:
@@ -53,6 +56,9 @@ def hash_bins(
         for boundary in boundaries:
             for row in range(len(block)):
                 indices[row] += np.int32(boundary <= block[row])
+        for row in range(len(block) if hour_count else 0):
+            if indices[row] == len(boundaries):
+                indices[row] += get_cycle_hour(values[start + row], hour_count, units_per_hour)
         output = hashes[start : start + _BLOCK_ROW_COUNT]
         for row in range(len(block)):
             size = 4 if block[row] == block[row] else 0

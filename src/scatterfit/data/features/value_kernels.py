@@ -191,15 +191,24 @@ def hash_number(field_index: int, value: float) -> uint64:
     return hash_first_word(field_index, size, code) >> uint64(32)
 
 
+@inline_kernel
+def get_cycle_hour(value: float, hour_count: int, units_per_hour: int) -> int:
+    """Return the hours since 1970 modulo `hour_count`, or 0 without a cycle or a finite value."""
+    if hour_count == 0 or not np.isfinite(value):
+        return 0
+    return int(np.floor(value / units_per_hour) % hour_count)
+
+
 @inline_kernel_without_refcounts
 def hash_bin(
-    hash_key: int, boundaries: NDArray[np.float64], first_index: int, value: float
+    hash_key: int, boundaries: NDArray[np.float64], first_index: int, hour: int, value: float
 ) -> uint64:
-    """Return the hash of a numeric field that has `boundaries`."""
+    """Return the hash of a numeric field that has `boundaries`. `hour` divides the last bin."""
     rounded = np.float64(np.float32(value))
     index = uint64(0)
     for boundary_index in range(len(boundaries)):  # Vectorized, unlike a binary search.
         index += uint64(boundaries[boundary_index] <= rounded)
+    index += uint64(hour if index == uint64(len(boundaries)) else 0)
     size = 4 if value == value else 0
     token = truncate_word(index + uint64(first_index), size)
     return hash_first_word(hash_key, size, token) >> uint64(32)

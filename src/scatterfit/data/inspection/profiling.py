@@ -17,28 +17,17 @@ MAX_PROFILE_ROW_COUNT = 16_384
 
 
 def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) -> Dataset:
-    """Return `train` with profiles, segments and clocks, and note constant and shifted fields."""
+    """Return `train` with profiles and segments, and note constant and shifted fields."""
     features = get_features(train.config)
     profiles = profile_fields(features, subsample_rows(rows))
     if any(profile.distinct_count <= 1 for profile in profiles):
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
     segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
-    clock_names = _choose_clock_names(train, rows, holdout_rows)
-    features = replace(features, profiles=profiles, segments=segments, clock_names=clock_names)
+    features = replace(features, profiles=profiles, segments=segments)
     note_constant_fields(features, train.is_exact)
     if holdout_rows:
         ShiftDetector(features).note_shifts(subsample_rows(holdout_rows), "the holdout")
     return replace(train, config=replace(train.config, features=features))
-
-
-def _choose_clock_names(
-    train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None
-) -> tuple[str, ...]:
-    if train.config.holdout_fraction:  # Its metrics need the offset for times within the logs.
-        return ()
-    names = find_clock_names(get_features(train.config), rows, holdout_rows)
-    # Row order alone is no evidence: in logs that are sorted by user, a sign-up time grows too.
-    return tuple(filter(is_time_name, names)) if holdout_rows is None else names
 
 
 def subsample_rows(rows: RowBatch) -> RowBatch:

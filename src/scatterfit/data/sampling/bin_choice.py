@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.sampling.time_cycles import add_time_cycle
 
 MAX_SAMPLE_ROW_COUNT = 32768
 QUANTILE_COUNT = 32
@@ -39,9 +40,12 @@ def choose_bins(
     sample = numeric_values[:: 1 + len(numeric_values) // MAX_SAMPLE_ROW_COUNT]
     for index, column in enumerate(sample.T):
         field = fields[index]
+        time_unit = features.get_value_rules(field.name).time_unit
         if not field.boundaries:
             fields[index] = _choose_field_bins(field, column, part_count)
-        elif not features.get_value_rules(field.name).time_unit:  # Instants never recur.
+            if time_unit and fields[index].boundaries:
+                fields[index] = add_time_cycle(fields[index], column, time_unit)
+        elif not time_unit:  # Instants never recur.
             fields[index] = _extend_bins(field, column)
     return replace(features, fields=tuple(fields))
 

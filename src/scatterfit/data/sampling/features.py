@@ -46,6 +46,8 @@ def inspect_features(
     config = replace(config, features=features)
     pairs = enumerate(zip(provisional.fields, features.fields, strict=True))
     rebinned = {index: new for index, (old, new) in pairs if new.boundaries != old.boundaries}
+    # `numeric_values` are float32, which is too coarse for the hour of a timestamp.
+    is_affected |= any(field.cycle_hour_count for field in rebinned.values())
     if is_affected or (rebinned and config.crosses):
         return config, _read_samples(sampler, config, options)
     for index, field in rebinned.items():

@@ -27,15 +27,12 @@ SCORED_ROW = np.dtype(
 CELL_COUNT = 112
 WINDOW_CELL_COUNT = 8
 """A window is a 14th of the rows, so it is a day of two weeks."""
-DAYS_PER_WEEK = 7
 MAX_OFFSET = 8.0
 OFFSET_RESOLUTION = 2**-10
 MAX_ITERATION_COUNT = 30
 DEVIATION_COUNT = 3
 IMMATURE_RATIO = 0.7
 """Labels are incomplete if the last cell has less than this of the last quarter's level."""
-STEEP_DECLINE_RATIO = 0.45
-"""A last cell with less of the last window's level is no step, unless the rate more than halves."""
 MAX_GRADUAL_CHANGE = 0.1
 """A larger change of the click rate between adjacent windows may be the start of a weekend."""
 EXTRAPOLATED_WINDOW_COUNT = 0.25
@@ -99,45 +96,6 @@ def fit_intercept(
         holdout_calibration_before=_compute_calibration(holdout, 0),
         calibration_range=calibration_range,
     )
-
-
-def choose_clock_fit(
-    fit: InterceptFit, clock_fit: InterceptFit, holdout: LogitTotals
-) -> InterceptFit:
-    """Return `clock_fit` only if it explains the positives of a later holdout significantly better.
-
-    `clock_fit` cancels the effect of a timestamp's last bin. That is right for a cycle or late
-    labels, and wrong for a lasting change.
-    """
-
-    def compute_deviance(offset: float) -> float:
-        calibration = _compute_calibration(holdout, offset) or 1.0
-        return 2 * int(holdout.counts[1].sum()) * (calibration - 1 - compute_log(calibration))
-
-    gain = compute_deviance(fit.offset) - compute_deviance(clock_fit.offset)
-    return clock_fit if gain > DEVIATION_COUNT**2 else fit
-
-
-def is_last_bin_transient(
-    rows: NDArray[Any], clock_rows: NDArray[Any], positive_count: int, day_lags: Sequence[float]
-) -> bool:
-    """Return whether the rows end in a timestamp's last bin, with late labels or within a cycle.
-
-    `clock_rows` are `rows` with the logits of that bin. `day_lags` are the shares of the rows in
-    the last 1, 2, ... days.
-    """
-    last_bin_rows = np.flatnonzero(rows["logit"] == clock_rows["logit"])
-    if not len(last_bin_rows) or 2 * last_bin_rows[len(last_bin_rows) // 10] < len(rows):
-        return False  # The training order is not that of the timestamp.
-    rate = _compute_click_rate(rows)
-    offset = solve_offset(clock_rows["logit"], rows["weight"], rate)
-    if not (cells := _sum_cells(clock_rows, positive_count, offset)):
-        return False
-    if _count_mature_cells(cells) < CELL_COUNT:  # Unlike a past step, late labels keep falling.
-        expected = cells.expected[-1] * (1 + _list_changes(cells)[-1])
-        return bool(cells.observed[-1] <= STEEP_DECLINE_RATIO * expected)
-    last_bin_effect = offset - solve_offset(rows["logit"], rows["weight"], rate)
-    return _is_cyclic(cells, last_bin_effect) and _is_periodic(cells, day_lags)
 
 
 def solve_offset(logits: NDArray[Any], weights: NDArray[Any], rate: float) -> float:
@@ -241,39 +199,6 @@ def _estimate_lasting_change(cells: _Cells, holdout: LogitTotals | None, offset:
     positive_count = int(holdout.counts[1].sum())
     holdout_share = positive_count / (positive_count + LAST_ROWS_POSITIVE_COUNT)
     return change + holdout_share * (_limit_change(holdout_change, limit) - change)
-
-
-def _is_cyclic(cells: _Cells, last_bin_effect: float) -> bool:
-    """Return whether the last level is usual, and the halves differ by less than that effect."""
-    changes = _list_changes(cells)
-    excess = _measure_novelty(changes[-1], changes) * _sum_windows(cells.expected)[-1]
-    noise = DEVIATION_COUNT * math.sqrt(_sum_windows(cells.observed + cells.excess_variances)[-1])
-    first_level, second_level = (
-        _sum_values(cells.observed[half]) / _sum_values(cells.expected[half])
-        for half in (slice(CELL_COUNT // 2), slice(CELL_COUNT // 2, None))
-    )
-    return bool(excess <= noise) and abs(second_level - first_level) < abs(last_bin_effect)
-
-
-def _is_periodic(cells: _Cells, day_lags: Sequence[float]) -> bool:
-    """Return False if the same time of earlier weeks lacks most of the last window's change.
-
-    Logs of up to a week compare earlier days, of which the first may be in the previous weekend.
-    """
-    changes = _list_changes(cells)
-    changes *= math.copysign(1, changes[-1])
-    lags = [round(lag * CELL_COUNT) for lag in day_lags]
-    daily_changes = [changes[-1 - lag] for lag in lags if lag < len(changes)]
-    if not daily_changes:
-        return True
-    if weekly_changes := daily_changes[DAYS_PER_WEEK - 1 :: DAYS_PER_WEEK]:
-        earlier_change = statistics.median(weekly_changes)
-    else:
-        earlier_change = max(statistics.median(daily_changes), daily_changes[-1])
-    excess = (changes[-1] - earlier_change) * _sum_windows(cells.expected)[-1]
-    variance = 2 * _sum_windows(cells.expected + cells.excess_variances)[-1]
-    is_noise = excess <= DEVIATION_COUNT * math.sqrt(variance)
-    return bool(is_noise or 2 * earlier_change >= changes[-1])
 
 
 def _measure_abrupt_change(cells: _Cells) -> float:

@@ -17,6 +17,7 @@ from scatterfit.data.features.canonical_kernels import (
 )
 from scatterfit.data.features.value_kernels import (
     convert_label,
+    get_cycle_hour,
     has_time_unit,
     hash_bin,
     hash_first_word,
@@ -71,6 +72,8 @@ class Workspace(NamedTuple):
     boundary_offsets: NDArray[np.int64]
     """Where each field starts in `boundaries`, and where the last one ends."""
     first_bin_indices: NDArray[np.int64]
+    cycle_hour_counts: NDArray[np.int64]
+    units_per_hour: NDArray[np.int64]
     row_offsets: NDArray[np.int64]
     """The start and the end of each row of a block, and of the row that ended the block."""
     words: NDArray[uint64]
@@ -249,7 +252,9 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
                 return row
             if len(boundaries):
                 first_index = workspace.first_bin_indices[field_index]
-                words[row] = hash_bin(hash_key, boundaries, first_index, value)
+                hour_count = workspace.cycle_hour_counts[field_index]
+                hour = get_cycle_hour(value, hour_count, workspace.units_per_hour[field_index])
+                words[row] = hash_bin(hash_key, boundaries, first_index, hour, value)
             else:
                 words[row] = hash_number(hash_key, value)
         else:
