@@ -58,7 +58,9 @@ def compile_other_kernels() -> None:
     transpose_matrix(*np.zeros((2, 1, 1), np.float32))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
-    column_kernels.hash_bins(0, np.zeros(1, np.float32), 0, np.zeros(1), np.zeros(1, np.uint32))
+    column_kernels.hash_bins(
+        0, np.zeros(1, np.float32), 0, 0, 0, np.zeros(1), np.zeros(1, np.uint32)
+    )
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
     lists.cross_hashes(0, [members[0].hashes])
     lists.interleave_lists([lists.cross_lists(0, members, 1)])

@@ -2,7 +2,6 @@
 
 import decimal
 import io
-from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +11,6 @@ from pyarrow import csv, parquet
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.bins import hash_numeric_field
-from scatterfit.data.features.clocks import find_clock_names
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection import files
@@ -132,17 +130,6 @@ def test_counter_gets_further_bins_only_once_its_range_recurs(last_start):
         features = choose_features(values, features)
         bin_counts.append(len(set(hash_values(features, values))))
     assert [min(count, 32) for count in bin_counts] == [32, 32, 1, 1, 1, 32]
-
-
-@pytest.mark.parametrize(("holdout_start", "expected"), [(120, ("value",)), (110, ()), (None, ())])
-def test_moved_field_is_a_clock_only_if_its_holdout_moves_on(holdout_start, expected):
-    features = choose_features(110 + 10 * FRACTIONS, choose_features(100 + 10 * FRACTIONS))
-
-    def create_rows(start):
-        return SimpleNamespace(hashes=np.c_[hash_values(features, start + 10 * FRACTIONS)])
-
-    holdout_rows = holdout_start and create_rows(holdout_start)
-    assert find_clock_names(features, create_rows(110), holdout_rows) == expected
 
 
 def encode_rows(values, write_table):

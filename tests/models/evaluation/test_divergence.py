@@ -3,11 +3,8 @@ import pytest
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
 from scatterfit.errors import ModelError
-from scatterfit.models.evaluation.divergence import (
-    check_final_loss,
-    find_first_checked_round,
-    measure_sample_loss,
-)
+from scatterfit.models.evaluation.divergence import check_final_loss
+from scatterfit.models.evaluation.sample_loss import find_first_checked_round, measure_sample_loss
 from tests.models.helpers import build_model, generate_batch, get_parameters, split_batch
 
 BATCH = generate_batch(2000)

@@ -15,7 +15,9 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     if field.boundaries:
         boundaries = _round_up(field.boundaries)
         cycle = field.cycle_hour_count, field.units_per_hour
-        column_kernels.hash_bins(field.hash_key, boundaries, field.first_bin_index, *cycle, values, hashes)
+        column_kernels.hash_bins(
+            field.hash_key, boundaries, field.first_bin_index, *cycle, values, hashes
+        )
     else:
         column_kernels.hash_numbers(field.hash_key, values, hashes)
     return hashes

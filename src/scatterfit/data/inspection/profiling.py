@@ -6,12 +6,10 @@ from msgspec.structs import replace
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.features.clocks import find_clock_names
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
 from scatterfit.data.features.profiles import profile_fields
 from scatterfit.data.features.segments import choose_segments
-from scatterfit.data.order.paths import is_time_name
 
 MAX_PROFILE_ROW_COUNT = 16_384
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,12 +16,10 @@ from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Model, ProbabilisticModel, Replica
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import get_shard_interval, sum_first_epoch
+from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.core.statistics import Statistics
-from scatterfit.data.batches import concatenate_batches
-from scatterfit.data.features.clocks import advance_clocks, compute_day_lags, count_clock_bins
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample, check_overlap
@@ -29,21 +27,18 @@ from scatterfit.data.holdout.set_aside import SetAsideRows
 from scatterfit.data.profile.interface import ProfiledRun
 from scatterfit.data.profile.members import finish_profile, merge_profiles
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.evaluation.divergence import (
-    SampleLoss,
-    check_final_model,
-    find_first_checked_round,
-    measure_sample_loss,
-)
+from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import (
-    SCORED_ROW,
-    choose_clock_fit,
     fit_intercept,
-    is_last_bin_transient,
 )
 from scatterfit.models.evaluation.logit_sums import LogitTotals, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics, derive_reliability
-from scatterfit.models.interface.composite import get_intercept_learner
+from scatterfit.models.evaluation.sample_loss import (
+    SampleLoss,
+    find_first_checked_round,
+    measure_sample_loss,
+)
+from scatterfit.models.evaluation.scored_rows import order_scored_rows, score_samples
 
 
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
@@ -55,9 +50,6 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     scored_rows: dict[int, bytes]
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
     profile: InputProfile
-    clock_rows: dict[int, bytes]
-    """`scored_rows` in the last bin of each of `FeatureSpec.clock_names`, if there are any."""
-    clock_bin_counts: list[int]
 
 
 class FinalEvaluation(NamedTuple):
@@ -107,21 +99,14 @@ class Evaluator:
         holdout_sums = replica.evaluate_shard(assign_segments(iterate_holdout(), features.segments))
         first_index = find_first_checked_round(self.history, self.training)
         checked = [sample for index, sample in samples.items() if index >= first_index]
-        clock_samples = {
-            index: advance_clocks(sample, features)
-            for index, sample in samples.items()
-            if features.clock_names
-        }
         evaluation = ShardEvaluation(
             bytes(holdout_sums),
             holdout_row_count,
             measure_sample_loss(replica, checked) if checked else None,
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
-            _score_samples(replica, samples, running_weights),
+            score_samples(replica, samples, running_weights),
             merge_profiles(profiles),
-            _score_samples(replica, clock_samples, running_weights),
-            count_clock_bins(samples.values(), features),
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -134,7 +119,7 @@ class Evaluator:
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
         holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
-        fit = self._choose_fit(shards, holdout) if holdout else None
+        fit = self._fit_intercept(shards, holdout) if holdout else None
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         check_final_model(losses, self.history, self.training, offset)
@@ -156,25 +141,11 @@ class Evaluator:
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
         return FinalEvaluation(model.compute_metrics(sums), bins, segments, None, profile)
 
-    def _choose_fit(
+    def _fit_intercept(
         self, shards: Sequence[ShardEvaluation], holdout: LogitTotals
     ) -> InterceptFit | None:
-        rows = self._order_scored_rows([shard.scored_rows for shard in shards])
-        clock_rows = self._order_scored_rows([shard.clock_rows for shard in shards])
-        fit = self._fit_intercept(rows, holdout)
-        if not (fit and (clock_fit := self._fit_intercept(clock_rows, holdout))):
-            return fit
-        if any(shard.holdout_row_count for shard in shards):
-            return choose_clock_fit(fit, clock_fit, holdout)
-        positive_count = sum_first_epoch(self.history, self.training).positive_count
-        bin_counts = np.sum([shard.clock_bin_counts for shard in shards], axis=0)
-        day_lags = compute_day_lags(bin_counts, get_features(self.data))
-        is_transient = is_last_bin_transient(rows, clock_rows, positive_count, day_lags)
-        return clock_fit if is_transient else fit
-
-    def _fit_intercept(self, rows: NDArray[Any], holdout: LogitTotals) -> InterceptFit | None:
         return fit_intercept(
-            rows,
+            order_scored_rows([shard.scored_rows for shard in shards], self.training),
             sum_first_epoch(self.history, self.training).positive_count,
             holdout,
             not self.data.holdout_fraction,
@@ -192,36 +163,3 @@ class Evaluator:
             train_sample.add_encoded(shard.train_overlap_sample)
             holdout_sample.add_encoded(shard.holdout_overlap_sample)
         check_overlap(train_sample, holdout_sample, size_ratio)
-
-    def _order_scored_rows(self, shards: Sequence[dict[int, bytes]]) -> NDArray[Any]:
-        """Return the rows of all tasks in input order, which differs from that of the rounds."""
-        parts = sorted(
-            (get_shard_interval(self.training, round_index, shard_index), rows)
-            for shard_index, shard in enumerate(shards)
-            for round_index, rows in shard.items()
-        )
-        return np.frombuffer(b"".join(rows for _, rows in parts), SCORED_ROW)
-
-
-def _score_samples(
-    replica: Replica,
-    samples: dict[int, RowBatch],
-    running_weights: Sequence[NDArray[np.int64]],
-) -> dict[int, bytes]:
-    """A stratum continues into the shard's next round, so the round count does not affect it."""
-    learner = get_intercept_learner(replica)
-    if learner is None or not samples:
-        return {}
-    batch = concatenate_batches(list(samples.values()))
-    starts = np.cumsum([(0, 0), *(weights[-1] for weights in running_weights)], axis=0)
-    ends = np.concatenate(
-        [start + weights[:-1] for start, weights in zip(starts, running_weights, strict=False)]
-    )
-    ends[-1] = starts[-1]
-    rows = np.empty(batch.row_count, SCORED_ROW)
-    rows["logit"] = learner.compute_logits(batch)
-    rows["is_positive"] = batch.labels > 0
-    rows["weight"] = 1 if batch.weights is None else batch.weights
-    rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T
-    parts = np.split(rows, np.cumsum([sample.row_count for sample in samples.values()])[:-1])
-    return {index: part.tobytes() for index, part in zip(samples, parts, strict=True)}

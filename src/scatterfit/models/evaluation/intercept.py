@@ -6,8 +6,6 @@ only sequential sums and basic IEEE 754 operations, so every CPU computes the sa
 """
 
 import math
-import statistics
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,12 +15,6 @@ from scatterfit.core.intercept import InterceptBasis, InterceptFit
 from scatterfit.kernels.arithmetic import compute_log
 from scatterfit.models.evaluation.logit_sums import LogitTotals
 from scatterfit.models.evaluation.metrics import compute_probabilities
-
-SCORED_ROW = np.dtype(
-    [(name, "<f4") for name in ("logit", "weight", "stratum_weight", "stratum_positive_weight")]
-    + [("is_positive", "?")]
-)
-"""A sampled training row. Its stratum is all training rows since the previous sampled one."""
 
 CELL_COUNT = 112
 WINDOW_CELL_COUNT = 8

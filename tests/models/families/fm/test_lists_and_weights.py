@@ -10,7 +10,8 @@ from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import select_rows
 from scatterfit.data.sampling.weights import profile_weights
 from scatterfit.errors import ModelError
-from scatterfit.models.evaluation.divergence import check_final_loss, measure_sample_loss
+from scatterfit.models.evaluation.divergence import check_final_loss
+from scatterfit.models.evaluation.sample_loss import measure_sample_loss
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.fm.logits import compute_logits
 from scatterfit.models.families.fm.shape import ROW_SHAPES

@@ -10,7 +10,7 @@ import torch
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.evaluation.divergence import CustomLoss
+from scatterfit.models.evaluation.sample_loss import CustomLoss
 from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.families.pytorch.global_state import apply_settings
 from scatterfit.models.families.pytorch.network import Network

@@ -17,7 +17,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats, allocate_rows
-from scatterfit.models.evaluation.divergence import CustomLoss
+from scatterfit.models.evaluation.sample_loss import CustomLoss
 from scatterfit.models.families.pytorch.batches import iterate_minibatches
 from scatterfit.models.families.pytorch.custom_loss import compare_losses
 from scatterfit.models.families.pytorch.embedding_exchange import EmbeddingExchange
