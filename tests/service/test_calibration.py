@@ -180,22 +180,19 @@ def test_weights_without_a_finite_mean_give_calibrated_predictions(tmp_path):
         assert prediction == pytest.approx(rows.probability.mean(), rel=0.05)
 
 
-ONE_OFFSET = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="held-out and later rows need different offsets"
-)
-
-
-@pytest.mark.parametrize(
-    "holdout", ["next day", "none", pytest.param("fraction", marks=ONE_OFFSET)]
-)
-def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path, holdout):
+@pytest.mark.parametrize("shuffle", [False, True])
+@pytest.mark.parametrize("holdout", ["next day", "incomplete", "none", "fraction"])
+def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path, holdout, shuffle):
     def generate_timed_days(start, end):
         rows = generate_days(start, end).to_pandas()
         return rows.assign(time=1.77e9 + 86_400 * np.linspace(start, end, len(rows)))
 
-    holdout_rows = generate_timed_days(14, 15) if holdout == "next day" else []
+    holdout_rows = generate_timed_days(14, 15) if holdout in ("next day", "incomplete") else []
+    if holdout == "incomplete":
+        holdout_rows["label"] *= holdout_rows.index % 2
     job = create_job(generate_timed_days(0, 14), holdout_rows, linear_learning_rate=0.3)
     job["data"] |= {"numeric": ["time"], "holdout_fraction": 0.2 if holdout == "fraction" else None}
+    job["data"] |= {"shuffle": shuffle, "crosses": [["time", "id_0"]]}
     result = scatterfit.train_reference(job, tmp_path)
     later = generate_timed_days(15, 22)
     prediction = scatterfit.load_model(tmp_path).predict(later).mean()
@@ -224,7 +221,6 @@ def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
     assert len(offsets) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only days and weeks are periods")
 def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path):
     days = np.linspace(0, 90, 200_000, endpoint=False)
     rates = 0.2 + 0.1 * (days % 30 > 27)
@@ -259,8 +255,8 @@ def test_timestamp_keeps_a_rise_after_an_earlier_sale(
     labels = np.random.default_rng(0).random(len(days)) < rates
     rows = pd.DataFrame({"label": labels, "time": time_unit * (1.77e9 + 86_400 * days)})
     scatterfit.train_reference({"data": {"train": rows, "numeric": ["time"]}}, tmp_path)
-    prediction = scatterfit.load_model(tmp_path).predict({"time": [time_unit * 1.78e9]})
-    assert prediction == pytest.approx(expected, rel=0.12)
+    prediction = scatterfit.load_model(tmp_path).predict(rows.assign(time=rows.time + time_unit * 1e7))
+    assert prediction.mean() == pytest.approx(expected, rel=0.12)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -276,7 +272,7 @@ def test_weighted_downsampled_logs_with_a_timestamp_predict_later_rows(tmp_path,
     job = create_job(train[train.label | (random.random(len(rows)) < 1 / 4)], [])
     job["data"] |= {"numeric": ["ts"], "weight": "weight"}
     scatterfit.train_reference(job, tmp_path)
-    predictions = scatterfit.load_model(tmp_path).predict(rows.assign(ts=1.78e9))
+    predictions = scatterfit.load_model(tmp_path).predict(rows.assign(ts=train.ts + 14 * 86_400))
     assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.05)
 
 
