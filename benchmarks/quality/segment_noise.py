@@ -2,7 +2,7 @@
 
     python -m benchmarks.quality.segment_noise [--seeds 1 2] [--real-jobs job.toml ...]
 
-`error` is the root mean square calibration error of the five largest campaigns on their own training
+`error` is the root mean square calibration error of the five largest campaigns on their training
 rows, which is 0 at the optimum of the loss. `gain` is the holdout's improvement over a constant.
 """
 

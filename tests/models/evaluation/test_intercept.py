@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from scatterfit.models.evaluation.intercept import SCORED_ROW, fit_intercept, solve_offset
+from scatterfit.models.evaluation.intercept import fit_intercept, solve_offset
+from scatterfit.models.evaluation.scored_rows import SCORED_ROW
 from scatterfit.models.evaluation.logit_sums import LogitSums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
 
