@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from scatterfit.models.evaluation.intercept import fit_intercept, solve_offset
-from scatterfit.models.evaluation.scored_rows import SCORED_ROW
 from scatterfit.models.evaluation.logit_sums import LogitSums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
+from scatterfit.models.evaluation.scored_rows import SCORED_ROW
 
 ROW_COUNT = 28_000
 STRIDE = 100
