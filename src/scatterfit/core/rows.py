@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple
 import msgspec
 
 from scatterfit.config.features import FeatureSpec, create_released_spec
+from scatterfit.core.input_files import TimeInterval, TimeKind
 
 if TYPE_CHECKING:
     import numpy as np
@@ -87,6 +88,11 @@ class Columns(NamedTuple):
     """Read it through `features`."""
     has_segment_names: bool = False
     """Whether batches have `segment_names`, which only inspection needs."""
+    has_times: bool = False
+    """Whether batches have `times`."""
+    time_kind: TimeKind | None = None
+    excluded_intervals: tuple[TimeInterval, ...] = ()
+    """Like `time_kind`, those of one file. `open_cursor` sets them if it reads the time column."""
 
     @property
     def features(self) -> FeatureSpec:
@@ -103,7 +109,7 @@ class Columns(NamedTuple):
     @property
     def record_size(self) -> int:
         """The bytes of a parsed row, without its list values."""
-        other_count = self.has_weights + self.list_count + self.segment_count
+        other_count = self.has_weights + 2 * self.has_times + self.list_count + self.segment_count
         return 4 * (1 + self.field_count + self.value_count + other_count)
 
 

@@ -43,6 +43,7 @@ def create_empty_batch(columns: Columns) -> RowBatch:
         hashes=create_array(np.uint32, columns.field_count),
         numeric_values=create_array(np.float32, columns.value_count) if has_values else None,
         weights=create_array(np.float32) if columns.has_weights else None,
+        times=create_array(np.float64) if columns.has_times else None,
         list_lengths=create_array(np.int32, list_count) if list_count else None,
         list_hashes=create_array(np.uint32) if list_count else None,
         segment_hashes=create_array(np.uint32, segment_count) if segment_count else None,

@@ -27,6 +27,7 @@ from scatterfit.data.arrow.columns import (
 )
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
+from scatterfit.data.arrow.row_times import convert_times
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import ListColumnError
@@ -153,6 +154,7 @@ class RowHasher:
             rows,
             values if context.columns.options.has_numeric_values else None,
             weights=weights,
+            times=self._convert_times(),
             list_lengths=list_lengths,
             list_hashes=list_hashes,
             segment_hashes=self._hash_segments(),
@@ -184,6 +186,17 @@ class RowHasher:
             weights = np.where(np.isnan(numbers), 1, numbers).astype(np.float32)
         is_valid = (weights >= 0) & np.isfinite(weights)
         return self._convert_column(name, lambda _: (weights, is_valid), _describe_invalid_weight)
+
+    def _convert_times(self) -> NDArray[np.float64] | None:
+        """An invalid time is missing, unless it decides whether its row is selected."""
+        columns = self._context.columns
+        if columns.time_kind is None:
+            return None
+        name = str(self._context.config.time)
+        times, is_valid = convert_times(self._arrays[name], columns.time_kind)
+        if columns.excluded_intervals:
+            self._convert_column(name, lambda _: (times, is_valid), _describe_invalid_time)
+        return times if columns.has_times else None
 
     def _convert_numbers(self, name: str) -> NDArray[np.float64]:
         return self._convert_column(name, self._parse_numbers, describe_invalid_number)
@@ -332,6 +345,10 @@ def _get_value(array: pa.Array, row: int) -> object:
 
 def _describe_invalid_weight(value: object, column: str) -> str:
     return f"invalid weight {value!r:.40} in {column}, expected a finite number of at least 0"
+
+
+def _describe_invalid_time(value: object, column: str) -> str:
+    return f"invalid time {value!r:.40} in {column}, expected a date or a timestamp"
 
 
 def _check_not_serialized(array: pa.Array) -> tuple[None, None]:

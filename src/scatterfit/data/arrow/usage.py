@@ -17,6 +17,7 @@ def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> l
     features = columns.features
     excluded_names = {
         config.weight,
+        config.time,
         *config.segments,
         *config.derived,
         *list_input_names(list_job_steps(config, has_label)),

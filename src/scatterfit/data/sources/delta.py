@@ -5,6 +5,7 @@ import re
 import tempfile
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -15,19 +16,18 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.sources.delta_commits import parse_commits
+from scatterfit.data.order.table_files import has_day_partition
+from scatterfit.data.sources.delta_details import DeltaStatistics, index_origins
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import (
     FileSystem,
     LiveFile,
     Snapshot,
     UnsupportedTableError,
-    ValueRange,
+    list_time_names,
     read_whole_file,
     resolve_location,
 )
-from scatterfit.data.sources.table_history import apply_history
-from scatterfit.data.sources.table_order import needs_history
 from scatterfit.errors import InvalidInputError
 
 MAX_READER_VERSION = 3
@@ -75,11 +75,20 @@ def _list_files(table: DeltaTable, commits: Iterator[bytes]) -> list[LiveFile]:
     """The names are the decoded paths of the log. `commits` is read only if it is needed."""
     actions = pa.table(table.get_add_actions())
     statistics = {"min", "max", "null_count"}.intersection(actions.column_names)
-    files = [_convert_action(row) for row in actions.drop_columns(statistics).to_pylist()]
-    if not needs_history(files):
-        return files
-    files = [f._replace(ranges=r) for f, r in zip(files, _list_ranges(actions), strict=True)]
-    return apply_history(files, parse_commits(commits))
+    rows = actions.drop_columns(statistics).to_pylist()
+    time_names = list_time_names(pa.schema(table.schema().to_arrow()))
+    find_bounds = DeltaStatistics(actions).find_bounds
+    files = [
+        _convert_action(row)._replace(time_names=time_names, find_bounds=partial(find_bounds, index))
+        for index, row in enumerate(rows)
+    ]
+    origins = {} if has_day_partition(files) else index_origins(commits)
+    return [
+        file._replace(commit_order=origins[file.name][:1], origin=origins[file.name][1])
+        if file.name in origins
+        else file
+        for file in files
+    ]
 
 
 def _read_commits(
@@ -94,23 +103,6 @@ def _read_commits(
 
     keys = sorted(filter(_COMMIT_FILE.fullmatch, log))
     yield from map_ahead(read_commit, keys[-MAX_COMMIT_COUNT:])
-
-
-def _list_ranges(actions: pa.Table) -> list[dict[str, ValueRange]]:
-    """Return `LiveFile.ranges` for each action."""
-    columns = actions.flatten()
-    ranges: list[dict[str, ValueRange]] = [{} for _ in range(len(actions))]
-    for field in columns.schema:
-        prefix, _, name = field.name.partition(".")
-        has_bounds = prefix == "min" and f"max.{name}" in columns.column_names
-        if has_bounds and (pa.types.is_date(field.type) or pa.types.is_timestamp(field.type)):
-            arrays = (columns[f"{key}.{name}"] for key in ("min", "max"))
-            times = (array.cast(pa.timestamp("us"), safe=False) for array in arrays)
-            bounds = (array.cast(pa.int64()).to_pylist() for array in times)
-            for file_ranges, lower, upper in zip(ranges, *bounds, strict=True):
-                if None not in (lower, upper):
-                    file_ranges[name] = ValueRange(lower, upper)
-    return ranges
 
 
 def _copy_log(
@@ -183,7 +175,7 @@ def _convert_action(action: dict[str, Any]) -> LiveFile:
         unquote(action["path"]),
         action["size_bytes"],
         {key: _format_value(value) for key, value in partition.items()},
-        (action["modification_time"],),
+        (-1, action["modification_time"]),  # An expired commit precedes all logged ones.
         "a deletion vector" if action.get("deletion_vector") else None,
     )
 

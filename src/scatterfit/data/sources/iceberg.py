@@ -5,9 +5,10 @@ import json
 import re
 import zlib
 from collections.abc import Iterable, Iterator
-from itertools import pairwise
+from functools import cache, partial
 from typing import Any, NoReturn
 
+import pyarrow as pa
 from pyiceberg import io as iceberg_io
 from pyiceberg.avro.file import MAGIC, AvroFile
 from pyiceberg.catalog import load_catalog
@@ -19,37 +20,43 @@ from pyiceberg.manifest import (
     DataFileContent,
     FileFormat,
     ManifestEntry,
+    ManifestEntryStatus,
 )
 from pyiceberg.partitioning import PartitionField
-from pyiceberg.schema import index_by_id
+from pyiceberg.schema import index_by_id, index_by_name
 from pyiceberg.serializers import Compressor, FromByteStream
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.name_mapping import MappedField
-from pyiceberg.table.snapshots import Snapshot as IcebergSnapshot
 from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, TimestampType, TimestamptzType
 
-from scatterfit.data.sources.iceberg_commits import decode_ranges, read_changes
+from scatterfit.config.times import MICROSECONDS_PER_DAY
+from scatterfit.data.schema import ColumnFinder
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import (
     ICEBERG_KEY,
-    MICROSECONDS_PER_DAY,
+    ColumnBounds,
+    Origin,
     FileSystem,
     LiveFile,
     Snapshot,
-    ValueRange,
+    list_time_names,
     read_whole_file,
     resolve_location,
 )
 from scatterfit.data.sources.table_formats import ICEBERG_METADATA_NAME
-from scatterfit.data.sources.table_history import Commit, LoggedFile, apply_history
-from scatterfit.data.sources.table_order import needs_history
 from scatterfit.errors import InvalidInputError
 
 _METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
+_BOUND_TYPES = {
+    **dict.fromkeys(("date", "timestamp", "timestamptz"), pa.timestamp("us")),
+    **dict.fromkeys(("int", "long"), pa.int64()),
+    "double": pa.float64(),
+    "string": pa.string(),
+}
 
 
 def fetch_metadata_name(catalog_name: str, identifier: str) -> str:
@@ -104,45 +111,10 @@ def _list_files(
 ) -> list[LiveFile]:
     converter = _EntryConverter(metadata, entries)
     entries = [entry for entry in entries if entry.data_file.content == DataFileContent.DATA]
-    files = [
+    return [
         converter.convert_entry(entry, file_io.resolve_name(entry.data_file.file_path))
         for entry in entries
     ]
-    if not needs_history(files):
-        return files
-    snapshots = list(ancestors_of(metadata.current_snapshot(), metadata))
-    files = [
-        file._replace(ranges=dict(converter.iterate_ranges(entry.data_file)))
-        for file, entry in zip(files, entries, strict=True)
-    ]
-    removals = [
-        (s, parent)
-        for parent, s in pairwise([None, *reversed(snapshots)])
-        if s and s.summary and s.summary["deleted-data-files"]
-    ]
-    commits = map_ahead(lambda pair: _read_commit(*pair, converter, file_io), removals)
-    return apply_history(files, commits)
-
-
-def _read_commit(
-    snapshot: IcebergSnapshot,
-    parent: IcebergSnapshot | None,
-    converter: "_EntryConverter",
-    file_io: "_FileIO",
-) -> Commit:
-    def convert_entry(entry: ManifestEntry) -> LoggedFile:
-        file = entry.data_file
-        name = file_io.resolve_name(file.file_path)
-        ranges = decode_ranges(file, converter.types)
-        times = dict(converter.iterate_ranges(file))
-        return LoggedFile(name, converter.get_order(entry), file.record_count, ranges, times)
-
-    order = converter.get_order(snapshot)
-    try:
-        added, removed = read_changes(snapshot, parent, file_io)
-    except InvalidInputError:  # A copy of a table may have only the files of its current snapshot.
-        return Commit(order, [], [])
-    return Commit(order, list(map(convert_entry, added)), list(map(convert_entry, removed)))
 
 
 def _iterate_mapped_names(fields: Iterable[MappedField]) -> Iterator[tuple[int | None, list[str]]]:
@@ -189,10 +161,9 @@ def _rank_snapshots(metadata: TableMetadata, entries: list[ManifestEntry]) -> di
     """Return a rank for each snapshot id, oldest first. Format version 1 has no sequence numbers.
 
     Of an expired snapshot, only the position of its entries remains: writers put the newest first.
-    None stands for an expired snapshot without a live file.
     """
     ancestor_ids = [s.snapshot_id for s in ancestors_of(metadata.current_snapshot(), metadata)]
-    ids = dict.fromkeys([*ancestor_ids, None, *(entry.snapshot_id for entry in entries)])
+    ids = dict.fromkeys([*ancestor_ids, *(entry.snapshot_id for entry in entries)])
     return {snapshot_id: -index for index, snapshot_id in enumerate(ids)}
 
 
@@ -206,9 +177,14 @@ class _EntryConverter:
     def __init__(self, metadata: TableMetadata, entries: list[ManifestEntry]) -> None:
         self._specs = metadata.specs()
         self._snapshot_ranks = _rank_snapshots(metadata, entries)
+        self._summaries = {s.snapshot_id: s.summary for s in metadata.snapshots}
         self._schema = metadata.schema()
+        self._time_names = list_time_names(schema_to_pyarrow(self._schema))
+        field_ids = index_by_name(self._schema)
+        self._field_ids = list(field_ids.values())
+        self._find_field_index = cache(ColumnFinder(list(field_ids), metadata.location).find_index)
         # A partition field may refer to a column that only an older schema has.
-        self.types = {
+        self._types = {
             field_id: field.field_type
             for schema in (*metadata.schemas, self._schema)
             for field_id, field in index_by_id(schema).items()
@@ -247,21 +223,41 @@ class _EntryConverter:
             if key and key not in partition and (key_bounds := self._compute_bounds(field, file))
         }
         partition |= {key: lower for key, (lower, upper) in bounds.items() if lower == upper}
-        order = self.get_order(entry)
-        return LiveFile(name, file.file_size_in_bytes, partition, order, feature, bounds)
+        return LiveFile(
+            name,
+            file.file_size_in_bytes,
+            partition,
+            (number, self._snapshot_ranks[entry.snapshot_id]),
+            feature,
+            bounds,
+            self._find_origin(entry),
+            self._time_names,
+            partial(self._find_bounds, file),
+        )
 
-    def get_order(self, entry: ManifestEntry | IcebergSnapshot) -> tuple[int, int]:
-        ranks = self._snapshot_ranks
-        return entry.sequence_number or 0, ranks.get(entry.snapshot_id, ranks[None])
+    def _find_origin(self, entry: ManifestEntry) -> Origin:
+        if entry.snapshot_id not in self._summaries:
+            # Without a sequence number, a rewritten manifest has lost the order of the commits.
+            is_moved = entry.status == ManifestEntryStatus.EXISTING and not entry.sequence_number
+            return "copy" if is_moved else "insert"
+        summary = self._summaries[entry.snapshot_id]
+        removed_count = int(summary["deleted-data-files"] or 0) if summary else 0
+        if not (summary and removed_count) or summary["replace-partitions"]:
+            return "insert"
+        return "merge" if removed_count > int(summary["added-data-files"] or 0) else "copy"
 
-    def iterate_ranges(self, file: DataFile) -> Iterator[tuple[str, ValueRange]]:
-        for field in self._schema.fields:
-            kind = field.field_type
-            bounds = [(b or {}).get(field.field_id) for b in (file.lower_bounds, file.upper_bounds)]
-            if all(bounds) and isinstance(kind, DateType | TimestampType | TimestamptzType):
-                lower, upper = (int.from_bytes(b or b"", "little", signed=True) for b in bounds)
-                unit = MICROSECONDS_PER_DAY if isinstance(kind, DateType) else 1
-                yield field.name, ValueRange(lower * unit, upper * unit)
+    def _find_bounds(self, file: DataFile, name: str) -> ColumnBounds | None:
+        if (index := self._find_field_index(name)) is None:
+            return None
+        field_id = self._field_ids[index]
+        kind = self._types[field_id]
+        bounds = [(b or {}).get(field_id) for b in (file.lower_bounds, file.upper_bounds)]
+        if not all(bounds) or str(kind) not in _BOUND_TYPES:
+            return None
+        unit = MICROSECONDS_PER_DAY if isinstance(kind, DateType) else 1
+        lower, upper = (from_bytes(kind, bound) * unit for bound in bounds)
+        has_nulls = (file.null_value_counts or {}).get(field_id) != 0
+        return ColumnBounds(lower, upper, _BOUND_TYPES[str(kind)], has_nulls)
 
     def _get_key(self, field: PartitionField) -> str | None:
         """Return the current name of a partition field, or None if it was removed."""
@@ -272,11 +268,11 @@ class _EntryConverter:
     def _format_value(self, field: PartitionField, value: Any) -> str | None:
         if value is None:
             return None
-        return field.transform.to_human_string(self.types[field.source_id], value)
+        return field.transform.to_human_string(self._types[field.source_id], value)
 
     def _compute_bounds(self, field: PartitionField, file: DataFile) -> tuple[str, str] | None:
         """Return the range of a time partition in a file that is older than that `field`."""
-        kind = self.types[field.source_id]
+        kind = self._types[field.source_id]
         bounds = [(b or {}).get(field.source_id) for b in (file.lower_bounds, file.upper_bounds)]
         has_nulls = (file.null_value_counts or {}).get(field.source_id) != 0
         if not isinstance(kind, DateType | TimestampType | TimestamptzType):

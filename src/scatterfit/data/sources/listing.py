@@ -10,6 +10,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.data.sources.local import LocalStorage, translate_os_errors
 from scatterfit.data.sources.patterns import get_natural_sort_key, has_wildcard, strip_directory
 from scatterfit.data.sources.selection import FileSelector, Listing, create_metadata_listing
+from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.data.sources.table_formats import ICEBERG, list_marker_directories
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
@@ -26,14 +27,16 @@ def list_local_files(
 
 
 def list_local_patterns(
-    patterns: Sequence[str], table_schemas: dict[str, bytes]
+    patterns: Sequence[str],
+    table_schemas: dict[str, bytes],
+    live_files: dict[str, LiveFile] | None = None,
 ) -> list[list[InputFile]]:
     """Like `list_local_files` for each pattern, with one snapshot of each table."""
     listings = list(map(_list_pattern, patterns))
     names = [name for listing in listings for name in listing.real_directories.values()]
     for directory in sorted(list_marker_directories(names)):
         names += _list_markers(directory)
-    selector = FileSelector(_LocalFileSystem(), names, table_schemas)
+    selector = FileSelector(_LocalFileSystem(), names, table_schemas, live_files)
     return [_check_unique_files(selector.select_files(listing)) for listing in listings]
 
 

@@ -1,7 +1,7 @@
 """What the readers of Delta Lake and Iceberg snapshots have in common."""
 
-from collections.abc import Collection, Mapping
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from collections.abc import Callable, Collection, Mapping
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.errors import InvalidInputError
@@ -12,7 +12,9 @@ if TYPE_CHECKING:
 ICEBERG_KEY = b"iceberg"
 """In an Iceberg schema's metadata: the JSON of its name mapping, by field id, and of the ids of
 the fields that have a default value."""
-MICROSECONDS_PER_DAY = 86_400_000_000
+
+Origin = Literal["insert", "copy", "merge"]
+"""Whether the commit of a file has removed no file, at most as many as it added, or more."""
 
 
 class FileSystem(FileSource, Protocol):
@@ -28,11 +30,15 @@ class FileSystem(FileSource, Protocol):
         """Return the file `name`. Raises `InvalidInputError` if it does not exist."""
 
 
-class ValueRange(NamedTuple):
-    """The lowest and highest value of a time column in one file, in Unix microseconds."""
+class ColumnBounds(NamedTuple):
+    """Inclusive bounds of one column in a file or a row group."""
 
-    lower: int
-    upper: int
+    lower: Any
+    upper: Any
+    """Like `lower`, a stored value of `value_type`. That of a date or a timestamp is an integer."""
+    value_type: "pa.DataType"
+    has_nulls: bool
+    """Also true if that is unknown."""
 
 
 class LiveFile(NamedTuple):
@@ -49,15 +55,12 @@ class LiveFile(NamedTuple):
     """What the file's rows cannot be read without. It matters only if the file is selected."""
     bounds: Mapping[str, tuple[str, str]] = {}
     """The lowest and highest value of time partition fields that are newer than the file."""
-    ranges: Mapping[str, ValueRange] = {}
-    """Without a day partition, the bounds of the date and timestamp columns."""
-    origin_order: tuple[int, ...] = ()
-    """Like `commit_order`, for the commit that first added the file's rows, if the log has it."""
-    oldest_order: tuple[int, ...] = ()
-    """If a commit that inserts no row has added the file, the oldest commit of its sources."""
-    row_count: int = 0
-    deletions: tuple[tuple[int, int], ...] = ()
-    """Both are those of `InputFile`."""
+    origin: Origin = "insert"
+    """Known only without a day partition, and until the commit expires."""
+    time_names: tuple[str, ...] = ()
+    """The table's date and timestamp columns."""
+    find_bounds: Callable[[str], ColumnBounds | None] = lambda _: None
+    """Returns the logged bounds of a column by its name. Dates and timestamps are microseconds."""
 
 
 class UnsupportedTableError(InvalidInputError):
@@ -72,6 +75,10 @@ class Snapshot(NamedTuple):
     files: list[LiveFile]
     schema: "pa.Schema"
     """The table's current columns, with the metadata that identifies them in a file."""
+
+
+def list_time_names(schema: "pa.Schema") -> tuple[str, ...]:
+    return tuple(f.name for f in schema if str(f.type).startswith(("date", "timestamp")))
 
 
 def read_whole_file(file: InputFile, source: FileSource) -> bytes:

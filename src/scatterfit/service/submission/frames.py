@@ -8,7 +8,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, JobSource, is_frame, list_patterns, load_job
+from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.input_files import InputFile
 
 FRAME_PREFIX = "frame://"
@@ -38,7 +40,9 @@ def open_job(source: JobSource) -> Iterator[Job]:
         }
         job = load_job(source | {"data": data | paths})
         for path, frame in frames.items():
-            write_frame(frame, path, _get_frame_name(path), job.data)
+            is_holdout = path in paths["holdout"]
+            config = _make_time_optional(job.data) if is_holdout else job.data
+            write_frame(frame, path, _get_frame_name(path), config)
         train, holdout = (
             tuple(FRAME_PREFIX + p if p in frames else p for p in list_patterns(patterns))
             for patterns in (job.data.train, job.data.holdout)
@@ -50,6 +54,12 @@ def describe_frame_file(pattern: str) -> InputFile:
     """Return the file for a pattern with `FRAME_PREFIX`. Its name is the same in every run."""
     path = pattern.removeprefix(FRAME_PREFIX)
     return InputFile(_get_frame_name(path), Path(path).stat().st_size, key=path)
+
+
+def _make_time_optional(config: DataConfig) -> DataConfig:
+    names = list(filter(None, [config.time]))
+    names += list_input_names(list_steps(config, names, has_filter=False))
+    return replace(config, optional_columns=(*config.optional_columns, *names))
 
 
 def _get_frame_name(path: str) -> str:

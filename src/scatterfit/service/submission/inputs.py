@@ -16,10 +16,10 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.order.path_times import assign_path_times
+from scatterfit.data.order.time_selection import select_by_time
 from scatterfit.data.sources.listing import create_repetition_error
 from scatterfit.data.sources.local import LocalStorage
-from scatterfit.data.sources.new_year import sort_across_new_year
+from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
@@ -61,20 +61,20 @@ class Selection(NamedTuple):
 async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     """List the job's files. `client` may be None unless `has_store_input(job)`."""
     table_schemas: dict[str, bytes] = {}
+    live_files: dict[str, LiveFile] = {}
     train_patterns = list_patterns(job.data.train)
     patterns = train_patterns + list_patterns(job.data.holdout)
-    groups = await list_pattern_files(patterns, client, table_schemas)
-    groups = [
-        files if files and files[0].table_key else sort_across_new_year(files) for files in groups
-    ]
-    days = (job.data.path_templates.get(pattern, ("", None))[1] for pattern in patterns)
-    file_days = [day for day, files in zip(days, groups, strict=True) for _ in files]
-    files = assign_path_times(list(chain.from_iterable(groups)), file_days)
-    train_count = sum(map(len, groups[: len(train_patterns)]))
-    train = _index_files(files[:train_count])
-    holdout = _index_files(files[train_count:])
+    groups = await list_pattern_files(patterns, client, table_schemas, live_files)
+    train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
+    holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
-    return Selection(list(train.values()), list(holdout.values()), table_schemas)
+    config = replace(job.data, table_schemas=table_schemas)
+    if config.time is not None:
+        await asyncio.to_thread(wait_for_imports)
+    with ThreadBridge() as bridge:
+        source = ClientStorage(client, bridge)
+        files = await asyncio.to_thread(select_by_time, config, groups, live_files, source)
+    return Selection(*files, table_schemas)
 
 
 async def inspect_inputs(

@@ -20,6 +20,7 @@ from scatterfit.data.sources.selection import (
     create_metadata_listing,
     translate_import_errors,
 )
+from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.data.sources.table_formats import (
     ICEBERG,
     check_unlisted_marker,
@@ -58,20 +59,24 @@ async def list_input_files(
     `client` may be None if no pattern is a URL.
     """
     table_schemas = {} if table_schemas is None else table_schemas
-    return list(chain.from_iterable(await list_pattern_files(patterns, client, table_schemas)))
+    groups = await list_pattern_files(patterns, client, table_schemas, {})
+    return list(chain.from_iterable(groups))
 
 
 async def list_pattern_files(
-    patterns: Sequence[str], client: StoreClient | None, table_schemas: dict[str, bytes]
+    patterns: Sequence[str],
+    client: StoreClient | None,
+    table_schemas: dict[str, bytes],
+    live_files: dict[str, LiveFile],
 ) -> list[list[InputFile]]:
     """Like `list_input_files` for each pattern, with one snapshot of each table."""
     patterns = await asyncio.to_thread(_resolve_catalog_patterns, patterns)
     files = {p: [describe_frame_file(p)] for p in patterns if p.startswith(FRAME_PREFIX)}
     urls = [pattern for pattern in patterns if pattern.startswith(URL_PREFIX)]
     paths = [pattern for pattern in patterns if not pattern.startswith((FRAME_PREFIX, URL_PREFIX))]
-    files.update(zip(paths, list_local_patterns(paths, table_schemas), strict=True))
+    files.update(zip(paths, list_local_patterns(paths, table_schemas, live_files), strict=True))
     if client and urls:
-        files.update(await _list_urls(urls, client, table_schemas))
+        files.update(await _list_urls(urls, client, table_schemas, live_files))
     return [files[pattern] for pattern in patterns]
 
 
@@ -89,7 +94,7 @@ def _resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
 
 
 async def _list_urls(
-    urls: Sequence[str], client: StoreClient, table_schemas: dict[str, bytes]
+    urls: Sequence[str], client: StoreClient, table_schemas: dict[str, bytes], live_files: dict[str, LiveFile]
 ) -> dict[str, list[InputFile]]:
     lister = _ObjectLister(client)
     await lister.list_siblings(urls)
@@ -98,7 +103,8 @@ async def _list_urls(
     listings = await lister.remove_directory_markers(listings)
     listed_urls = await lister.list_markers(listings)
     with ThreadBridge() as bridge:
-        selector = FileSelector(_StoreFileSystem(client, bridge), listed_urls, table_schemas)
+        file_system = _StoreFileSystem(client, bridge)
+        selector = FileSelector(file_system, listed_urls, table_schemas, live_files)
         selections = await asyncio.to_thread(lambda: list(map(selector.select_files, listings)))
     files = {url: [file] for url, file in lister.siblings.items()}
     return files | dict(zip(others, selections, strict=True))

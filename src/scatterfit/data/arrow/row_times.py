@@ -1,0 +1,61 @@
+"""Converts the column of `data.time` to `RowBatch.times`, and selects rows by it."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from scatterfit.core.input_files import TimeInterval, TimeKind
+from scatterfit.data.arrow.column_selection import filter_rows
+from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers, view_numbers
+
+Times = NDArray[np.float64]
+Indices = NDArray[np.int64]
+Mask = NDArray[np.bool_]
+
+_MIN_INSTANT_SECONDS = 86_400
+"""Text such as `07:30` is parsed as a smaller number, and has no date."""
+
+
+def is_instant_type(kind: pa.DataType) -> bool:
+    """Return whether `kind` is a date or a timestamp."""
+    return bool(pa.types.is_timestamp(kind) or pa.types.is_date(kind))
+
+
+def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
+    """Return the times, and whether each value is missing or has `kind`. All others are NaN."""
+    value_type = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    try:
+        numbers, is_parsed = convert_numbers(array)
+    except ColumnTypeError:
+        return np.full(len(array), np.nan), np.zeros(len(array), np.bool_)
+    is_missing = np.isnan(numbers) if is_parsed is None else np.isnan(numbers) & is_parsed
+    is_instant = np.full(len(array), is_instant_type(value_type))
+    if value_type in STRING_TYPES:  # Feature version 1 parses only plain numbers.
+        is_instant = np.isnan(convert_numbers(array, version=1)[0])
+        is_instant &= (numbers <= 0) | (numbers >= _MIN_INSTANT_SECONDS)
+    has_time = ~np.isnan(numbers) & (is_instant == (kind == "instant"))
+    if pa.types.is_timestamp(array.type) and array.type.unit == "ns":
+        numbers = view_numbers(array.view(pa.int64())) // 1000
+    elif kind == "instant":
+        numbers = np.rint(numbers * 1e6)
+    has_time &= np.isfinite(numbers)
+    return np.where(has_time, numbers, np.nan), has_time | is_missing
+
+
+def drop_excluded_rows(
+    arrays: Mapping[str, pa.Array], row_indices: Indices, name: str, excluded: Sequence[TimeInterval]
+) -> tuple[Mapping[str, pa.Array], Indices]:
+    """Apply `InputFile.excluded_intervals` to the column `name`, as a filter would.
+
+    `row_indices` has a further last element. A row with an invalid time stays, and is malformed.
+    """
+    times, is_valid = convert_times(arrays[name], "instant")
+    is_outside = np.searchsorted(np.ravel(excluded), times, side="right") % 2 == 0
+    is_kept = (is_outside & ~np.isnan(times)) | ~is_valid
+    if is_kept.all():
+        return arrays, row_indices
+    mask = pa.array(is_kept)
+    kept_arrays = {key: filter_rows(array, mask) for key, array in arrays.items()}
+    return kept_arrays, row_indices[np.append(is_kept, True)]

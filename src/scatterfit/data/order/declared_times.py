@@ -1,0 +1,172 @@
+"""Finds the range of `data.time` in each file: from partitions, statistics or, failing those, rows.
+
+Only imported for a job with that key. See journal/declared-time.md.
+"""
+
+from collections.abc import Mapping, Sequence
+from functools import partial
+from itertools import islice
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import FileSource, InputFile, TimeKind
+from scatterfit.data.dataset import describe_files
+from scatterfit.data.formats.parquet.footer import (
+    read_footer,
+    read_trailer,
+    translate_parquet_errors,
+)
+from scatterfit.data.formats.parquet.time_statistics import list_group_bounds
+from scatterfit.data.order.time_bounds import TimeBounds, convert_bounds, get_bounded_name
+from scatterfit.data.order.time_values import TimeReader, compute_partition_times
+from scatterfit.data.sources.reading import FileReader, map_ahead
+from scatterfit.data.sources.snapshots import ColumnBounds, LiveFile
+from scatterfit.errors import InvalidInputError
+
+MAX_SCANNED_SIZE = 64 << 20
+"""Files without statistics are read whole up to this total size, and otherwise at their start."""
+HEAD_SIZE = 32 << 10
+MAX_HEAD_COUNT = 512
+"""Of more files with dated paths, only the first of each date is read."""
+CONCURRENCY = 16
+
+
+class TimedFile(NamedTuple):
+    """A file with its `time_range`, and what else its selection and its order need."""
+
+    file: InputFile
+    may_lack_times: bool = True
+    median: float | None = None
+    """Of the rows that were read, if any."""
+
+
+def measure_times(
+    files: Sequence[InputFile],
+    config: DataConfig,
+    live_files: Mapping[str, LiveFile],
+    source: FileSource,
+) -> list[TimedFile]:
+    """Return `files`, which have their path times, with those of `data.time` instead.
+
+    Parquet files without rows are left out. Raises `InvalidInputError` if no row has a time.
+    """
+    files = [file for file in files if file.size]
+    bounds = dict(zip(files, compute_partition_times(files, config), strict=True))
+    if name := get_bounded_name(config):
+        logged = [file for file in files if not bounds[file] and file.name in live_files]
+        statistics = [live_files[file.name].find_bounds(name) for file in logged]
+        bounds.update(zip(logged, convert_bounds(statistics, config), strict=True))
+        unbounded = [file for file in files if not bounds[file]]
+        for file, groups in zip(unbounded, _read_footers(unbounded, config, source), strict=True):
+            if groups:
+                bounds[file] = _unite_bounds(groups)
+            else:
+                del bounds[file]
+    kinds = {item.kind: file for file, item in bounds.items() if item}
+    if len(kinds) > 1:
+        raise InvalidInputError(
+            f"data.time {config.time!r} is a date or timestamp in {kinds['instant'].name}, but a "
+            f"plain number in {kinds['number'].name}"
+        )
+    unbounded = [file for file in bounds if not bounds[file]]
+    results = _measure_rows(unbounded, list(kinds), config, source) if unbounded else {}
+    return [_apply_bounds(file, item) if item else results[file] for file, item in bounds.items()]
+
+
+def sort_by_time(
+    files: Sequence[TimedFile], config: DataConfig, source: FileSource
+) -> list[InputFile]:
+    """Order by the middle of each range. A file without any known time follows its predecessor."""
+    wide_files = _list_wide_files([item.file for item in files if item.median is None])
+    kinds = [kind for file in wide_files[:1] if (kind := file.time_kind)]
+    measured = _measure_rows(wide_files, kinds, config, source) if wide_files else {}
+    positions = {}
+    position = -np.inf
+    for item in files:
+        lower, upper = item.file.time_range or (-np.inf, np.inf)
+        if (median := measured.get(item.file, item).median) is not None:
+            position = min(upper, max(lower, median))
+        elif item.file.time_range:
+            position = (lower + upper) / 2
+        positions[item.file] = position
+    return sorted(positions, key=positions.__getitem__)
+
+
+def _list_wide_files(files: Sequence[InputFile]) -> list[InputFile]:
+    """Return the unusually long ranges that contain another one, as a few stray rows make them."""
+    ranges = {file: file.time_range for file in files if file.time_range}
+    lengths = sorted(upper - lower for lower, upper in ranges.values())
+    wide_files = []
+    min_upper = np.inf
+    for file, (lower, upper) in sorted(ranges.items(), key=lambda item: (-item[1][0], item[1][1])):
+        if upper >= min_upper and upper - lower > 2 * lengths[(len(lengths) - 1) // 2]:
+            wide_files.append((lower - upper, file.name, file))
+        min_upper = min(min_upper, upper)
+    return [file for _, _, file in sorted(wide_files)[:MAX_HEAD_COUNT]]
+
+
+def _apply_bounds(file: InputFile, bounds: TimeBounds) -> TimedFile:
+    file = replace(file, time_range=bounds.interval, time_kind=bounds.kind)
+    return TimedFile(file, bounds.may_lack_times)
+
+
+def _unite_bounds(groups: Sequence[TimeBounds | None]) -> TimeBounds | None:
+    if not all(groups):
+        return None
+    intervals, kinds, absences = zip(*filter(None, groups), strict=True)
+    lowers, uppers = zip(*intervals, strict=True)
+    return TimeBounds((min(lowers), max(uppers)), kinds[0], any(absences))
+
+
+def _read_footers(
+    files: Sequence[InputFile], config: DataConfig, source: FileSource
+) -> list[list[TimeBounds | None]]:
+    """Return the bounds of each file's non-empty row groups. Other formats have one without any."""
+
+    def read_bounds(file: InputFile) -> list[ColumnBounds | None]:
+        reader, _, magic = read_trailer(FileReader(file, source))
+        if magic != b"PAR1":
+            return [None]
+        with translate_parquet_errors(file.name):
+            footer = read_footer(reader)
+            groups = [] if footer.is_empty else list_group_bounds(reader, footer, config)
+        return [item for i, item in enumerate(groups) if footer.metadata.row_group(i).num_rows]
+
+    statistics = list(map_ahead(read_bounds, files, CONCURRENCY))
+    bounds = iter(convert_bounds([item for groups in statistics for item in groups], config))
+    return [list(islice(bounds, len(groups))) for groups in statistics]
+
+
+def _measure_rows(
+    files: Sequence[InputFile], known_kinds: list[TimeKind], config: DataConfig, source: FileSource
+) -> dict[InputFile, TimedFile]:
+    reader = TimeReader(config, source)
+    is_exact = sum(file.size for file in files) <= MAX_SCANNED_SIZE
+    read_files = files
+    if not is_exact and len(files) > MAX_HEAD_COUNT:
+        read_files = list({file.time_range or file: file for file in reversed(files)}.values())
+
+    def measure_file(kind: TimeKind, file: InputFile) -> TimedFile:
+        times = reader.read_times(file, kind, file.size if is_exact else HEAD_SIZE)
+        valid_times = times[~np.isnan(times)]
+        file = replace(file, time_kind=kind, time_range=None)
+        if not len(valid_times):
+            return TimedFile(file)
+        if is_exact:
+            file = replace(file, time_range=(float(valid_times.min()), float(valid_times.max())))
+        is_complete = is_exact and len(valid_times) == len(times)
+        return TimedFile(file, not is_complete, float(np.median(valid_times)))
+
+    candidates: list[TimeKind] = ["instant", "number"]
+    kinds = (k for f in read_files for k in candidates if measure_file(k, f).median is not None)
+    if (kind := next(iter(known_kinds or kinds), None)) is None:
+        raise InvalidInputError(
+            f"{describe_files(files)}: data.time {config.time!r} has no date, timestamp or number. "
+            "For another notation, name a derived column that parses it with strptime"
+        )
+    results = map_ahead(partial(measure_file, kind), read_files, CONCURRENCY)
+    unread = {file: TimedFile(replace(file, time_kind=kind, time_range=None)) for file in files}
+    return unread | dict(zip(read_files, results, strict=True))

@@ -1,0 +1,129 @@
+"""Computes `data.time` from partitions or rows, before inspection has chosen any type."""
+
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec, create_column_fields
+from scatterfit.config.sql.program import list_steps
+from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
+from scatterfit.data.arrow.row_times import Times, convert_times
+from scatterfit.data.features.columns import ExpressionError, get_columns, get_features
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.order.path_times import parse_partition_time
+from scatterfit.data.order.time_bounds import TimeBounds
+from scatterfit.data.reader import RangeReader
+from scatterfit.data.schema import find_partition_values, list_source_names
+
+Result = TypeVar("Result")
+
+_LABEL_NAME = "the constant label"
+_KINDS: tuple[TimeKind, ...] = ("instant", "number")
+
+
+class TimeReader:
+    """Reads only the times of files. Thread-safe."""
+
+    def __init__(self, config: DataConfig, source: FileSource) -> None:
+        # The filter may drop the rows on which a derived time fails.
+        self._config = _isolate_time(config, config.filter if config.time in config.derived else None)
+        self._source = source
+
+    def read_times(self, file: InputFile, kind: TimeKind, size: int) -> Times:
+        """Return the times of the rows in the first `size` stored bytes. Others than `kind` are NaN."""
+        file = replace(file, time_kind=kind, time_range=None, excluded_intervals=())
+        part = FileRange(0, 0, min(size, file.size))
+
+        def read_part(config: DataConfig) -> Times:
+            columns = get_columns(config)._replace(has_times=True)
+            request = RowRequest(config, columns, reads_heads=size < file.size)
+            cursor = RangeReader([file], request, self._source).open_cursor(part)
+            arrays = (batch.times for batch in cursor.read_rows(0, part.end))
+            return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
+
+        return _call_with_types(read_part, self._config)
+
+
+def compute_partition_times(
+    files: Sequence[InputFile], config: DataConfig
+) -> list[TimeBounds | None]:
+    """Return the time of each file whose partitions determine it."""
+    config = _isolate_time(config, None)
+    names = list_source_names(config, has_label=False)
+    partitions = (find_partition_values(f.name.rpartition("#/")[2], names) for f in files)
+    keys = [tuple(partition.values()) for partition in partitions]
+    rows = [key for key in dict.fromkeys(keys) if len(key) == len(names) and all(key)]
+    bounds: dict[tuple[str, ...], TimeBounds] = {}
+    try:
+        array = _evaluate_partitions(names, rows, config) if rows and names else pa.nulls(len(rows))
+        for kind in _KINDS:
+            pairs = zip(rows, convert_times(array, kind)[0].tolist(), strict=True)
+            bounds |= {row: TimeBounds((t, t), kind) for row, t in pairs if not np.isnan(t)}
+    except ExpressionError:  # Reading the rows reports it with the file's name.
+        return [None] * len(files)
+    # Digits such as 20260301 are dates only if all values are.
+    dates = {} if config.time in config.derived else {r: parse_partition_time(r[0]) for r in rows}
+    if all(dates.values()):
+        starts = {row: TimeBounds((d[0], d[0]), "instant") for row, d in dates.items() if d}
+        bounds = bounds | starts | {r: b for r, b in bounds.items() if b.kind == "instant"}
+    return list(map(bounds.get, keys))
+
+
+def _evaluate_partitions(
+    names: list[str], rows: list[tuple[str, ...]], config: DataConfig
+) -> pa.Array:
+    arrays = dict(zip(names, map(pa.array, zip(*rows, strict=True)), strict=True))
+    name = str(config.time)
+    if name not in config.derived:
+        return arrays[name]
+    from scatterfit.data.expressions.evaluation import Evaluator
+
+    def evaluate_rows(typed: DataConfig) -> pa.Array:
+        steps = list_steps(typed, [name], has_filter=False)
+        evaluator = Evaluator(steps, get_features(typed), "", dict.fromkeys(names, "partition"), ())
+        parts = evaluator.evaluate_rows(arrays, range(len(rows)))
+        return pa.concat_arrays([part.arrays[name] for part in parts])
+
+    return _call_with_types(evaluate_rows, config)
+
+
+def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
+    """Return the table of a job whose only column is the time of `config`."""
+    names = (str(config.time),)
+    return DataConfig(
+        train=(),
+        time=config.time,
+        label=_LABEL_NAME,
+        categorical=names,
+        derived=config.derived | {_LABEL_NAME: "0"},
+        filter=row_filter,
+        features=FeatureSpec(fields=tuple(create_column_fields(names, 0))),
+        format=config.format,
+        column_names=config.column_names,
+        column_types=config.column_types,
+        optional_columns=config.optional_columns,
+        delimiter=config.delimiter,
+        quoting=config.quoting,
+        max_skipped_row_count=config.max_skipped_row_count,
+        table_schemas=config.table_schemas,
+    )
+
+
+def _call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
+    """Call `function` again whenever its rows suggest other types for the expressions."""
+    failures: list[ExpressionError] = []
+    while True:
+        try:
+            return function(config)
+        except ExpressionError as error:
+            from scatterfit.data.expressions.inference import infer_types
+
+            failures.append(error)
+            features = infer_types(get_features(config), config, None, failures)
+            if features == config.features:
+                raise
+            config = replace(config, features=features)
