@@ -3,6 +3,7 @@
 tests/simulation/test_random_jobs.py fails if a key of the job file is neither drawn nor excluded.
 """
 
+import dataclasses
 import datetime
 import math
 from pathlib import Path
@@ -11,7 +12,7 @@ from typing import Any, NamedTuple, get_args
 
 from scatterfit.config.data import Format, Quoting
 from scatterfit.synthetic.workload import Workload
-from simulation.logs import LIST_COLUMN, Compression, LogSettings
+from simulation.logs import LIST_COLUMN, TIME_COLUMN, Compression, LogSettings
 
 TORCH_TYPES = ("dcn", "torch")
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
@@ -31,6 +32,11 @@ def draw_job(
 ) -> RandomJob:
     """Return a valid job. `input_prefix` precedes the paths of `create_log_files`."""
     logs = _draw_logs(random, row_count)
+    # A generator of its own keeps the other draws of recorded seeds.
+    time_random = Random(hash(random.getstate()[1]))
+    logs = dataclasses.replace(
+        logs, has_time=logs.format != "criteo" and time_random.random() < 0.4
+    )
     model = _draw_model(random)
     epoch_count = random.choice([1, random.randint(1, round_count)])
     training = {
@@ -48,6 +54,8 @@ def draw_job(
         "training": training,
         **draw_optional_keys(random, date=[datetime.date(2024, 2, 29)]),
     }
+    if logs.has_time:
+        data |= _draw_time(time_random, data)
     if data.get("holdout_fraction") and data.get("shuffle") is not False:
         training["epoch_count"] = math.gcd(epoch_count, round_count)
     return RandomJob(tables, logs)
@@ -110,6 +118,17 @@ def _draw_data(random: Random, logs: LogSettings, input_prefix: str) -> Table:
     return data | (
         _draw_features(random, logs, data["categorical"]) if random.random() < 0.6 else {}
     )
+
+
+def _draw_time(random: Random, data: Table) -> Table:
+    """Return the further keys of `data` for logs with `TIME_COLUMN`."""
+    ranges = [["2024-02-20", "2024-02-27"], ["2024-02-01", "2024-02-26T18:30:00+02:00"]]
+    keys = {"time": TIME_COLUMN, **draw_optional_keys(random, train_range=ranges)}
+    if not (data["holdout"] or "holdout_fraction" in data):
+        keys |= draw_optional_keys(random, holdout_range=[["2024-02-27", "2024-02-28"]])
+    if "column_names" in data:
+        keys["column_names"] = [*data["column_names"], TIME_COLUMN]
+    return keys
 
 
 def _draw_features(random: Random, logs: LogSettings, categorical: list[str]) -> Table:

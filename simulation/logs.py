@@ -1,5 +1,6 @@
 """Generated log files in every format, for random jobs."""
 
+import datetime
 import gzip
 import io
 import json
@@ -19,6 +20,8 @@ Compression = Literal["none", "gzip", "zstd"]
 MALFORMED_ROW = b"malformed\n"
 LIST_COLUMN = "tags"
 """The characters of the column `c1`, in JSON lines and Parquet."""
+TIME_COLUMN = "event_time"
+"""Training rows are from 2024-02-19 to 2024-02-28, and those of the holdout from the next day."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,6 +37,8 @@ class LogSettings:
     """They end the last training file, unless that is Parquet."""
     has_header: bool = True
     """Applies to CSV and TSV."""
+    has_time: bool = False
+    """Whether the last column is `TIME_COLUMN`."""
 
     def list_column_names(self) -> tuple[list[str], list[str]]:
         """Return the names of the numeric columns and of the categorical ones."""
@@ -43,7 +48,7 @@ class LogSettings:
 
 def create_log_files(settings: LogSettings) -> dict[str, bytes]:
     """Return the contents of `train/part-N` and `holdout/part-0`, by relative path."""
-    lines = _generate_lines(settings.workload, settings.row_count, is_holdout=False)
+    lines = _generate_lines(settings, settings.row_count, is_holdout=False)
     if settings.is_sorted_by_label:
         lines.sort(key=lambda line: line[0])
     if settings.format != "parquet":
@@ -55,18 +60,23 @@ def create_log_files(settings: LogSettings) -> dict[str, bytes]:
         f"train/part-{index}": _encode_file(lines[start:end], settings)
         for index, (start, end) in enumerate(pairwise(offsets))
     }
-    holdout = _generate_lines(settings.workload, settings.row_count // 10, is_holdout=True)
+    holdout = _generate_lines(settings, settings.row_count // 10, is_holdout=True)
     return files | {"holdout/part-0": _encode_file(holdout, settings)}
 
 
-def _generate_lines(workload: Workload, row_count: int, is_holdout: bool) -> list[bytes]:
-    text = generate_text(workload, 0, row_count, row_count, is_holdout)
-    return bytes(text).splitlines(keepends=True)
+def _generate_lines(settings: LogSettings, row_count: int, is_holdout: bool) -> list[bytes]:
+    text = generate_text(settings.workload, 0, row_count, row_count, is_holdout)
+    lines = bytes(text).splitlines(keepends=True)
+    if not settings.has_time:
+        return lines
+    start = datetime.datetime(2024, 2, 29 if is_holdout else 19)
+    step = datetime.timedelta(1 if is_holdout else 10) / max(1, row_count)
+    return [line[:-1] + f"\t{start + index * step}\n".encode() for index, line in enumerate(lines)]
 
 
 def _encode_file(lines: list[bytes], settings: LogSettings) -> bytes:
     numeric, categorical = settings.list_column_names()
-    names = [settings.label_name, *numeric, *categorical]
+    names = [settings.label_name, *numeric, *categorical, *[TIME_COLUMN] * settings.has_time]
     if settings.format == "jsonl":
         lines = [_encode_json_line(line, names) for line in lines]
     elif settings.format == "parquet" or (settings.format != "criteo" and settings.has_header):

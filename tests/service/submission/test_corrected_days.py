@@ -1,4 +1,4 @@
-"""Corrected and backfilled days get the position of their time, unlike days with a wrong clock."""
+"""Corrected and backfilled days get the position of their `data.time`, which they require."""
 
 import random
 from datetime import date, datetime, timedelta
@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from tests.service.submission.test_incomplete_dates import assert_training_order
+from tests.service.submission.time_helpers import assert_ascending_with_time
 from tests.service.submission.test_table_selection import (
     append_delta_row,
     create_iceberg_table,
@@ -25,7 +25,7 @@ def test_corrected_first_day_is_trained_first(update_index):
         append_row(row_id, row_id)
     DeltaTable("table").delete("row_id = 0")
     append_row(0, update_index)
-    assert_training_order("table", 10)
+    assert_ascending_with_time("table", is_required=True, time="event")
 
 
 class DailyTable:
@@ -39,6 +39,10 @@ class DailyTable:
         if kind != "delta":
             schema = self.create_rows(0, 0).schema
             self.iceberg = create_iceberg_table("table", schema, **{"format-version": kind})
+
+    @property
+    def path(self):
+        return self.iceberg.metadata_location.removeprefix("file://") if self.iceberg else "table"
 
     def create_rows(self, row_id, day):
         start = datetime(2026, 3, 1) + timedelta(day)
@@ -82,19 +86,20 @@ def test_random_corrections_with_an_update_time_keep_the_order(kind, hour_count)
         else:
             table.delete_day(corrected_id)
             table.append_day(corrected_id)
-    assert_training_order("table", 7)
+    assert_ascending_with_time(table.path, is_required=True, time="event")
 
 
 @pytest.mark.parametrize("kind", ["delta", "2"])
 @pytest.mark.parametrize("wrong_id", [0, 2, 5])
 @pytest.mark.parametrize("clock_error", [-20_000, -4, 3, 365])
-def test_day_with_a_wrong_clock_keeps_the_position_of_its_commit(kind, wrong_id, clock_error):
+def test_day_with_a_wrong_clock_is_ordered_by_another_column(kind, wrong_id, clock_error):
     table = DailyTable(kind)
     table.append_day(-1)
     table.delete_day(-1)
     for row_id in range(6):
         table.append_day(row_id, clock_error * (row_id == wrong_id))
-    assert_training_order("table", 6)
+    is_ordered = (wrong_id, clock_error > 0) in [(0, False), (5, True)]
+    assert_ascending_with_time(table.path, is_required=not is_ordered)
 
 
 @pytest.mark.parametrize("kind", ["delta", "2"])
@@ -103,35 +108,25 @@ def test_backfill_that_leaves_no_gap_is_read_by_time(kind, row_ids):
     table = DailyTable(kind)
     for row_id in row_ids:
         table.append_day(row_id)
-    assert_training_order("table", 5)
-
-
-INCOMPLETE_BACKFILL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a wrong year gives the same commits and times"
-)
+    assert_ascending_with_time(table.path, is_required=True, time="event")
 
 
 @pytest.mark.parametrize(
-    "row_ids",
-    [
-        pytest.param([0, 9, *range(1, 9)], id="backfill", marks=INCOMPLETE_BACKFILL),
-        pytest.param(range(10), id="wrong year"),
-    ],
+    ("row_ids", "time"), [([0, 9, *range(1, 9)], "event"), (range(10), "row_id")]
 )
-def test_second_append_is_a_year_ahead(row_ids):
+def test_second_append_is_a_year_ahead(row_ids, time):
     for index, row_id in enumerate(row_ids):
         row = create_row(row_id, event=date(2025 + (index == 1), 3, 1 + 2 * index))
         next_row = create_row(row_id, event=date(2025 + (index == 1), 3, 2 + 2 * index))
         write_deltalake("table", pa.concat_tables([row, next_row]), mode="append")
-    assert_training_order("table", 10)
+    assert_ascending_with_time("table", is_required=True, time=time)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new rows of old orders look alike")
 def test_backfill_with_an_update_time_is_read_by_its_event_time():
     table = DailyTable("delta", has_update_time=True)
     for row_id in (3, 4, 0, 1, 2):
         table.append_day(row_id)
-    assert_training_order("table", 5)
+    assert_ascending_with_time("table", is_required=True, time="event")
 
 
 def append_days_across_new_year(name):
@@ -143,9 +138,9 @@ def test_corrected_day_of_december_precedes_january():
     append_days_across_new_year("table")
     DeltaTable("table").delete("row_id = 0")
     append_delta_row("table", 0, month=12, day=30)
-    assert_training_order("table", 3)
+    assert_ascending_with_time("table", is_required=True)
 
 
 def test_table_with_a_year_in_its_name_may_continue_in_the_next_year():
     append_days_across_new_year("clicks_2026")
-    assert_training_order("clicks_2026", 3)
+    assert_ascending_with_time("clicks_2026", is_required=True)

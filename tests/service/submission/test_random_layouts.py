@@ -10,7 +10,7 @@ import pytest
 
 import scatterfit
 from scatterfit.config.platform import StoreConfig
-from scatterfit.data.order.paths import parse_path_dates
+from scatterfit.data.order.times import rank_periods
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, create_bucket, start_store_server
 from scatterfit.errors import InvalidInputError
@@ -127,7 +127,7 @@ def test_date_range_selects_the_rows_of_its_days_in_order(server, seed):
     tables = [pq.ParquetFile(Path("/", file.path)).read() for file in files]
     assert [table["row_id"][0].as_py() for table in tables] == list(range(2, 2 * day_count + 2))
     if day_count > 1:
-        dates = parse_path_dates([file.name for file in files])
+        dates = rank_periods(files)
         assert dates[::2] == dates[1::2] == sorted(set(dates))
 
 

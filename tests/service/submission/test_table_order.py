@@ -1,4 +1,4 @@
-"""A table without a date partition is read in the order in which its rows were first committed."""
+"""A table without a day partition is read in the order of its commits, or needs `data.time`."""
 
 import datetime
 import random
@@ -9,16 +9,31 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.manifest import write_manifest_list
 
-from tests.service.submission.test_table_selection import create_iceberg_table, read_row_ids
+from tests.service.submission.test_table_selection import create_iceberg_table
+from tests.service.submission.time_helpers import (
+    assert_ascending,
+    assert_needs_time,
+    inspect_job,
+    read_rows,
+)
 
 KINDS = ["delta", "1", "2"]
 """The numbers are format versions of Iceberg."""
 
 
 def create_rows(row_ids, has_time=False):
-    columns = {"row_id": list(row_ids), "label": [row_id % 2 for row_id in row_ids]}
+    columns = {"row_id": list(row_ids), "label": [(i + i // 10) % 2 for i in row_ids]}
     times = [datetime.datetime(2026, 3, 1) + datetime.timedelta(hours=i) for i in row_ids]
     return pa.table(columns | {"time": times} if has_time else columns)
+
+
+def check_order(path="table", *, needs_time):
+    """With a time, the rows of a small input are in its order, whichever files have them."""
+    (assert_needs_time if needs_time else assert_ascending)(path)
+    dataset = inspect_job(path, time="row_id", numeric=["row_id"]).train
+    row_ids = read_rows(dataset).times.tolist()
+    assert row_ids == sorted(row_ids)
+    return row_ids
 
 
 class Table:
@@ -28,6 +43,10 @@ class Table:
         if kind != "delta":
             schema = create_rows([0], has_time).schema
             self.iceberg = create_iceberg_table("table", schema, **{"format-version": kind})
+
+    @property
+    def path(self):
+        return self.iceberg.metadata_location.removeprefix("file://") if self.iceberg else "table"
 
     def append_rows(self, row_ids):
         rows = create_rows(row_ids, self.has_time)
@@ -61,7 +80,7 @@ def create_table(kind, row_count, has_time=False):
 def test_random_appends_and_deletions_keep_the_order_of_the_rows(kind, seed):
     rng = random.Random(seed)
     table = Table(kind)
-    unused_ids = rng.sample(range(10**6, 10**7), 100)
+    unused_ids = sorted(rng.sample(range(10**6, 10**7), 100), reverse=True)
     expected_ids = []
     for step in range(14):
         if step < 3 or rng.random() < 0.4:
@@ -71,14 +90,17 @@ def test_random_appends_and_deletions_keep_the_order_of_the_rows(kind, seed):
             table.delete_rows([expected_ids.pop(rng.randrange(len(expected_ids)))])
         if kind == "delta" and rng.random() < 0.3:
             DeltaTable("table").create_checkpoint()
-    assert read_row_ids("table") == expected_ids
+    assert check_order(table.path, needs_time=True) == expected_ids
 
 
 @pytest.mark.parametrize("kind", KINDS[1:])
 def test_files_that_one_commit_rewrites_keep_their_own_positions(kind):
     deleted_ids = [1, 8, 15]
-    create_table(kind, 20).delete_rows(deleted_ids)
-    assert read_row_ids("table") == [i for i in range(20) if i not in deleted_ids]
+    table = create_table(kind, 20)
+    table.delete_rows(deleted_ids)
+    assert check_order(table.path, needs_time=True) == [
+        i for i in range(20) if i not in deleted_ids
+    ]
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -86,43 +108,28 @@ def test_copy_of_a_file_that_is_older_than_the_log_precedes_the_logged_files(kin
     table = create_table(kind, 8)
     table.expire_commits()
     table.delete_rows([0])
-    assert read_row_ids("table") == list(range(1, 8))
+    assert check_order(table.path, needs_time=True) == list(range(1, 8))
 
 
 @pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.parametrize(
-    "has_time",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it equals an append"
-            ),
-        ),
-    ],
-)
-def test_copy_whose_commit_has_expired_keeps_its_position(kind, has_time):
-    table = create_table(kind, 24, has_time)
+def test_copy_whose_commit_has_expired_keeps_its_position(kind):
+    table = create_table(kind, 24, has_time=True)
     table.delete_rows([0])
     table.append_rows([24, 25])
     table.expire_commits()
-    assert read_row_ids("table") == list(range(1, 26))
+    assert check_order(table.path, needs_time=True) == list(range(1, 26))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the writer merges in any order")
 def test_rows_of_a_compacted_file_keep_the_order_of_their_commits():
     create_table("delta", 48)
     DeltaTable("table").optimize.compact()
-    assert read_row_ids("table") == list(range(48))
+    assert check_order(needs_time=True) == list(range(48))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file is read in its own order")
 def test_rows_of_a_clustered_file_keep_the_order_of_their_commits():
     create_table("delta", 12)
     DeltaTable("table").optimize.z_order(["label"])
-    commit_indices = [row_id // 4 for row_id in read_row_ids("table")]
-    assert commit_indices == sorted(commit_indices)
+    check_order(needs_time=True)
 
 
 def merge_rows(row_ids, has_time=False):
@@ -131,7 +138,6 @@ def merge_rows(row_ids, has_time=False):
     return merger.when_matched_update_all().when_not_matched_insert_all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merged file has one position")
 @pytest.mark.parametrize("operation", ["delete", "update", "merge"])
 def test_delta_rewrite_of_the_first_and_last_file_keeps_the_order_of_the_commits(operation):
     table = create_table("delta", 12, has_time=True)
@@ -141,15 +147,13 @@ def test_delta_rewrite_of_the_first_and_last_file_keeps_the_order_of_the_commits
         DeltaTable("table").update({"label": "0"}, predicate="row_id IN (1, 9)")
     else:
         merge_rows([1, 9], has_time=True).execute()
-    commit_indices = [row_id // 4 for row_id in read_row_ids("table")]
-    assert commit_indices == sorted(commit_indices)
+    check_order(needs_time=True)
 
 
 def test_new_rows_of_an_upsert_are_last():
     create_table("delta", 12)
     merge_rows([0, 12, 13]).execute()
-    row_ids = read_row_ids("table")
-    assert row_ids.index(11) < min(row_ids.index(12), row_ids.index(13))
+    assert check_order(needs_time=True) == list(range(14))
 
 
 @pytest.mark.parametrize("is_merge", [True, False])
@@ -160,20 +164,20 @@ def test_new_rows_are_last_if_their_commit_drops_the_oldest_file(is_merge):
     else:
         predicate = "row_id < 4 OR row_id > 11"
         write_deltalake("table", create_rows([12]), mode="overwrite", predicate=predicate)
-    assert read_row_ids("table") == list(range(4, 13))
+    assert check_order(needs_time=True) == list(range(4, 13))
 
 
 def test_damaged_commit_before_a_checkpoint_counts_as_expired():
     create_table("delta", 12)
     DeltaTable("table").create_checkpoint()
     min(Path("table/_delta_log").glob("*.json")).write_text('{"add":')
-    assert read_row_ids("table") == list(range(12))
+    assert check_order(needs_time=False) == list(range(12))
 
 
 def test_restored_file_keeps_its_position():
     create_table("delta", 12).delete_rows([0])
     DeltaTable("table").restore(2)
-    assert read_row_ids("table") == list(range(12))
+    assert check_order(needs_time=False) == list(range(12))
 
 
 @pytest.mark.parametrize("is_delta", [True, False])
@@ -186,7 +190,7 @@ def test_hour_of_the_day_orders_only_the_files_of_one_commit(is_delta):
             write_deltalake("table", day_rows, mode="append", partition_by=["hour"])
         else:
             table.append(day_rows)
-    assert read_row_ids("table") == sorted(row_ids)
+    assert check_order(needs_time=False) == sorted(row_ids)
 
 
 @pytest.mark.parametrize("has_time", [True, False])
@@ -195,14 +199,16 @@ def test_table_of_one_day_is_read_by_hour(commits, has_time):
     for hours in commits:
         rows = create_rows(hours, has_time).append_column("hour", [hours])
         write_deltalake("table", rows, mode="append", partition_by=["hour"])
-    assert read_row_ids("table") == sorted(hour for hours in commits for hour in hours)
+    assert check_order(needs_time=len(commits) > 1) == sorted(
+        hour for hours in commits for hour in hours
+    )
 
 
 def test_time_column_shows_that_the_hours_wrap_around():
     for row_id in range(22, 26):
         rows = create_rows([row_id], has_time=True).append_column("hour", [[row_id % 24]])
         write_deltalake("table", rows, mode="append", partition_by=["hour"])
-    assert read_row_ids("table") == list(range(22, 26))
+    assert check_order(needs_time=False) == list(range(22, 26))
 
 
 def test_time_of_loading_does_not_order_a_table_of_one_day():
@@ -210,7 +216,7 @@ def test_time_of_loading_does_not_order_a_table_of_one_day():
         rows = create_rows([2, 10], has_time=True).append_column("hour", [[2, 10]])
         rows = rows.append_column("loaded_at", [[datetime.datetime(2026, 3, day)] * 2])
         write_deltalake("table", rows, mode="append", partition_by=["hour"])
-    assert read_row_ids("table") == [2, 2, 10, 10]
+    assert check_order(needs_time=True) == [2, 2, 10, 10]
 
 
 @pytest.mark.parametrize("is_delta", [True, False])
@@ -232,7 +238,7 @@ def test_rewritten_file_keeps_its_position_in_a_partition_of_several_days(key, v
         else:
             table.append(rows[start : start + 3])
     (table or DeltaTable("table")).delete("row_id IN (1, 7)")
-    assert read_row_ids("table") == [0, *range(2, 7), *range(8, 12)]
+    assert check_order(needs_time=True) == [0, *range(2, 7), *range(8, 12)]
 
 
 @pytest.mark.parametrize("keys", [["day_of_week"], ["weekDay"], ["month", "day", "dayOfWeek"]])
@@ -243,33 +249,56 @@ def test_weekday_does_not_precede_the_date(keys):
         for key in keys:
             rows = rows.append_column(key, [[{"month": 3, "day": day}.get(key, (day + 5) % 7)]])
         write_deltalake("table", rows, mode="append", partition_by=keys)
-    assert read_row_ids("table") == row_ids
+    assert check_order(needs_time=False) == row_ids
 
 
 def test_table_of_one_week_is_read_by_weekday():
     for day in (2, 0, 1):
         rows = create_rows([day]).append_column("day_of_week", [[day]])
         write_deltalake("table", rows, mode="append", partition_by=["day_of_week"])
-    assert read_row_ids("table") == [0, 1, 2]
+    assert check_order(needs_time=True) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commits decide the order")
 def test_late_rows_that_extend_an_old_day_precede_the_next_day():
     table = Table("delta", has_time=True)
     for day in range(6):
         table.append_rows(range(24 * day, 24 * day + 12))
     table.append_rows([10, 13])
-    days = [row_id // 24 for row_id in read_row_ids("table")]
-    assert days == sorted(days)
+    check_order(needs_time=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no metadata has the commits' order")
 def test_iceberg_version_1_keeps_its_order_after_expiry_and_reordered_manifests():
-    table = create_table("1", 16)
+    table = create_table("1", 16, has_time=True)
     table.expire_commits()
     snapshot, io = table.iceberg.current_snapshot(), table.iceberg.io
     manifests = snapshot.manifests(io)
     output = io.new_output(snapshot.manifest_list)
     with write_manifest_list(1, output, snapshot.snapshot_id, None, None, "deflate") as writer:
         writer.add_manifests(manifests[::-1])
-    assert read_row_ids("table") == list(range(16))
+    assert check_order(table.path, needs_time=True) == list(range(16))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_expired_rewrite_without_a_time_column_is_ordered_by_a_declared_number(kind):
+    """Its metadata equals that of an append, so nothing can refuse it."""
+    table = create_table(kind, 24)
+    table.delete_rows([0])
+    table.append_rows([24, 25])
+    table.expire_commits()
+    assert_ascending(table.path, time="row_id")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_retention_and_a_copy_of_the_oldest_file_need_no_time(kind):
+    table = create_table(kind, 8)
+    (table.iceberg or DeltaTable("table")).delete("row_id < 4")
+    table.delete_rows([5])
+    table.append_rows([8, 9])
+    assert check_order(table.path, needs_time=False) == [4, 6, 7, 8, 9]
+
+
+def test_overwritten_table_needs_no_time():
+    table = create_table("delta", 12)
+    write_deltalake("table", create_rows(range(20, 24)), mode="overwrite")
+    table.append_rows([24, 25])
+    assert check_order(needs_time=False) == list(range(20, 26))

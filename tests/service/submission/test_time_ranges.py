@@ -85,7 +85,9 @@ def write_iceberg(rng, days):
 
 def write_files(rng, days, file_format):
     for rows in [pa.concat_tables(days[:3]), *days[3:]]:
-        name = rng.choice([f"{rng.getrandbits(32):x}", f"2024-05-{rng.randint(10, 28)}-{rng.random()}"])
+        name = rng.choice(
+            [f"{rng.getrandbits(32):x}", f"2024-05-{rng.randint(10, 28)}-{rng.random()}"]
+        )
         path = Path("logs", rng.choice(["a", "b/c"]), name)
         path.parent.mkdir(parents=True, exist_ok=True)
         if file_format in ("parquet", "int96"):
@@ -171,7 +173,9 @@ def test_one_day_of_a_year_reads_at_most_twice_its_bytes(layout, file_count, mon
     )
     parts = rows.to_batches(row_count // file_count)
     if layout == "iceberg":
-        table = create_iceberg_table("logs", rows.schema, **{"write.parquet.row-group-limit": "1400"})
+        table = create_iceberg_table(
+            "logs", rows.schema, **{"write.parquet.row-group-limit": "1400"}
+        )
         for part in parts:
             table.append(pa.table(part))
         path = table.metadata_location.removeprefix("file://")

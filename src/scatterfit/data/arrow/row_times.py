@@ -8,7 +8,12 @@ from numpy.typing import NDArray
 
 from scatterfit.core.input_files import TimeInterval, TimeKind
 from scatterfit.data.arrow.column_selection import filter_rows
-from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers, view_numbers
+from scatterfit.data.arrow.columns import (
+    STRING_TYPES,
+    ColumnTypeError,
+    convert_numbers,
+    view_numbers,
+)
 
 Times = NDArray[np.float64]
 Indices = NDArray[np.int64]
@@ -45,7 +50,10 @@ def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
 
 
 def drop_excluded_rows(
-    arrays: Mapping[str, pa.Array], row_indices: Indices, name: str, excluded: Sequence[TimeInterval]
+    arrays: Mapping[str, pa.Array],
+    row_indices: Indices,
+    name: str,
+    excluded: Sequence[TimeInterval],
 ) -> tuple[Mapping[str, pa.Array], Indices]:
     """Apply `InputFile.excluded_intervals` to the column `name`, as a filter would.
 

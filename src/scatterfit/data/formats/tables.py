@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import starmap
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ from scatterfit.data.arrow.row_hashing import (
     check_list_columns,
     split_rows,
 )
+from scatterfit.data.arrow.row_times import drop_excluded_rows
 from scatterfit.data.arrow.segment_names import name_segment_values
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
@@ -103,7 +105,7 @@ class TableConverter:
     ) -> Iterator[RowBatch]:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         offset = 0
-        for arrays, source_rows in self._select_rows(batch):
+        for arrays, source_rows in starmap(self._apply_time_ranges, self._select_rows(batch)):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
             for rows in split_rows(arrays, row_count, self._context.features):
@@ -145,6 +147,11 @@ class TableConverter:
         evaluator = replace(self._evaluator, added_names=list_added_names(batch, arrays))
         for evaluated in evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
             yield evaluated.arrays, source_rows[evaluated.row_indices]
+
+    def _apply_time_ranges(self, arrays: Arrays, source_rows: Indices) -> tuple[Arrays, Indices]:
+        if excluded := self._context.columns.excluded_intervals:
+            return drop_excluded_rows(arrays, source_rows, str(self._config.time), excluded)
+        return arrays, source_rows
 
     def _hash_rows(
         self, arrays: Arrays, row_count: int, hashes: Hashes | None, max_skipped_count: int

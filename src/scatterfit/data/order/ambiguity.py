@@ -21,8 +21,9 @@ def check_default_order(files: Sequence[InputFile], live_files: Mapping[str, Liv
         raise create_order_error(
             files,
             "the months of the partitions state no year, and may span a new year",
-            "a column, or to a derived column such as make_date(if(month > 6, 2025, 2026), month, "
-            "day), or name the paths by a range such as {date-30..date-1:month=%m/day=%d}",
+            "a column, or to a derived column such as make_date(if(month::INT > 6, 2025, 2026), "
+            "month::INT, day::INT), or name the paths by a range such as "
+            "{date-30..date-1:month=%m/day=%d}",
         )
     for table_key, group in groupby(files, lambda file: file.table_key):
         table_files = [live_files[file.name] for file in group if table_key]
@@ -45,7 +46,9 @@ def _may_span_new_year(files: Sequence[InputFile]) -> bool:
     """Return whether the months are at least as close together across a new year."""
     directories = {get_directory(file) for file in files if file.time_kind != "instant"}
     numbers = map(parse_unit_numbers, directories)
-    months = sorted({units["month"] for units in numbers if "month" in units and "year" not in units})
+    months = sorted(
+        {units["month"] for units in numbers if "month" in units and "year" not in units}
+    )
     gaps = [later - earlier for earlier, later in pairwise(months)]
     return bool(gaps) and months[0] >= 1 and 0 < months[0] + 12 - months[-1] <= max(gaps)
 

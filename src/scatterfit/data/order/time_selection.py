@@ -115,7 +115,9 @@ def _select_by_declared_time(
     elif holdout:
         untimed = [replace(file, time_kind=None, time_range=None) for file in holdout]
         try:
-            holdout = [t.file for t in measure_times(holdout, config, live_files, source)] or untimed
+            holdout = [
+                t.file for t in measure_times(holdout, config, live_files, source)
+            ] or untimed
         except InvalidInputError:  # It needs no time, and its inspection reports any other cause.
             holdout = untimed
     has_range = config.train_range or config.holdout_range
@@ -146,7 +148,9 @@ def _check_instants(config: DataConfig, files: Files) -> None:
                     f"data.time {config.time!r} is a plain number; name a derived column instead, "
                     "such as to_timestamp(seconds) or epoch_ms(milliseconds)"
                 )
-            raise InvalidInputError(f"{file.name}: data.{key} needs dates or timestamps, but {cause}")
+            raise InvalidInputError(
+                f"{file.name}: data.{key} needs dates or timestamps, but {cause}"
+            )
 
 
 def _check_not_empty(config: DataConfig, key: str, selected: Files, files: Files) -> Files:

@@ -30,7 +30,9 @@ class TimeReader:
 
     def __init__(self, config: DataConfig, source: FileSource) -> None:
         # The filter may drop the rows on which a derived time fails.
-        self._config = _isolate_time(config, config.filter if config.time in config.derived else None)
+        self._config = _isolate_time(
+            config, config.filter if config.time in config.derived else None
+        )
         self._source = source
 
     def read_times(self, file: InputFile, kind: TimeKind, size: int) -> Times:

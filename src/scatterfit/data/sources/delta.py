@@ -79,7 +79,9 @@ def _list_files(table: DeltaTable, commits: Iterator[bytes]) -> list[LiveFile]:
     time_names = list_time_names(pa.schema(table.schema().to_arrow()))
     find_bounds = DeltaStatistics(actions).find_bounds
     files = [
-        _convert_action(row)._replace(time_names=time_names, find_bounds=partial(find_bounds, index))
+        _convert_action(row)._replace(
+            time_names=time_names, find_bounds=partial(find_bounds, index)
+        )
         for index, row in enumerate(rows)
     ]
     origins = {} if has_day_partition(files) else index_origins(commits)

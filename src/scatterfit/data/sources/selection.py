@@ -12,6 +12,7 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.order.table_files import sort_live_files
 from scatterfit.data.schema import format_partition_value, parse_partitions
 from scatterfit.data.sources.partitions import PartitionIndex, is_partition_pattern, parse_keys
 from scatterfit.data.sources.patterns import (
@@ -31,7 +32,6 @@ from scatterfit.data.sources.table_formats import (
     check_plain_names,
     find_tables,
 )
-from scatterfit.data.sources.table_order import sort_live_files
 from scatterfit.data.sources.unfinished_writes import remove_unfinished_files
 from scatterfit.errors import InvalidInputError
 
@@ -124,15 +124,21 @@ class FileSelector:
     """Selects from listings, with one snapshot of each table for all of them.
 
     `listed_names` has the markers of the tables. The schema of each table that is read is added to
-    `table_schemas`, which becomes `DataConfig.table_schemas`.
+    `table_schemas`, which becomes `DataConfig.table_schemas`. Its selected files are added to
+    `live_files`, by `InputFile.name`.
     """
 
     def __init__(
-        self, file_system: FileSystem, listed_names: Iterable[str], table_schemas: dict[str, bytes]
+        self,
+        file_system: FileSystem,
+        listed_names: Iterable[str],
+        table_schemas: dict[str, bytes],
+        live_files: dict[str, LiveFile] | None = None,
     ) -> None:
         self._file_system = file_system
         self._tables = find_tables(listed_names)
         self._table_schemas = table_schemas
+        self._live_files = {} if live_files is None else live_files
         self._open_tables: dict[Table, _OpenTable] = {}
 
     def select_files(self, listing: Listing) -> list[InputFile]:
@@ -186,10 +192,12 @@ class FileSelector:
         # A live file may be outside the listed directory, or newer than the listing.
         unlisted_names = [file.name for file in live_files if not listing.files.get(file.name)]
         unlisted_files = map_ahead(self._file_system.describe_file, unlisted_names)
-        return [
+        files = [
             _attach_table(listing.files.get(file.name) or next(unlisted_files), file, open_table)
             for file in live_files
         ]
+        self._live_files.update(zip((file.name for file in files), live_files, strict=True))
+        return files
 
     def _has_keys(self, table: Table, patterns: list[str]) -> bool:
         try:
@@ -233,15 +241,7 @@ def _attach_table(file: InputFile, live_file: LiveFile, table: _OpenTable) -> In
             f"{file.name}: the file has {file.size} bytes, but {live_file.size} according to its "
             "table, so it was truncated or replaced"
         )
-    commit_order = live_file.origin_order and max(live_file.origin_order, live_file.commit_order)
-    commit_range = live_file.oldest_order[:1] + commit_order[:1]
-    file = replace(
-        file,
-        table_key=table.table_key,
-        commit_range=commit_range,
-        row_count=live_file.row_count,
-        deletions=live_file.deletions,
-    )
+    file = replace(file, table_key=table.table_key)
     partition = live_file.partition
     directories = parse_partitions(file.name.rpartition("#/")[2])
     keys = table.column_names.intersection(directories).union(partition)

@@ -94,7 +94,10 @@ def _resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
 
 
 async def _list_urls(
-    urls: Sequence[str], client: StoreClient, table_schemas: dict[str, bytes], live_files: dict[str, LiveFile]
+    urls: Sequence[str],
+    client: StoreClient,
+    table_schemas: dict[str, bytes],
+    live_files: dict[str, LiveFile],
 ) -> dict[str, list[InputFile]]:
     lister = _ObjectLister(client)
     await lister.list_siblings(urls)
