@@ -38,11 +38,16 @@ def test_expanded_paths_keep_their_templates_and_days():
     assert scatterfit.load_job(job) == job
 
 
+def test_whole_clock_in_a_template_is_midnight():
+    assert load_data(filter="t < '{date:%F %H:%M:%S}'").filter == "t < '2026-03-08 00:00:00'"
+
+
 @pytest.mark.parametrize(
     ("keys", "message"),
     [
         ({"train_range": ["{date}", "{date}"]}, r"data\.train_range: .* is empty"),
         ({"train_range": ["yesterday", "{date}"]}, r"data\.train_range: 'yesterday'"),
+        ({"path_templates": {"a": ["b", None]}}, "path_templates is set by load_job"),
         ({"train_range": [1, 2]}, "train_range"),
         ({"label_cutoff": "noon"}, r"data\.label_cutoff: 'noon'"),
         (

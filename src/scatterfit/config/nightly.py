@@ -18,7 +18,7 @@ _TEMPLATE = re.compile(
     r"\{date(?P<first>[+-]\d{1,4})?(?P<range>\.\.date(?P<last>[+-]\d{1,4})?)?"
     r"(?::(?P<format>[^{}]+))?\}"
 )
-_CLOCK_DIRECTIVE = re.compile(r"(?:[^%]|%%|%[^%])*?(%[-_0^#]?[HIklMSfpPTRrX])")
+_DIRECTIVE = re.compile(r"%[-_0^#]?(.)")
 
 
 class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
@@ -129,9 +129,11 @@ def expand_date_templates(pattern: str, date: datetime.date, day_index: int = 0)
     """Replace `{date}`, `{date-1}` and `{date-1:%Y/%m/%d}`, and a range by its day `day_index`."""
 
     def format_date(match: re.Match[str]) -> str:
-        if directive := _CLOCK_DIRECTIVE.match(match["format"] or ""):
+        # A whole clock, as in a timestamp's literal, means midnight.
+        directives = set(_DIRECTIVE.findall(match["format"] or ""))
+        if directives.intersection("HIkl") and "M" not in directives:
             raise InvalidJobError(
-                f"{pattern}: {{date}} is a day, so {directive[1]} would always be midnight; write "
+                f"{pattern}: {{date}} is a day, so %H would always be midnight; write "
                 "the hour itself, or * for all hours of a path"
             )
         offset = int(match["first"] or 0) + (day_index if match["range"] else 0)

@@ -7,12 +7,12 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from tests.service.submission.time_helpers import assert_ascending_with_time
 from tests.service.submission.test_table_selection import (
     append_delta_row,
     create_iceberg_table,
     create_row,
 )
+from tests.service.submission.time_helpers import assert_ascending_with_time
 
 
 @pytest.mark.parametrize("update_index", [0, 10])

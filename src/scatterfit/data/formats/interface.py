@@ -115,5 +115,13 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     """
     head = content.read_head(_SIGNATURE_SIZE)
     module_name = next(name for name, signature in FORMATS.items() if signature.match(head))
-    cursor: Cursor = import_module(module_name).open_cursor(content, request, start, end)
-    return cursor
+
+    def open_format(file_request: RowRequest) -> Cursor:
+        cursor: Cursor = import_module(module_name).open_cursor(content, file_request, start, end)
+        return cursor
+
+    if request.config.time is None and not request.columns.has_times:
+        return open_format(request)
+    from scatterfit.data.formats.row_times import open_timed_cursor
+
+    return open_timed_cursor(content.file, request, open_format)

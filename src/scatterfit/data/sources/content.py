@@ -134,6 +134,7 @@ class PlainContent:
         self.reader = reader
         self.stored = stored
         """The blocks from offset 0, if their download has begun."""
+        self.file = reader.file
         self.name = reader.file.name
 
     def read_head(self, size: int) -> bytes:

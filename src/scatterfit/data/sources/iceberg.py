@@ -39,9 +39,9 @@ from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import (
     ICEBERG_KEY,
     ColumnBounds,
-    Origin,
     FileSystem,
     LiveFile,
+    Origin,
     Snapshot,
     list_time_names,
     read_whole_file,

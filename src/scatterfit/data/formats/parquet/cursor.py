@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from functools import cache, partial
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from msgspec.structs import replace
 
@@ -31,6 +31,7 @@ from scatterfit.data.formats.parquet.footer import (
     translate_parquet_errors,
 )
 from scatterfit.data.formats.parquet.pages import PlainField, get_byte_range
+from scatterfit.data.formats.parquet.time_statistics import find_excluded_groups
 from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.sources.content import (
@@ -80,7 +81,7 @@ class _EmptyCursor:
 
 
 class ParquetCursor:
-    """A `Cursor` whose positions are row indices."""
+    """A `Cursor` whose positions are row indices, without the row groups outside a time range."""
 
     def __init__(
         self,
@@ -108,7 +109,11 @@ class ParquetCursor:
             converter = self._get_converter(hashed_names=())
             paths = self._projection.map_paths(converter.selector.list_field_paths(schema))
             self._leaves = locate_leaves(self._reader, self._footer, paths)
-            self._offsets = [0, *accumulate(count_row_group_rows(self._footer, self._leaves))]
+            self._row_counts = count_row_group_rows(self._footer, self._leaves)
+            has_exclusions = request.columns.excluded_intervals
+            skipped = find_excluded_groups(reader, footer, config) if has_exclusions else ()
+        counts = (0 if index in skipped else count for index, count in enumerate(self._row_counts))
+        self._offsets = [0, *accumulate(counts)]
         fields = _find_plain_fields(request, converter.selector, names, self._projection)
         self._create_decoder = partial(
             SpanDecoder,
@@ -163,17 +168,20 @@ class ParquetCursor:
                         self._allowed_skip_count -= rows.skipped_row_count
                         yield rows
                 except MalformedRowError as error:
-                    position = f"{self._name}: row {first + error.offset + 1}"
+                    position = (
+                        f"{self._name}: row {self._get_stored_index(first + error.offset) + 1}"
+                    )
                     raise create_row_error(position, error, self._config) from None
                 first += len(batch)
 
     def describe_layout(self) -> Layout:
         """See `Cursor`."""
-        group_count = len(self._offsets) - 1
-        ranges = _coalesce_ranges(self._list_byte_ranges(range(group_count)[:1]))
+        indices = [i for i, (start, end) in enumerate(pairwise(self._offsets)) if start < end]
+        group_count = len(indices)
+        ranges = _coalesce_ranges(self._list_byte_ranges(indices[:1]))
         read_size = sum(map(len, ranges))
         row_size = self._size / max(1, self._offsets[-1])
-        first_size = row_size * self._offsets[min(1, group_count)]
+        first_size = row_size * sum(self._row_counts[index] for index in indices[:1])
         ends = {
             self._size,
             *(row * self._size // self._offsets[-1] for row in self._offsets if row),
@@ -191,6 +199,10 @@ class ParquetCursor:
 
     def _locate_row(self, offset: int) -> int:
         return -(-offset * self._offsets[-1] // self._size)
+
+    def _get_stored_index(self, row: int) -> int:
+        group_index = bisect_right(self._offsets, row) - 1
+        return sum(self._row_counts[:group_index]) + row - self._offsets[group_index]
 
     def _decode_rows(self, first: int, last: int) -> DecodedRows:
         """Return some rows from `first` on."""
