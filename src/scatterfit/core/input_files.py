@@ -1,5 +1,6 @@
 """Input files, and access to their bytes."""
 
+from collections.abc import Iterable
 from typing import Literal, NamedTuple, Protocol
 
 import msgspec
@@ -74,3 +75,12 @@ class FileSource(Protocol):
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         """Return exactly the bytes `start` to `end`, where `start < end <= file.size`."""
+
+
+def clip_bounds(bounds: TimeInterval, excluded: Iterable[TimeInterval]) -> TimeInterval | None:
+    """Return the inclusive bounds of the instants of `bounds` outside the merged `excluded`."""
+    lower, upper = bounds
+    for start, end in excluded:
+        lower = end if start <= lower < end else lower
+        upper = start - 1 if start <= upper < end else upper
+    return (lower, upper) if lower <= upper else None

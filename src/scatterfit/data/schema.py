@@ -120,7 +120,12 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     """Return the columns that are hashed. Without the label, it needs no weight or segment."""
     names = config.list_feature_columns()
     if has_label:
-        names = [config.label, *names, *filter(None, [config.weight]), *config.segments]
+        names = [
+            config.label,
+            *names,
+            *filter(None, [config.weight, config.time]),
+            *config.segments,
+        ]
     return list(dict.fromkeys(names))
 
 

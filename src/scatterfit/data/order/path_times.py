@@ -10,43 +10,29 @@ from urllib.parse import unquote_plus
 
 from msgspec.structs import replace
 
-from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, count_microseconds
-from scatterfit.core.input_files import InputFile, TimeInterval
+from scatterfit.core.input_files import InputFile
+from scatterfit.data.date_notations import (
+    DATE_DIGITS,
+    DATE_VALUE,
+    DateFields,
+    convert_fields,
+    get_fields,
+    parse_unit_numbers,
+)
 from scatterfit.data.schema import parse_partitions
 
-TIME_UNITS = {
-    "year": "year|yr|y|yyyy",
-    "month": "month|m|mm",
-    "week": "week",
-    "day": "day|date|dt|ds|d|dd",
-    "weekday": "weekday|dow",
-    "hour": "hour|hr|h|hh",
-    "minute": "minute",
-    "time": "time|timestamp|datetime|ts",
-}
-"""The words by which a partition key names each unit, the longest unit first."""
-
-_Fields = tuple[int, ...]
-"""A year, and as many of its month, day and hour as are stated."""
 _Origin = tuple[int, int]
 """The part of a path that states a date, and the index of the date in that part."""
 _PARTITION, _DIRECTORY, _TEMPLATE, _FILE_NAME, _MONTH = range(5)
-_DateIndex = dict[_Origin, _Fields]
+_DateIndex = dict[_Origin, DateFields]
 
-_WORD_BOUNDARY = re.compile(r"[_ -]|(?<=[a-z])(?=[A-Z])")
-_WEEKDAY_KEY = re.compile(r"day_?of_?week|week_?day", re.IGNORECASE)
-_MONTH_DIGITS = r"(?<![0-9])((?:19|20)[0-9]{2})[-_/.]?(0[1-9]|1[0-2])"
-_DATE_DIGITS = rf"{_MONTH_DIGITS}[-_/.]?([0-3][0-9])"
-_DATE = re.compile(rf"{_DATE_DIGITS}(?![0-9])")
-_DATE_VALUE = re.compile(rf"{_DATE_DIGITS}(?:[-T_/ +]?([0-2][0-9])(?::00:00[.0Z+:]*)?)?")
-_MONTH_VALUE = re.compile(_MONTH_DIGITS)
-_DIRECTORY_BEFORE_PARTITION = re.compile(r"/((?:19|20)[0-9]{2})(?:[-_/.]?([01][0-9]))?/[^/=]+=")
+_DATE = re.compile(rf"{DATE_DIGITS}(?![0-9])")
 _PARTITION_DIRECTORY = re.compile(r"(?<![^/])[^/=]*=[^/]*/")
 _GENERATED_NAME = re.compile(r"[0-9]{8}_[0-9]{6}_[0-9]{5}_\w{5}.*|[0-9a-f]{8}(-?[0-9a-f]{4}){6}")
 """A UUID, or the query id of Athena and Trino, which has the time of writing."""
 _DAY_NUMBER = re.compile(r"(?<![a-z])day[-_]?([0-9]+)", re.IGNORECASE)
 _SERIES_END = re.compile(r"(?<![a-z])(?:month=|mm?=|day[-_=]?)[0-9]|/[0-9]+/day", re.IGNORECASE)
-_OWN_DATE = re.compile(rf"/{_DATE_DIGITS}/(?:[0-9]+/)*\Z")
+_OWN_DATE = re.compile(rf"/{DATE_DIGITS}/(?:[0-9]+/)*\Z")
 """A date that names the directory of a file, and not only an ancestor."""
 
 
@@ -64,7 +50,7 @@ def assign_path_times(
         _add_file_dates(index_directory(directory), name, day)
         for (directory, name), day in zip(paths, days, strict=True)
     ]
-    values: dict[_Origin, set[_Fields]] = defaultdict(set)
+    values: dict[_Origin, set[DateFields]] = defaultdict(set)
     for index in indices:
         for origin, fields in index.items():
             values[origin].add(fields)
@@ -81,46 +67,11 @@ def assign_path_times(
             replace(file, time_kind="number", time_range=(rank, rank))
             for file, rank in zip(files, ranks, strict=True)
         ]
-    intervals = map(_convert_fields, dates)
+    intervals = map(convert_fields, dates)
     return [
         replace(file, time_kind="instant", time_range=interval) if interval else file
         for file, interval in zip(files, intervals, strict=True)
     ]
-
-
-@lru_cache(maxsize=1024)
-def find_time_unit(key: str) -> str | None:
-    """Return the entry of `TIME_UNITS` that a partition key such as `load_hour` names."""
-    if _WEEKDAY_KEY.search(key):
-        return "weekday"
-    words = " ".join(_WORD_BOUNDARY.split(key)).lower().partition(" of ")[0].split()
-    units = (u for word in words[::-1] for u in TIME_UNITS if re.fullmatch(TIME_UNITS[u], word))
-    return next(units, None)
-
-
-def parse_unit_numbers(directory: str) -> dict[str, int]:
-    """Return the year, month and so on that the partitions of `directory` state, by unit.
-
-    Of several keys for one unit, the shortest counts, such as `day` beside `cohort_day`.
-    """
-    numbers = {}
-    if match := _DIRECTORY_BEFORE_PARTITION.search(directory):
-        numbers = dict(zip(("year", "month"), _get_fields(match), strict=False))
-    partitions = parse_partitions(directory)
-    for key in sorted(partitions, key=len)[::-1]:
-        unit = find_time_unit(key)
-        value = partitions[key]
-        if unit and (match := _MONTH_VALUE.fullmatch(value)):
-            numbers["year"], numbers["month"] = _get_fields(match)
-        elif unit and value.isdecimal() and len(value) < 20 and not _DATE_VALUE.fullmatch(value):
-            numbers[unit] = int(value)
-    return numbers
-
-
-def parse_partition_time(value: str) -> TimeInterval | None:
-    """Return the bounds of a partition value such as `2026-03-01`, `20260301` or `2026030107`."""
-    match = _DATE_VALUE.fullmatch(value)
-    return _convert_fields(_get_fields(match)) if match else None
 
 
 def get_directory(file: InputFile) -> str:
@@ -145,8 +96,8 @@ def _index_directory_dates(directory: str) -> _DateIndex:
     fields = tuple(numbers[unit] for unit in units[:count])
     partitions = [fields] * (count == len(units))
     for value in map(unquote_plus, parse_partitions(directory).values()):
-        match = _DATE_VALUE.fullmatch(value) or _DATE.match(value)
-        partitions += [_get_fields(match)] if match else []
+        match = DATE_VALUE.fullmatch(value) or _DATE.match(value)
+        partitions += [get_fields(match)] if match else []
     dates = {
         _PARTITION: partitions,
         _DIRECTORY: list(_iterate_dates(_PARTITION_DIRECTORY.sub("", directory))),
@@ -155,7 +106,7 @@ def _index_directory_dates(directory: str) -> _DateIndex:
     return {
         (part, index): date
         for part in dates
-        for index, date in enumerate(filter(_convert_fields, dates[part]))
+        for index, date in enumerate(filter(convert_fields, dates[part]))
     }
 
 
@@ -170,7 +121,7 @@ def _add_file_dates(dates: _DateIndex, name: str, day: datetime.date | None) -> 
 
 def _choose_date(
     dates: _DateIndex, directory: str, varying: set[_Origin], hourly: set[_Origin]
-) -> _Fields:
+) -> DateFields:
     """A date that all paths share in an ancestor, such as that of an export, is passed over."""
     origins = sorted(varying.intersection(dates))
     if not origins or origins[0][0] == _MONTH:
@@ -200,29 +151,8 @@ def _parse_hour(directory: str) -> int | None:
     return hour if hour < 24 else None
 
 
-def _iterate_dates(text: str) -> Iterator[_Fields]:
-    return filter(_convert_fields, map(_get_fields, _DATE.finditer(text)))
-
-
-def _get_fields(match: re.Match[str]) -> _Fields:
-    return tuple(int(number) for number in match.groups() if number)
-
-
-@lru_cache(maxsize=1024)
-def _convert_fields(fields: _Fields) -> TimeInterval | None:
-    """Return the first and the last microsecond, or None if `fields` is no date."""
-    if not fields or not 1900 <= fields[0] < 2100:
-        return None
-    year, month, day, hour = (*fields, *(1, 1, 0)[len(fields) - 1 :])
-    try:
-        start = count_microseconds(datetime.datetime(year, month, day, hour))
-    except (ValueError, OverflowError):
-        return None
-    if len(fields) > 2:
-        length = MICROSECONDS_PER_HOUR if len(fields) > 3 else MICROSECONDS_PER_DAY
-        return start, start + length - 1
-    year_count, month_index = divmod(month if len(fields) > 1 else 12, 12)
-    return start, count_microseconds(datetime.datetime(year + year_count, month_index + 1, 1)) - 1
+def _iterate_dates(text: str) -> Iterator[DateFields]:
+    return filter(convert_fields, map(get_fields, _DATE.finditer(text)))
 
 
 def _rank_day_numbers(paths: Sequence[tuple[str, str]]) -> list[int] | None:
@@ -231,7 +161,7 @@ def _rank_day_numbers(paths: Sequence[tuple[str, str]]) -> list[int] | None:
     Such numbers can start again. If the listing passes over each of them once, its order counts.
     """
     days = []
-    series: dict[str, list[_Fields]] = defaultdict(list)
+    series: dict[str, list[DateFields]] = defaultdict(list)
     for directory, name in paths:
         numbers: Mapping[str, int] = parse_unit_numbers(directory)
         if matches := _DAY_NUMBER.findall(directory + name):
@@ -240,7 +170,7 @@ def _rank_day_numbers(paths: Sequence[tuple[str, str]]) -> list[int] | None:
             return None
         days.append(tuple(numbers.get(u, 0) for u in ("year", "month", "week", "day", "hour")))
         series[_SERIES_END.split(directory + name, maxsplit=1)[0]].append(days[-1])
-    if len(set(days)) < 2 or all(_convert_fields((*day[:2], day[3])) for day in days):
+    if len(set(days)) < 2 or all(convert_fields((*day[:2], day[3])) for day in days):
         return None
     sequences = [[day for day, _ in groupby(values)] for values in series.values()]
     is_single_pass = all(len(set(sequence)) == len(sequence) for sequence in sequences)

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from scatterfit.core.input_files import InputFile, TimeInterval, TimeKind
+from scatterfit.core.input_files import InputFile, TimeInterval, TimeKind, clip_bounds
 
 MAX_TIME = 2.0**63
 """Beyond every instant. Unlike infinity, JSON can store it."""
@@ -51,15 +51,6 @@ def exclude_times(file: InputFile, intervals: Iterable[TimeInterval]) -> InputFi
     merged = merge_intervals(file.excluded_intervals, cutting)
     bounds = clip_bounds(file.time_range, merged)
     return bounds and replace(file, time_range=bounds, excluded_intervals=merged)
-
-
-def clip_bounds(bounds: TimeInterval, excluded: Iterable[TimeInterval]) -> TimeInterval | None:
-    """Return the inclusive bounds of the instants of `bounds` outside the merged `excluded`."""
-    lower, upper = bounds
-    for start, end in excluded:
-        lower = end if start <= lower < end else lower
-        upper = start - 1 if start <= upper < end else upper
-    return (lower, upper) if lower <= upper else None
 
 
 def merge_intervals(*groups: Iterable[TimeInterval]) -> tuple[TimeInterval, ...]:

@@ -16,8 +16,8 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.order.table_files import has_day_partition
 from scatterfit.data.sources.delta_details import DeltaStatistics, index_origins
+from scatterfit.data.sources.partition_order import has_day_partition
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import (
     FileSystem,

@@ -31,7 +31,7 @@ from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import DateType, TimestampType, TimestamptzType
+from pyiceberg.types import DateType, PrimitiveType, TimestampType, TimestamptzType
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.data.schema import ColumnFinder
@@ -252,10 +252,10 @@ class _EntryConverter:
         field_id = self._field_ids[index]
         kind = self._types[field_id]
         bounds = [(b or {}).get(field_id) for b in (file.lower_bounds, file.upper_bounds)]
-        if not all(bounds) or str(kind) not in _BOUND_TYPES:
+        if not all(bounds) or not (isinstance(kind, PrimitiveType) and str(kind) in _BOUND_TYPES):
             return None
         unit = MICROSECONDS_PER_DAY if isinstance(kind, DateType) else 1
-        lower, upper = (from_bytes(kind, bound) * unit for bound in bounds)
+        lower, upper = (from_bytes(kind, bound or b"") * unit for bound in bounds)
         has_nulls = (file.null_value_counts or {}).get(field_id) != 0
         return ColumnBounds(lower, upper, _BOUND_TYPES[str(kind)], has_nulls)
 

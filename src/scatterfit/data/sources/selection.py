@@ -12,8 +12,8 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.order.table_files import sort_live_files
 from scatterfit.data.schema import format_partition_value, parse_partitions
+from scatterfit.data.sources.partition_order import sort_live_files
 from scatterfit.data.sources.partitions import PartitionIndex, is_partition_pattern, parse_keys
 from scatterfit.data.sources.patterns import (
     get_listing_prefix,

@@ -16,10 +16,10 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.order.time_selection import select_by_time
 from scatterfit.data.sources.listing import create_repetition_error
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.data.sources.snapshots import LiveFile
+from scatterfit.data.times.selection import select_by_time
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource

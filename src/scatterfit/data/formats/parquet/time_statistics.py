@@ -4,11 +4,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import clip_bounds
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.parquet_projection import create_projection
 from scatterfit.data.formats.parquet.footer import Footer, locate_leaves
-from scatterfit.data.order.time_bounds import convert_bounds, get_bounded_name
-from scatterfit.data.order.times import clip_bounds
+from scatterfit.data.formats.time_bounds import convert_bounds, get_bounded_name
 from scatterfit.data.sources.reading import FileReader
 from scatterfit.data.sources.snapshots import ColumnBounds
 

@@ -20,10 +20,10 @@ from scatterfit.data.formats.parquet.footer import (
     translate_parquet_errors,
 )
 from scatterfit.data.formats.parquet.time_statistics import list_group_bounds
-from scatterfit.data.order.time_bounds import TimeBounds, convert_bounds, get_bounded_name
-from scatterfit.data.order.time_values import TimeReader, compute_partition_times
+from scatterfit.data.formats.time_bounds import TimeBounds, convert_bounds, get_bounded_name
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.data.sources.snapshots import ColumnBounds, LiveFile
+from scatterfit.data.times.values import TimeReader, compute_partition_times
 from scatterfit.errors import InvalidInputError
 
 MAX_SCANNED_SIZE = 64 << 20

@@ -6,8 +6,9 @@ from itertools import groupby, pairwise
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import describe_files
-from scatterfit.data.order.path_times import get_directory, parse_unit_numbers
-from scatterfit.data.order.table_files import has_day_partition, split_partition_time
+from scatterfit.data.date_notations import parse_unit_numbers
+from scatterfit.data.order.path_times import get_directory
+from scatterfit.data.sources.partition_order import has_day_partition, split_partition_time
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.errors import InvalidInputError
 

@@ -10,10 +10,11 @@ from scatterfit.config.job import list_patterns
 from scatterfit.config.times import format_time, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile, TimeInterval
 from scatterfit.data.dataset import create_empty_input_error, describe_files
-from scatterfit.data.order.ambiguity import check_default_order
-from scatterfit.data.order.path_times import assign_path_times, parse_partition_time
+from scatterfit.data.date_notations import parse_partition_time
+from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
 from scatterfit.data.sources.snapshots import LiveFile
+from scatterfit.data.times.ambiguity import check_default_order
 from scatterfit.errors import InvalidInputError
 
 Files = list[InputFile]
@@ -74,7 +75,7 @@ def _sort_by_path(files: Files) -> Files:
 def _select_whole_files(config: DataConfig, key: str, files: Files) -> Files:
     _check_instants(config, files)
     excluded = _list_excluded_intervals(config, key)
-    selected = []
+    selected: Files = []
     for file in filter(lambda file: file.time_range, files):
         if (kept := exclude_times(file, excluded)) and kept.excluded_intervals:
             raise InvalidInputError(
@@ -93,7 +94,7 @@ def _select_by_declared_time(
     live_files: Mapping[str, LiveFile],
     source: FileSource,
 ) -> tuple[Files, Files]:
-    from scatterfit.data.order.declared_times import TimedFile, measure_times, sort_by_time
+    from scatterfit.data.times.declared import TimedFile, measure_times, sort_by_time
 
     timed_files = measure_times(train, config, live_files, source)
     if not (files := [item.file for item in timed_files]):

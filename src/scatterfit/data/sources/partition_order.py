@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from scatterfit.data.order.path_times import (
+from scatterfit.data.date_notations import (
     TIME_UNITS,
     find_time_unit,
     parse_partition_time,

@@ -12,10 +12,10 @@ from scatterfit.config.features import FeatureSpec, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
 from scatterfit.data.arrow.row_times import Times, convert_times
+from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.features.columns import ExpressionError, get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.order.path_times import parse_partition_time
-from scatterfit.data.order.time_bounds import TimeBounds
+from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.schema import find_partition_values, list_source_names
 
@@ -36,7 +36,7 @@ class TimeReader:
         self._source = source
 
     def read_times(self, file: InputFile, kind: TimeKind, size: int) -> Times:
-        """Return the times of the rows in the first `size` stored bytes. Others than `kind` are NaN."""
+        """Return the times in the first `size` stored bytes. Those of another kind are NaN."""
         file = replace(file, time_kind=kind, time_range=None, excluded_intervals=())
         part = FileRange(0, 0, min(size, file.size))
 
