@@ -8,7 +8,7 @@ run. Without the restart, the run succeeds.
 **Cause:** After a restart, takeover or handover, all of a worker's tasks in that round count as retries. A retry
 postpones a stall only while it advances, so the timeout has already expired when the outage begins.
 
-**Status:** open. The [records of attempts](restart-resets-attempt-count.md) omit a first attempt of under 5 s, so a task
+The [records of attempts](restart-resets-attempt-count.md) omit a first attempt of under 5 s, so a task
 without a record may have been begun. Treating it as new was rejected on paper, because a stall would then be late by the
 time of the restart.
 
@@ -20,4 +20,24 @@ time of the restart.
   below passed, and 5 runs stalled. 0 of 200 random histories had a violation. It is not adopted, because its PUT
   per task is missing from the planner's prediction, and its cost was not measured on real workers.
 
-**Test:** `test_a_short_outage_late_in_a_first_attempt_causes_no_stall`, an expected failure after a restart
+**Fix:** Recording every attempt would cost 300 × 36 PUTs, or $0.054 of the main job's $0.11 (computed at list prices), and
+it leaves the same early stall in a real retry. Three changes without a further request were made instead.
+
+- A retry's heartbeat states for how long it has consumed rows, and the timeout is suspended for that time. The checker already
+  used this rule. The suspension ends with the retry's lifetime. Without that bound, a task that outlasts every lifetime
+  stalled after 408 s instead of under 310 s.
+- If a task's record says that this is its first or second attempt, the failures of other tasks in the round no longer matter.
+- A handover was exempt from the limit of two attempts, because it overlaps a live retry. A successor of a blocked worker does
+  not, and is no longer exempt. The early stall had hidden this.
+
+| 30 simulated runs each, with tasks of 60 to 200 s and an early kill | Before | After |
+| --- | --- | --- |
+| Then an outage of 30 s: stalled | 5 | 1 |
+| Then a second kill: stalled | 6 | 5 |
+| Then a lasting fault: stalled late | 0 | 1 |
+
+The remaining stalls are third attempts of one task, which by the stated rule postpone nothing. In the late one, the first
+attempt had ended within 5 s, so it had no record and a further retry counted. The same let two of the other 60 runs succeed
+in a third attempt, against one before.
+
+**Test:** `test_a_short_outage_late_in_a_first_attempt_causes_no_stall` and the three tests after it

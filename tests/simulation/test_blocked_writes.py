@@ -169,12 +169,7 @@ def test_the_checker_adds_no_task_time_to_the_bound(monkeypatch):
     assert "still running" in world.history.limit_violations[0]
 
 
-COUNTS_AS_RETRY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after a restart, every task of the round is a retry"
-)
-
-
-@pytest.mark.parametrize("kill_count", [0, pytest.param(1, marks=COUNTS_AS_RETRY)])
+@pytest.mark.parametrize("kill_count", [0, 1])
 def test_a_short_outage_late_in_a_first_attempt_causes_no_stall(kill_count):
     faults = (Fault("kill_all", at_seconds=3),) * kill_count
     faults += (Fault("outage", at_seconds=360, seconds=30),)
@@ -184,3 +179,32 @@ def test_a_short_outage_late_in_a_first_attempt_causes_no_stall(kill_count):
         replace(SCENARIO, faults=faults, workload=workload, timeout_seconds=900, **changes)
     )
     assert world.history.final_state == "succeeded"
+
+
+LONG_TASKS = replace(
+    SCENARIO,
+    workload=Workload(input_bytes=100 * 128, train_seconds=200),
+    worker_count=1,
+    round_count=1,
+    is_client_attached=True,
+    timeout_seconds=1500,
+)
+
+
+def test_a_short_outage_late_in_a_retry_causes_no_stall():
+    faults = Fault("kill_all", at_seconds=15), Fault("outage", at_seconds=180, seconds=20)
+    world = simulate(replace(LONG_TASKS, faults=faults, shard_count=1))
+    assert world.history.final_state == "succeeded"
+
+
+def test_each_task_of_a_round_may_be_retried_once():
+    faults = Fault("kill_all", at_seconds=1.5), Fault("kill_all", at_seconds=100)
+    world = simulate(replace(LONG_TASKS, faults=faults))
+    assert b'"restart_count":2' in list_writes(world, "control/0002")[0].body
+    assert world.history.final_state == "succeeded"
+
+
+def test_the_successor_of_a_blocked_retry_does_not_postpone_the_stall():
+    faults = Fault("kill_all", at_seconds=15), block_writes("contribution-*")
+    world = simulate(replace(LONG_TASKS, faults=faults, shard_count=1))
+    assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])

@@ -20,10 +20,12 @@ class TaskAttempt(msgspec.Struct, frozen=True):
     lifetime_end_time: float
 
 
-async def record_attempt(run: Run, control: Control, task: Task, attempt: TaskAttempt) -> int:
+async def record_attempt(
+    run: Run, control: Control, task: Task, attempt: TaskAttempt
+) -> int | None:
     """Return the number of earlier attempts since the last resume, up to `RECORDED_ATTEMPT_COUNT`.
 
-    Concurrent attempts count as one, and a retry does not count if its lifetime may have ended it.
+    Concurrent attempts count as one. None means that a lifetime may have ended the first retry.
     """
     for index in range(RECORDED_ATTEMPT_COUNT):
         location = run.keys.get_task_attempt(control.start_epoch, control.generation, task, index)
@@ -33,4 +35,4 @@ async def record_attempt(run: Run, control: Control, task: Task, attempt: TaskAt
             return index
         if abs(stored.start_time - attempt.start_time) < MAX_CONCURRENT_START_SECONDS:
             return index
-    return RECORDED_ATTEMPT_COUNT - (attempt.start_time > stored.lifetime_end_time)
+    return None if attempt.start_time > stored.lifetime_end_time else RECORDED_ATTEMPT_COUNT

@@ -7,6 +7,7 @@ attempts, and the last one counts.
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.records import create_record, encode_record, find_last_record, read_record
@@ -65,6 +66,12 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The writer's oldest open download, by which a reader tells a slow bucket from a slow host."""
     first_attempt: "Heartbeat | None" = None
     """What a retry's heartbeat replaced, with the store's `time`. That progress still counts."""
+    row_seconds: float = 0.0
+    """For how long a retry has consumed rows. The stall timeout is suspended for that time."""
+    remaining_seconds: float = 0.0
+    """Of the writer's lifetime. A retry cannot recover after that, so the suspension ends."""
+    earlier_retry: "Heartbeat | None" = None
+    """Like `first_attempt`, for a replaced heartbeat with more `row_seconds`."""
 
 
 def get_worker_index(shard_index: int, shard_count: int, worker_count: int) -> int:
@@ -121,10 +128,16 @@ class ClaimLog:
     async def write_heartbeat(self, worker_index: int, heartbeat: Heartbeat) -> None:
         location = self._run.keys.get_heartbeat(self._launch_epoch, worker_index)
         if heartbeat.is_retry and (previous := await self.read_heartbeat(worker_index)):
-            first_attempt = previous.first_attempt
-            if not previous.is_retry and (info := await self._run.client.head(location)):
-                first_attempt = msgspec.structs.replace(previous, time=info.modified_time)
-            heartbeat = msgspec.structs.replace(heartbeat, first_attempt=first_attempt)
+            kept = {
+                "first_attempt": previous.first_attempt,
+                "earlier_retry": previous.earlier_retry,
+            }
+            is_longer = previous.row_seconds > heartbeat.row_seconds
+            has_progress = not previous.is_retry or is_longer
+            if has_progress and (info := await self._run.client.head(location)):
+                name = "earlier_retry" if previous.is_retry else "first_attempt"
+                kept[name] = replace(previous, time=info.modified_time, **dict.fromkeys(kept))
+            heartbeat = replace(heartbeat, **kept)
         await self._run.client.put(location, encode_record(heartbeat))
 
     async def _read_claim(self, worker_index: int, attempt: int) -> Claim | None:

@@ -2,8 +2,8 @@
 
 Progress is a commit, a stored task output, or work in a task's first attempt. Claims, restarts and
 retried requests are signs of life, but not progress. A retry of a task, also by a successor,
-postpones a stall only while it advances. So does a computation that has nothing to show yet, for up
-to `MAX_COMPUTATION_GRACE_SECONDS` after the timeout.
+suspends the timeout while it advances. A computation that has nothing to show yet postpones a stall
+by up to `MAX_COMPUTATION_GRACE_SECONDS`.
 """
 
 import asyncio
@@ -40,14 +40,20 @@ class _TimedHeartbeat(NamedTuple):
         """Return the time until which the writer counts as alive."""
         return self.send_time + self.heartbeat.interval_seconds + RETRY_GRACE_SECONDS
 
-    def get_stall_time(self, timeout_seconds: float) -> float:
-        """Return the time until which the writer's own work rules out a stall."""
+    def get_stall_time(self, timeout_seconds: float, due_time: float = -math.inf) -> float:
+        """Return the time until which the writer's own work rules out a stall.
+
+        `due_time` is when the run would have stalled without any retry.
+        """
         if self.heartbeat.idle_seconds is None:
             return -math.inf
-        end_time = self.send_time + timeout_seconds
-        if self.heartbeat.is_retry:
-            end_time = min(end_time, self.get_alive_time())
-        return end_time - self.heartbeat.idle_seconds
+        end_time = self.send_time + timeout_seconds - self.heartbeat.idle_seconds
+        if not self.heartbeat.is_retry:
+            return end_time
+        advancing_time = self.get_alive_time() - self.heartbeat.idle_seconds
+        lifetime_end_time = self.send_time + self.heartbeat.remaining_seconds
+        postponed_time = min(due_time + self.heartbeat.row_seconds, lifetime_end_time)
+        return min(end_time, max(advancing_time, postponed_time))
 
 
 async def read_store_time(run: Run) -> float:
@@ -162,11 +168,12 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
     )
     if stall_time <= now:
         stall_time = max(stall_time, await read_output_time(run) + timeout_seconds)
+    retry_times = [item.get_stall_time(timeout_seconds, stall_time) for item in heartbeats]
     if alive_times := [item.get_alive_time() for item in heartbeats if item.heartbeat.is_computing]:
         grace_end_time = stall_time - margin_seconds + MAX_COMPUTATION_GRACE_SECONDS
         stall_time = max(stall_time, min(max(alive_times), grace_end_time))
     # Retries count last, so that the grace of a computation does not add to theirs.
-    stall_time = max([stall_time, *(item.get_stall_time(timeout_seconds) for item in heartbeats)])
+    stall_time = max([stall_time, *retry_times])
     if stall_time <= now and control.get_restart_count(run.get_unconfirmed_round_index()) == 1:
         launch = await run.client.head(run.keys.get_control(control.launch_epoch))
         launch_time = now if launch is None else launch.modified_time
@@ -200,8 +207,10 @@ async def _read_heartbeats(run: Run, min_time: float) -> list[_TimedHeartbeat]:
             heartbeat = await read_record(run.client, Location(prefix.bucket, info.key), Heartbeat)
         except CorruptObjectError:
             return []
-        pairs = [] if heartbeat is None else [(info, heartbeat)]
-        if heartbeat is not None and (replaced := heartbeat.first_attempt):
+        if heartbeat is None:
+            return []
+        pairs = [(info, heartbeat)]
+        for replaced in filter(None, [heartbeat.first_attempt, heartbeat.earlier_retry]):
             pairs.append((info._replace(modified_time=replaced.time), replaced))
         return [_TimedHeartbeat(_get_send_time(*pair, modified_times), pair[1]) for pair in pairs]
 

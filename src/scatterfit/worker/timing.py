@@ -15,6 +15,8 @@ from scatterfit.storage.hedging import observe_slow_transfers
 
 SAMPLE_COUNT = 8
 MAX_SPAN_COUNT = 5000
+MAX_BATCH_SECONDS = 5.0
+"""A longer time between two batches of rows is an interruption."""
 # The activities in `Durations` from which deadlines are derived.
 STARTUP = "startup"
 ROUND = "round"
@@ -93,6 +95,9 @@ class Progress:
         self.has_started_task = False
         self.row_attempt: RowAttempt | None = None
         """The attempt that last began to consume rows, until its task ends."""
+        self.row_seconds = 0.0
+        """For how long `row_attempt` has consumed rows, without its interruptions."""
+        self._row_time = 0.0
         self.has_waited_for_others = False
         self.was_last_output_first = False
         """Whether the last output that this worker wrote preceded that of any other attempt."""
@@ -128,8 +133,13 @@ class Progress:
 
     def record_rows(self, task: Task) -> None:
         """Note that `task` has received a batch of rows."""
+        now = get_monotonic_time()
         if self.row_attempt is None or self.row_attempt.task != task:
-            self.row_attempt = RowAttempt(task, get_monotonic_time())
+            self.row_attempt = RowAttempt(task, now)
+            self.row_seconds = 0.0
+        elif now - self._row_time < MAX_BATCH_SECONDS:
+            self.row_seconds += now - self._row_time
+        self._row_time = now
         self.record_advance()
 
     @contextmanager
@@ -142,6 +152,7 @@ class Progress:
         finally:
             if self.row_attempt is not None and self.row_attempt.task == task:
                 self.row_attempt = None
+                self.row_seconds = 0.0
 
     @contextmanager
     def mark_busy(self) -> Iterator[None]:

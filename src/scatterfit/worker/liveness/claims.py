@@ -47,6 +47,8 @@ class ClaimManager:
     ) -> None:
         self.claims = ClaimLog(run, invocation.launch_epoch)
         self.own_index = invocation.worker_index
+        self.overlaps_predecessor = not invocation.is_predecessor_starved
+        """Whether a handover to this invocation leaves the predecessor's attempt running."""
         self.has_joined = False
         """Whether this invocation has ever claimed `own_index`."""
         self.held: dict[int, Claim] = {}

@@ -40,7 +40,7 @@ class HeartbeatWriter:
         self._progress = progress
         self._utilization = utilization
         self._due_time = 0.0
-        self._attempt_indices: dict[RowAttempt | None, int] = {}
+        self._attempt_indices: dict[RowAttempt | None, int | None] = {}
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
 
     async def record_row_attempts(self) -> None:
@@ -120,6 +120,8 @@ class HeartbeatWriter:
             interval_seconds,
             idle_seconds=idle_seconds,
             is_retry=is_retry,
+            row_seconds=0.0 if idle_seconds is None else self._progress.row_seconds,
+            remaining_seconds=self._runtime.get_remaining_seconds(),
             is_computing=is_advancing and not is_blocked,
             utilization=None if is_limited_by_store else self._utilization.measure_recent(),
             is_partitioned=self._supervisor.is_partitioned(),
@@ -138,15 +140,18 @@ class HeartbeatWriter:
             map(claim_manager.get_attempt_count, claim_manager.held.values()), default=0
         )
         claims = [item for item in claim_manager.held.values() if item.round_index >= round_index]
+        attempt_index = self._attempt_indices.get(progress.row_attempt)
+        # Claims and restarts count the failures of a whole round, and the records those of a task.
         is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
+        is_failing &= attempt_index in (None, RECORDED_ATTEMPT_COUNT)
         is_failing |= any(claim.follows_failed_retry for claim in claims)
         is_retry = restart_count > 0 or claim_manager.is_retry(
             round_index, progress.busy_start_time
         )
-        attempt_index = self._attempt_indices.get(progress.row_attempt, 0)
-        is_retry |= attempt_index > 0
-        if not any(claim.kind == "handover" for claim in claims):  # That overlaps a live retry.
-            is_failing |= attempt_index >= RECORDED_ATTEMPT_COUNT
+        is_retry |= self._attempt_indices.get(progress.row_attempt, 0) != 0
+        is_handover = any(claim.kind == "handover" for claim in claims)
+        if not (is_handover and claim_manager.overlaps_predecessor):
+            is_failing |= attempt_index == RECORDED_ATTEMPT_COUNT
         # Training ahead of a commit is of no use for as long as that manifest cannot be written.
         is_ahead = self._run.get_open_round_index() > round_index
         is_advancing = not (is_failing or is_ahead) and (progress.has_started_task or not is_retry)
