@@ -10,6 +10,7 @@ from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 import xxhash
+from msgspec.structs import replace
 
 from scatterfit.errors import (
     CorruptObjectError,
@@ -206,6 +207,8 @@ class Clients:
                 self._record_status(agent, start_time, status)
             return status
         while (status := await self._read_status(agent, run)).state == "running":
+            if status.is_overdue:  # Under mild faults, that is a violation too.
+                return replace(status, state="stalled")
             await asyncio.sleep(DETACHED_POLL_SECONDS)
         return status
 
@@ -213,7 +216,7 @@ class Clients:
         start_time = self._loop.now
         status = await read_status(run, agent.get_wall_time())
         self._record_status(agent, start_time, status)
-        if status.state == "running":
+        if status.state == "running" and not status.is_overdue:
             self._world.limits.observe_running_state(start_time)
         return status
 

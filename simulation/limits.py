@@ -123,7 +123,7 @@ class LimitMonitor:
 
     def observe_running_state(self, time: float) -> None:
         """Note that a client had not reported a stall by `time`."""
-        # The watchdog restarts a fleet once however late it is, which ends a derived stall.
+        # The watchdog restarts a fleet once however late it is, so it is no longer overdue.
         if time > self._restart_time + MAX_RESTART_GRACE_SECONDS:
             self._running_reads.append((time, time - self.progress_time))
 

@@ -7,7 +7,7 @@
 **Cause:** `status` derives a stall and does not record it, and the watchdog restarts a dead fleet once
 however late it is.
 
-**Status:** open. A `status` that records the stall was built and simulated on 20 detached runs with default limits,
+**Attempts:** A `status` that records the stall was built and simulated on 20 detached runs with default limits,
 one store outage of 60 to 240 s, and a `status` every 10 s. Without the record, all 20 succeeded, 17 of them after a
 reported stall. With it, 16 stayed stalled. A monitor would thus lose nights that succeed unobserved, which is worse
 than the bug, and `list` would still report stalls that end. If the watchdog refused a late restart instead, those
@@ -23,5 +23,11 @@ independently on real processes found four new bugs, so it was undone:
 | The observer's machine sleeps during `status` (emulated) | A run that has advanced by 67 rounds is stopped |
 | `list` reads a backup of a running run | The backup gets a control record that conflicts with the original's |
 
-**Test:** An expected failure in `tests/simulation/test_observers.py`. `test_status_appends_no_control_record` guards
+**Fix:** `status` reports such a run as `running`, with `is_overdue` and the reason, and `iterate_versions` keeps waiting.
+A new state was rejected, because it would end users' loops that poll while the state is `running`. The cost is that a detached
+run without a live worker becomes `stalled` only at the watchdog's second check. A run whose emulator was stopped is still
+`stalled` without a record: that is what Ctrl-C leaves, and no watchdog would ever record it.
+
+**Test:** `test_a_run_that_the_watchdog_will_restart_is_overdue_and_not_stalled`, and the checker's rule that every `stalled`
+has a control record. `test_status_appends_no_control_record` guards
 against the four bugs.

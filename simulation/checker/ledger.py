@@ -38,6 +38,8 @@ class Ledger:
         """By round index. The result has the index `round_count + 1`."""
         self.success_time = math.inf
         """When a control record first accepted the result."""
+        self.stall_time = math.inf
+        """When a control record first said `stalled`."""
         self.first_replay_generations: dict[int, int] = {}
         """By round index. From this generation on, a committed round may be computed again."""
         self.replay_generations: set[int] = set()

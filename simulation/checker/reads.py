@@ -24,6 +24,9 @@ def check_status_reads(ledger: Ledger) -> None:
 
 def _check_state(ledger: Ledger, read: StatusRead, name: str) -> None:
     result_index = ledger.round_count + 1
+    if read.state == "stalled":  # A control record with no intact copy counts as a stall.
+        is_recorded = ledger.stall_time <= read.end_time or ledger.is_damaged("control/")
+        ledger.require(is_recorded, 5, f"{name}, a stall that no control record has")
     if read.state != "succeeded":
         ledger.require(read.model_digest is None, 5, f"{name}, {read.state} with a model")
         ledger.require(read.state == "running" or read.reason, 5, f"{name}, ended with no reason")

@@ -77,6 +77,8 @@ def _check_control(
         # A `resume` may have found the damage before a concurrent one repaired it.
         read_time = first_request_time if fields["reason"] == "resumed" else time
         check_replay_start(ledger, fields["replay"], time, read_time)
+    if fields["state"] == "stalled":
+        ledger.stall_time = min(ledger.stall_time, time)
     if fields["state"] == "succeeded":
         previous_state = _get_last_state(ledger)
         message = f"the run succeeded in the state {previous_state}"

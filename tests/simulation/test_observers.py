@@ -90,20 +90,25 @@ def test_a_worker_that_keeps_waking_up_late_replaces_itself(pause_count, expecte
     assert list_exit_reasons(world).count("starved of CPU time") == expected_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="`status` does not record a stall, so the watchdog restarts",
-)
-def test_a_run_that_status_reported_as_stalled_stays_stalled():
+def test_a_run_that_the_watchdog_will_restart_is_overdue_and_not_stalled():
     limits = LimitsConfig(stall_timeout_seconds=10)
     faults = (Fault("kill_all", at_seconds=2), Fault("outage", seconds=60, at_seconds=2))
     run = SimulatedRun(Scenario(limits=limits, faults=faults))
     loop = run.world.loop
     loop.run_until(lambda: False, 63)
-    first_state = run.get_status().state
+    status = run.get_status()
+    assert (status.state, status.is_overdue, status.exit_status) == ("running", True, 0)
+    assert "no progress for limits.stall_timeout_seconds = 10" in status.reason
     loop.run_until(lambda: False, 300)
-    assert (first_state, run.get_status().state) != ("stalled", "succeeded")
+    status = run.get_status()
+    assert (status.state, status.is_overdue, status.reason) == ("succeeded", None, None)
+
+
+def test_the_watchdog_records_the_stall_of_an_overdue_run_within_two_checks():
+    fault = Fault("kill", methods=("start",), max_count=math.inf)
+    run = SimulatedRun(Scenario(limits=LimitsConfig(stall_timeout_seconds=10), faults=(fault,)))
+    run.world.loop.run_until(lambda: False, 2 * 60 + 30)
+    assert run.get_status().state == "stalled"
 
 
 @pytest.mark.xfail(

@@ -147,7 +147,7 @@ def prune(
 
     async def prune_opened_run(connection: Connection, run: Run) -> PruneResult:
         epoch = (await find_latest_control(run)).epoch  # First, so that a later restart counts.
-        is_stalled = abandon and (await read_current_status(connection, run)).state == "stalled"
+        is_stalled = abandon and (await read_current_status(connection, run)).lacks_progress
         launcher = connection.platform.create_launcher()
         return await prune_run(launcher, run, kept_count, abandon, epoch if is_stalled else None)
 

@@ -39,7 +39,9 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     state: State
     """`running`, `succeeded`, `stalled`, `cancelled`, `failed` or `damaged`."""
     reason: str | None = None
-    """Why the run stalled, failed or was cancelled."""
+    """Why the run stalled, failed or was cancelled, or why it is overdue."""
+    is_overdue: bool | None = None
+    """True if a `running` run is past its stall timeout. The watchdog restarts or stalls it."""
     version: int
     """The latest committed version."""
     is_version_lower_bound: bool | None = None
@@ -84,6 +86,11 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The tables of the job, with every default filled in."""
     exit_status: int
     """The exit status of the command for this result."""
+
+    @property
+    def lacks_progress(self) -> bool:
+        """Whether the run is stalled or overdue."""
+        return self.state == "stalled" or bool(self.is_overdue)
 
     def get_fields(self) -> dict[str, object]:
         """Return the fields that apply to this run."""
@@ -186,10 +193,10 @@ def derive_stall(control: Control, now: float, reason: str) -> Control:
 async def read_status(
     run: Run, now: float, is_fleet_dead: bool = False, platform_start_time: float = 0.0
 ) -> RunResult:
-    """Return the status without the bill. A run that makes no progress is stalled.
+    """Return the status without the bill. A run that makes no progress is overdue.
 
-    `is_fleet_dead` means that the platform reported no invocation just before this call. Such a
-    run counts as running while the watchdog may still restart it within the stall timeout.
+    `is_fleet_dead` means that the platform reported no invocation just before this call. If the
+    emulator was stopped, no watchdog is known to be left, so the run counts as stalled.
     `now` and `platform_start_time` are on the caller's clock.
     """
     start_time = get_monotonic_time()
@@ -204,21 +211,23 @@ async def read_status(
             # The replay has yet to recreate the newest manifest.
             result = describe_run(await read_replay_view(run, control.replay), control, now)
             return msgspec.structs.replace(result, is_version_lower_bound=True)
+    overdue_reason = None
     if control.state == "running" and not has_succeeded(run, control):
         offset = await read_clock_offset(run, now + get_monotonic_time() - start_time)
         store_time = now + offset
         idle_seconds = store_time - activity.last_time
-        cause = None
         if is_fleet_dead and activity.last_time < platform_start_time + offset:
             cause = "no worker is alive, because the emulator was stopped"
-        elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
-            cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
-        elif await read_stall_time(run, control, store_time, OBSERVER_MARGIN_SECONDS) <= store_time:
-            cause = describe_timeout(control)
-        if cause is not None:
             reason = await describe_stall(run, control, cause)
             control = derive_stall(control, activity.last_time - offset, reason)
+        elif is_fleet_dead and idle_seconds > control.limits.stall_timeout_seconds:
+            cause = f"no worker is alive, and none has written anything for {idle_seconds:.0f} s"
+            overdue_reason = await describe_stall(run, control, cause)
+        elif await read_stall_time(run, control, store_time, OBSERVER_MARGIN_SECONDS) <= store_time:
+            overdue_reason = await describe_stall(run, control, describe_timeout(control))
     result = await correct_wall_seconds(run, describe_run(run, control, now))
+    if overdue_reason is not None:
+        result = msgspec.structs.replace(result, is_overdue=True, reason=overdue_reason)
     return msgspec.structs.replace(result, promotion=await read_latest_verdict(run))
 
 

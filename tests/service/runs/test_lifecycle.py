@@ -80,9 +80,9 @@ def test_late_marker_removal_keeps_a_resumed_run_active(run):
     [
         (5, True, -1, "running"),
         (5, True, 1, "stalled"),
-        (121, True, -1, "stalled"),
+        (121, True, -1, "overdue"),
         (121, False, -1, "running"),
-        (151, False, -1, "stalled"),
+        (151, False, -1, "overdue"),
     ],
 )
 @pytest.mark.parametrize("store_offset", [0, -180, 180])
@@ -90,7 +90,10 @@ def test_status_derives_a_stall(store_offset, now, is_fleet_dead, platform_start
     store_time = store_offset
     run = asyncio.run(start_idle_run(MemoryStore(lambda: store_time)))
     store_time += now
-    assert asyncio.run(read_status(run, now, is_fleet_dead, platform_start_time)).state == expected
+    status = asyncio.run(read_status(run, now, is_fleet_dead, platform_start_time))
+    assert (status.state, status.is_overdue) == (
+        ("running", True) if expected == "overdue" else (expected, None)
+    )
 
 
 @pytest.mark.parametrize("is_fleet_dead", [False, True])
@@ -98,7 +101,7 @@ def test_status_appends_no_control_record(is_fleet_dead):
     store_time = 0
     run = asyncio.run(start_idle_run(MemoryStore(lambda: store_time)))
     store_time = 200
-    assert asyncio.run(read_status(run, store_time, is_fleet_dead, -1)).state == "stalled"
+    assert asyncio.run(read_status(run, store_time, is_fleet_dead, -1)).is_overdue
     assert asyncio.run(find_latest_control(run)).state == "running"
 
 

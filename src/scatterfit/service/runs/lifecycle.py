@@ -160,7 +160,7 @@ async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -
 
 
 async def _observe_fleet(launcher: WorkerLauncher, run: Run) -> bool:
-    """Return whether any worker shows a sign of life, and `status` reports no stall."""
+    """Return whether any worker shows a sign of life, and the run is not overdue."""
     activity = await read_activity(run)
     now = launcher.get_wall_time()
     now += await read_clock_offset(run, now)

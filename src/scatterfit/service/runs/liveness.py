@@ -65,7 +65,7 @@ async def add_platform_failures(
 ) -> RunResult:
     """Complete the diagnosis of a stall with the failures that only the platform has seen."""
     reason = result.reason or ""
-    if fleet is None or result.state != "stalled":
+    if fleet is None or not result.lacks_progress:
         return result
     start_time = await read_round_start_time(run, await find_latest_control(run))
     messages = list_latest_messages(fleet.failures, start_time)

@@ -18,7 +18,6 @@ from scatterfit.protocol.versions import open_version
 from scatterfit.service.status import read_status
 
 POLL_INTERVAL_SECONDS = 0.25
-POLLS_PER_STATUS = 20
 
 
 @dataclass(frozen=True, repr=False)
@@ -92,12 +91,10 @@ async def _wait_until(
     Like the run, this outlasts a store outage within the stall timeout.
     """
     control = await find_latest_control(run)
-    poll_count = 0
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
     while not await condition(control):
         control = await find_latest_control(run, control)
-        poll_count = poll_count + 1
-        if control.state != "running" or poll_count % POLLS_PER_STATUS == 0:
+        if control.state != "running":
             status = await read_status(run, launcher.get_wall_time())
             if status.state not in ("running", "succeeded") and not await condition(control):
                 raise RunEndedError(
