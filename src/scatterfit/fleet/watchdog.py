@@ -12,6 +12,7 @@ from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
+from scatterfit.fleet.quota import is_waiting_for_quota
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure, write_failure
@@ -104,6 +105,10 @@ async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False
         and await run.client.list_objects(run.keys.report_prefix) != reports
     ):
         return  # The fleet may be queued behind the events of earlier launches, which now exit.
+    # An observer that uses the quota may fill it alone, so only a restart tells it the cause.
+    if not uses_quota and await is_waiting_for_quota(launcher, run, control):
+        await run.client.put(run.keys.queue_marker, b"")
+        return
     invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
     await restart_or_stall(launcher, run, control, invoke)
 
@@ -137,7 +142,9 @@ async def restart_or_stall(
     """Restart a dead fleet, or record the limit that forbids it."""
     restart_count = control.get_restart_count(run.get_open_round_index()) + 1
     launch = run.keys.get_control(control.launch_epoch)
-    if restart_count > 1 and await has_output_since(run, launch):
+    if restart_count > 1 and (
+        await has_output_since(run, launch) or await is_waiting_for_quota(launcher, run, control)
+    ):
         restart_count = 1
     control = await add_unrecorded_cost(run, control)
     if await is_budget_spent(run, control):

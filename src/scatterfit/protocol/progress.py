@@ -3,7 +3,7 @@
 Progress is a commit, a stored task output, or work in a task's first attempt. Claims, restarts and
 retried requests are signs of life, but not progress. A retry of a task, also by a successor,
 suspends the timeout while it advances. A computation that has nothing to show yet postpones a stall
-by up to `MAX_COMPUTATION_GRACE_SECONDS`.
+by up to `MAX_COMPUTATION_GRACE_SECONDS`. The timeout starts anew after a wait behind other jobs.
 """
 
 import asyncio
@@ -168,6 +168,8 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
     )
     if stall_time <= now:
         stall_time = max(stall_time, await read_output_time(run) + timeout_seconds)
+    if stall_time <= now and (marker := await run.client.head(run.keys.queue_marker)):
+        stall_time = max(stall_time, marker.modified_time + timeout_seconds)
     retry_times = [item.get_stall_time(timeout_seconds, stall_time) for item in heartbeats]
     if alive_times := [item.get_alive_time() for item in heartbeats if item.heartbeat.is_computing]:
         grace_end_time = stall_time - margin_seconds + MAX_COMPUTATION_GRACE_SECONDS

@@ -1,0 +1,19 @@
+# Time in the platform's queue counts toward the stall timeout
+
+**Found by:** a model that submitted 14 jobs under a quota of 4. Two reported `stalled`, and then succeeded.
+
+**Cause:** The timeout counts from the submission, and a queued fleet looks like a dead one. An attached client also restarted
+it every 35 s, which moved it to the end of the queue.
+
+**Fix:** Before it restarts a silent fleet, a client sends a synchronous probe, unless a claim or a usage entry shows that a
+worker of the run may be alive. If the probe is throttled, the client rewrites a marker, from which the timeout counts. The
+watchdog occupies the quota itself, so its probe proves less: it writes no marker and still restarts, but that restart is not a
+failed one. The wait ends after an hour, because a reserved concurrency of 0 looks the same.
+
+With claims as the only sign of life, workers whose claims were blocked under a quota of 1 counted as other jobs, and the
+stall came after 1,041 s instead of 150 s (simulated).
+
+**Remaining:** In a detached run, a successor that was queued for longer than the timeout can record a stall. That stall is
+final, and `resume` continues the run.
+
+**Test:** `tests/simulation/test_queued_runs.py`

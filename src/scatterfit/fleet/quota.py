@@ -1,0 +1,59 @@
+"""Tells a fleet that waits in the platform's queue from one that has died."""
+
+import asyncio
+from contextlib import suppress
+
+from scatterfit.errors import FunctionError
+from scatterfit.fleet.invocation import Invocation, WorkerLauncher
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.failures import QUOTA_FAILURE
+from scatterfit.protocol.progress import read_round_start_time
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.usage import list_usage_entries, read_snapshot
+
+MAX_QUEUE_SECONDS = 3600.0
+"""A function whose reserved concurrency is 0 would be waited for forever."""
+PROBE_TIMEOUT_SECONDS = 3.0
+"""The platform rejects an invocation at once, so a longer probe has started."""
+
+
+async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Control) -> bool:
+    """Return whether other invocations than the workers of `run` fill the concurrency quota."""
+    now = launcher.get_wall_time()
+    if await _has_claim_since(run, control.start_epoch, now - control.fleet.lifetime_seconds):
+        return False
+    if await _has_open_usage_entry(run, control.start_epoch):
+        return False
+    if now > await read_round_start_time(run, control) + MAX_QUEUE_SECONDS:
+        return False
+    probe = Invocation(
+        run_id=run.spec.run_id,
+        fleet=control.fleet,
+        launch_epoch=control.launch_epoch,
+        worker_index=0,
+        budget_usd=control.get_budget_usd(),
+        is_quota_probe=True,
+    )
+    with suppress(TimeoutError, FunctionError):
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            return await launcher.invoke_and_watch(probe) == QUOTA_FAILURE
+    return False
+
+
+async def _has_claim_since(run: Run, min_launch_epoch: int, min_time: float) -> bool:
+    prefix = run.keys.liveness_prefix
+    for info in await run.client.list_objects(prefix):
+        epoch, _, name = info.key.removeprefix(prefix.key).partition("/")
+        if "claim" in name and int(epoch) >= min_launch_epoch and info.modified_time > min_time:
+            return True
+    return False
+
+
+async def _has_open_usage_entry(run: Run, min_launch_epoch: int) -> bool:
+    """A worker whose claim is blocked occupies the quota too."""
+    for entry in await list_usage_entries(run.client, run.keys):
+        snapshot = None if entry.is_final else await read_snapshot(run, entry)
+        epoch = snapshot.launch_epoch if snapshot else None
+        if epoch is not None and epoch >= min_launch_epoch:
+            return True
+    return False
