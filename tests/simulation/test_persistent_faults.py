@@ -35,7 +35,7 @@ def test_outage_of_the_second_bucket_stalls_a_detached_run(timeout_seconds):
     run = SimulatedRun(replace(ONE_LEVEL, limits=limits, held_bucket=held_bucket))
     run.wait_for(lambda _: asyncio.sleep(5 + timeout_seconds + 19))
     status = run.get_status()
-    assert status.state == "stalled"
+    assert status.lacks_progress
     assert "s3://bucket-1/" in status.reason
     assert run.world.loop.now < 5 + timeout_seconds + 30
     run.world.loop.run_until(lambda: False, 400)

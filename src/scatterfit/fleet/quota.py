@@ -20,9 +20,7 @@ PROBE_TIMEOUT_SECONDS = 3.0
 async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Control) -> bool:
     """Return whether other invocations than the workers of `run` fill the concurrency quota."""
     now = launcher.get_wall_time()
-    if await _has_claim_since(run, control.start_epoch, now - control.fleet.lifetime_seconds):
-        return False
-    if await _has_open_usage_entry(run, control.start_epoch):
+    if await _may_have_worker(run, now - control.fleet.lifetime_seconds):
         return False
     if now > await read_round_start_time(run, control) + MAX_QUEUE_SECONDS:
         return False
@@ -40,20 +38,13 @@ async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Cont
     return False
 
 
-async def _has_claim_since(run: Run, min_launch_epoch: int, min_time: float) -> bool:
-    prefix = run.keys.liveness_prefix
-    for info in await run.client.list_objects(prefix):
-        epoch, _, name = info.key.removeprefix(prefix.key).partition("/")
-        if "claim" in name and int(epoch) >= min_launch_epoch and info.modified_time > min_time:
-            return True
-    return False
-
-
-async def _has_open_usage_entry(run: Run, min_launch_epoch: int) -> bool:
-    """A worker whose claim is blocked occupies the quota too."""
+async def _may_have_worker(run: Run, min_start_time: float) -> bool:
+    """A frozen worker occupies the quota, and so does one whose claim is blocked."""
+    listing = await run.client.list_objects(run.keys.liveness_prefix)
+    if any("/claim-" in info.key and info.modified_time > min_start_time for info in listing):
+        return True
     for entry in await list_usage_entries(run.client, run.keys):
         snapshot = None if entry.is_final else await read_snapshot(run, entry)
-        epoch = snapshot.launch_epoch if snapshot else None
-        if epoch is not None and epoch >= min_launch_epoch:
+        if snapshot is not None and snapshot.launch_epoch is not None:
             return True
     return False

@@ -141,9 +141,9 @@ class HeartbeatWriter:
         )
         claims = [item for item in claim_manager.held.values() if item.round_index >= round_index]
         attempt_index = self._attempt_indices.get(progress.row_attempt)
-        # Claims and restarts count the failures of a whole round, and the records those of a task.
-        is_failing = attempt_count > MAX_ADVANCING_ATTEMPT_COUNT or restart_count > 1
-        is_failing &= attempt_index in (None, RECORDED_ATTEMPT_COUNT)
+        # Restarts count the failures of a whole round, and the records those of a task.
+        is_failing = restart_count > 1 and attempt_index in (None, RECORDED_ATTEMPT_COUNT)
+        is_failing |= attempt_count > MAX_ADVANCING_ATTEMPT_COUNT
         is_failing |= any(claim.follows_failed_retry for claim in claims)
         is_retry = restart_count > 0 or claim_manager.is_retry(
             round_index, progress.busy_start_time
