@@ -11,6 +11,8 @@ from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.usage import list_usage_entries, read_snapshot
 
+MIN_QUEUE_SECONDS = 60.0
+"""A shorter wait of a successor may be due to the watchdog's own invocation."""
 MAX_QUEUE_SECONDS = 3600.0
 """A function whose reserved concurrency is 0 would be waited for forever."""
 PROBE_TIMEOUT_SECONDS = 3.0
@@ -20,7 +22,7 @@ PROBE_TIMEOUT_SECONDS = 3.0
 async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Control) -> bool:
     """Return whether other invocations than the workers of `run` fill the concurrency quota."""
     now = launcher.get_wall_time()
-    if await _may_have_worker(run, now - control.fleet.lifetime_seconds):
+    if await _may_have_worker(run, now - control.fleet.lifetime_seconds - MIN_QUEUE_SECONDS):
         return False
     if now > await read_round_start_time(run, control) + MAX_QUEUE_SECONDS:
         return False
