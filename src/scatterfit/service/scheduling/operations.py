@@ -178,4 +178,4 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
 
 
 def _open_registry(connection: Connection, name: str) -> Registry:
-    return Registry(connection.client, connection.buckets[0], name, is_read_only=True)
+    return Registry(connection.client, connection.buckets, name, is_read_only=True)
