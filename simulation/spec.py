@@ -11,7 +11,10 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import PlannedJob, ResolvedWorkers
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.config.section import extend_section
+from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.core.versions import KERNEL_VERSION
+from scatterfit.data.dataset import Dataset
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.submission import start as submission
 
@@ -47,6 +50,8 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         workers=workers,
         limits=scenario.limits,
     )
+    summary = InputSummary(row_count=1, positive_rate=0.5, field_count=1, numeric_count=0)
+    train = Dataset(files=(), config=job.data, options=RowOptions(), summary=summary, is_exact=True)
     return RunSpec(
         run_id=world.history.run_id,
         submit_time=submit_time,
@@ -56,5 +61,5 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         shard_count=scenario.shard_count,
         round_count=scenario.round_count,
         max_one_level_shard_count=scenario.max_one_level_shard_count,
-        inputs=msgspec.Raw(b"null"),
+        inputs=msgspec.Raw(msgspec.json.encode(Inputs(train, None))),
     )
