@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-InterceptBasis = Literal["all rows", "mature rows", "last rows", "holdout"]
+InterceptBasis = Literal["all rows", "mature rows", "last rows", "last week", "holdout", "earlier weeks"]
 
 
 class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
@@ -14,13 +14,15 @@ class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
     """Added to every logit."""
     basis: InterceptBasis
     """The rows whose click rate the model predicts: all training rows, those whose labels are
-    complete, or after a lasting change the last training rows or the holdout."""
+    complete, the last ones or the holdout, or the next day as a chain's earlier weeks forecast it."""
     training_calibration_before: float
     """The mean prediction over the click rate on the training rows, without `offset`."""
     holdout_calibration_before: float | None
     """The same on the holdout. `metrics.calibration` is the value with `offset`."""
     calibration_range: tuple[float, float]
     """The extreme calibrations with `offset` on periods of the training rows, without noise."""
+    level_ratio: float = 1.0
+    """The click rate that the model predicts over that of its mature training rows."""
 
     def format_outcome(self) -> str:
         text = f"{self.offset:+.3f} to fit {self.basis}; calibration before: "

@@ -28,9 +28,7 @@ from scatterfit.data.profile.interface import ProfiledRun
 from scatterfit.data.profile.members import finish_profile, merge_profiles
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.final_divergence import check_final_model
-from scatterfit.models.evaluation.intercept import (
-    fit_intercept,
-)
+from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
 from scatterfit.models.evaluation.logit_sums import LogitTotals, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics, derive_reliability
 from scatterfit.models.evaluation.sample_loss import (
@@ -38,7 +36,8 @@ from scatterfit.models.evaluation.sample_loss import (
     find_first_checked_round,
     measure_sample_loss,
 )
-from scatterfit.models.evaluation.scored_rows import order_scored_rows, score_samples
+from scatterfit.models.evaluation.scored_rows import SCORED_ROW, join_rounds, score_samples, sort_by_time
+from scatterfit.data.profile.period_labels import PERIOD_LABELS, PeriodLabels
 
 
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
@@ -50,6 +49,8 @@ class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     scored_rows: dict[int, bytes]
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
     profile: InputProfile
+    sample_times: dict[int, bytes]
+    """The `RowBatch.times` of those rows, if they have any."""
 
 
 class FinalEvaluation(NamedTuple):
@@ -107,6 +108,7 @@ class Evaluator:
             holdout_sample.encode_sample(),
             score_samples(replica, samples, running_weights),
             merge_profiles(profiles),
+            {index: s.times.tobytes() for index, s in samples.items() if s.times is not None},
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -114,12 +116,13 @@ class Evaluator:
         """Raises `ModelError` if the model has diverged, or `InvalidInputError` for the holdout."""
         shards = [msgspec.msgpack.decode(payload, type=ShardEvaluation) for payload in payloads]
         profile = merge_profiles([shard.profile for shard in shards])
+        period_labels = PERIOD_LABELS.get_value(profile)
         profile = finish_profile(profile, ProfiledRun(self.data, self.training, self.history))
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
         holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
-        fit = self._fit_intercept(shards, holdout) if holdout else None
+        fit = self._fit_intercept(shards, holdout, period_labels) if holdout else None
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         check_final_model(losses, self.history, self.training, offset)
@@ -142,14 +145,21 @@ class Evaluator:
         return FinalEvaluation(model.compute_metrics(sums), bins, segments, None, profile)
 
     def _fit_intercept(
-        self, shards: Sequence[ShardEvaluation], holdout: LogitTotals
+        self, shards: Sequence[ShardEvaluation], holdout: LogitTotals, labels: PeriodLabels | None
     ) -> InterceptFit | None:
+        assert self.plan is not None
+        encoded_rows = join_rounds([shard.scored_rows for shard in shards], self.training)
+        rows = np.frombuffer(encoded_rows, SCORED_ROW)
+        times = None
+        if encoded_times := join_rounds([shard.sample_times for shard in shards], self.training):
+            rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
         return fit_intercept(
-            order_scored_rows([shard.scored_rows for shard in shards], self.training),
+            rows,
             sum_first_epoch(self.history, self.training).positive_count,
             holdout,
             not self.data.holdout_fraction,
-            self.plan.class_weight_ratio if self.plan else 1.0,
+            self.plan.class_weight_ratio,
+            LogFacts(self.data.label_delay_seconds is not None, times, self.plan.forecast_ratio),
         )
 
     def _create_overlap_sample(self, part_count: int) -> OverlapSample:

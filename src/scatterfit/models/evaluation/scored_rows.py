@@ -11,6 +11,8 @@ from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
+from scatterfit.models.evaluation.cells import CELL_COUNT
 from scatterfit.models.interface.composite import get_intercept_learner
 
 SCORED_ROW = np.dtype(
@@ -44,13 +46,31 @@ def score_samples(
     return {index: part.tobytes() for index, part in zip(samples, parts, strict=True)}
 
 
-def order_scored_rows(
-    shards: Sequence[dict[int, bytes]], training: ResolvedTraining
-) -> NDArray[Any]:
-    """Return the rows of all tasks in input order, which differs from that of the rounds."""
+def join_rounds(shards: Sequence[dict[int, bytes]], training: ResolvedTraining) -> bytes:
+    """Return the data of all tasks in input order, which differs from that of the rounds."""
     parts = sorted(
         (get_shard_interval(training, round_index, shard_index), rows)
         for shard_index, shard in enumerate(shards)
         for round_index, rows in shard.items()
     )
-    return np.frombuffer(b"".join(rows for _, rows in parts), SCORED_ROW)
+    return b"".join(rows for _, rows in parts)
+
+
+def sort_by_time(
+    rows: NDArray[Any], times: NDArray[np.float64], labels: PeriodLabels | None
+) -> tuple[NDArray[Any], NDArray[np.float64]]:
+    """Return `rows` in the order of their `times`, and the time in the middle of each cell.
+
+    In a mixed order, a stratum has rows of other times. So the strata of each period are scaled to
+    its exact `labels`, which only a sample of all rows does not need.
+    """
+    times = np.nan_to_num(times)
+    order = np.argsort(times, kind="stable")
+    rows, times = rows[order], times[order]
+    if labels is not None:
+        periods, indices = np.unique(compute_periods(times, labels.hour_count), return_inverse=True)
+        totals = np.array([labels.sums.get(period, (0, 0)) for period in periods.tolist()], float)
+        for name, total in zip(("stratum_weight", "stratum_positive_weight"), totals.T, strict=True):
+            values = rows[name] + np.float64(1)  # Spreads the total evenly if all values are 0.
+            rows[name] = values * (total / np.bincount(indices, values))[indices]
+    return rows, times[(2 * np.arange(CELL_COUNT) + 1) * len(rows) // (2 * CELL_COUNT)]

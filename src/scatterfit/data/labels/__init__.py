@@ -1,0 +1,1 @@
+"""Which rows have a complete label. See journal/label-maturity.md."""

@@ -1,0 +1,108 @@
+"""Which click rate the rows after the logs have, judged by the cells of the training rows."""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.times import MICROSECONDS_PER_DAY
+from scatterfit.models.evaluation.metrics import compute_probabilities
+from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, list_changes, measure_range, sum_cells, sum_values, sum_windows
+
+IMMATURE_RATIO = 0.7
+"""Labels are incomplete if the last cell has less than this of the last quarter's level."""
+MAX_GRADUAL_CHANGE = 0.1
+"""A larger change of the click rate between adjacent windows may be the start of a weekend."""
+EXTRAPOLATED_WINDOW_COUNT = 0.25
+MAX_HOLDOUT_FACTOR = 1.5
+"""The holdout moves the level by at most this multiple of the change in the last training rows."""
+LAST_ROWS_POSITIVE_COUNT = 625
+"""The last rows miss the later level by about 4%, as does a holdout with this many positives."""
+MIN_WEEKLY_DAY_COUNT = 10
+"""In logs that span this many days, the last week can replace the level of all rows."""
+
+
+class HoldoutLevel(NamedTuple):
+    change: float
+    """The holdout's level relative to that of all training rows, minus 1."""
+    positive_count: int
+
+
+def count_mature_cells(cells: Cells) -> int:
+    """If the last cell lacks positives, leave out the last windows that have an unusual level."""
+    quarter = slice(-CELL_COUNT // 4, None)
+    level = sum_values(cells.observed[quarter]) / sum_values(cells.expected[quarter])
+    expected = level * cells.expected[-1]
+    share = min(expected, cells.expected[-1]) / sum_values(cells.expected[quarter])
+    variance = expected + level * level * cells.excess_variances[-1]
+    variance += share * share * sum_values(cells.excess_variances[quarter])
+    if cells.observed[-1] + DEVIATION_COUNT * math.sqrt(variance) > IMMATURE_RATIO * expected:
+        return CELL_COUNT
+    changes = list_changes(cells)
+    low, _ = _get_usual_range(changes)
+    start = next(index for index in reversed(range(len(changes))) if changes[index] >= low)
+    return min(start + WINDOW_CELL_COUNT, CELL_COUNT - 1)
+
+
+def estimate_last_week_change(cells: Cells, times: Reals | None) -> float:
+    """Return the level of the last 7 days relative to all rows, minus 1, or 0 if it is ordinary.
+
+    The median window must agree with the mean, which a sale of a few days changes too.
+    """
+    if times is None or times[-1] - times[1] < MIN_WEEKLY_DAY_COUNT * MICROSECONDS_PER_DAY:
+        return 0.0
+    start = int(np.searchsorted(times, times[-1] - 7 * MICROSECONDS_PER_DAY, side="right"))
+    if not len(changes := list_changes(cells)[start:]):
+        return 0.0
+    expected = sum_values(cells.expected[start:])
+    change = sum_values(cells.observed[start:]) / expected - 1
+    error = math.sqrt(expected + sum_values(cells.excess_variances[start:])) / expected
+    is_unusual = abs(change) > max(MAX_GRADUAL_CHANGE, DEVIATION_COUNT * error)
+    return change if is_unusual and change * np.median(changes) > 0 else 0.0
+
+
+def estimate_lasting_change(cells: Cells, holdout: HoldoutLevel | None, is_fall_real: bool) -> float:
+    """Return the relative change of the level from all training rows to later ones."""
+    changes = list_changes(cells)
+    slope = changes[-1] - changes[-1 - WINDOW_CELL_COUNT]
+    last_change = float(changes[-1] + EXTRAPOLATED_WINDOW_COUNT * max(slope, -1 - changes[-1]))
+    variance = sum_windows(cells.expected + cells.excess_variances)[-1]
+    if abs(last_change) * sum_windows(cells.expected)[-1] <= DEVIATION_COUNT * math.sqrt(variance):
+        return 0.0
+    limit = _measure_novelty(last_change, changes)
+    if last_change > 0 or not is_fall_real:
+        limit -= 2 * _measure_abrupt_change(cells)
+    change = limit_change(last_change, limit)
+    if holdout is None:
+        return change
+    bound = math.copysign(MAX_HOLDOUT_FACTOR, holdout.change) * last_change
+    limit = min(_measure_novelty(holdout.change, changes), bound)
+    holdout_share = holdout.positive_count / (holdout.positive_count + LAST_ROWS_POSITIVE_COUNT)
+    return change + holdout_share * (limit_change(holdout.change, limit) - change)
+
+
+def _measure_abrupt_change(cells: Cells) -> float:
+    """Return by how much the click rate of the last third jumps beyond a gradual change."""
+    rates = sum_windows(cells.observed) / sum_windows(cells.weights)
+    jumps = np.abs(rates[WINDOW_CELL_COUNT:] - rates[:-WINDOW_CELL_COUNT])
+    mean_rate = sum_values(cells.observed) / sum_values(cells.weights)
+    return max(0.0, float(jumps[-CELL_COUNT // 3 :].max()) / mean_rate - MAX_GRADUAL_CHANGE)
+
+
+def _get_usual_range(changes: Reals) -> tuple[float, float]:
+    """A level that the first half of the logs had too belongs to a cycle."""
+    first_half = changes[: CELL_COUNT // 2 - WINDOW_CELL_COUNT + 1]
+    return float(first_half.min()), float(first_half.max())
+
+
+def _measure_novelty(change: float, changes: Reals) -> float:
+    """Return how far `change` lies beyond the usual range, or a negative number inside it."""
+    low, high = _get_usual_range(changes)
+    return change - high if change > 0 else low - change
+
+
+def limit_change(change: float, limit: float) -> float:
+    return math.copysign(max(0.0, min(abs(change), limit)), change)
+
+

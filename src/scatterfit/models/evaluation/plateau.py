@@ -1,0 +1,86 @@
+"""Finds a final step to a lower click rate, which late labels and a real fall both explain."""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.times import MICROSECONDS_PER_DAY
+from scatterfit.models.evaluation.metrics import compute_probabilities
+from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, list_changes, measure_range, sum_cells, sum_values, sum_windows
+
+MAX_LEVEL_RATIO = 0.72
+"""A plateau has less than this of the level before it."""
+MAX_RECURRING_RATIO = 0.8
+"""With more than this of the level of an earlier stretch, such as a weekend, it is a cycle."""
+MIN_CELL_COUNT = 3
+MAX_CELL_COUNT = CELL_COUNT // 3
+MAX_TRANSITION_CELL_COUNT = 5
+MIN_WEEKEND_CELL_COUNT = CELL_COUNT // 4 + 1
+WEEKEND_DAYS = (1.5, 4.5)
+"""In days since Thursday in UTC, the bounds of Saturday and Sunday in all time zones."""
+MONDAY = 4
+"""Exactly this time is a date, which no time zone shifts."""
+
+
+class Plateau(NamedTuple):
+    start: int
+    """The first cell of the step."""
+    level: float
+    """The observed over the expected positives after the step."""
+    earlier_level: float
+
+
+def find_plateau(cells: Cells) -> Plateau | None:
+    """Return the step with which the cells end, unless the fall is small, gradual or recurring."""
+    start, end = _fit_ramp(cells)
+    count = CELL_COUNT - end
+    is_abrupt = end - start <= min(MAX_TRANSITION_CELL_COUNT, count / 2)
+    if not (is_abrupt and MIN_CELL_COUNT <= count <= MAX_CELL_COUNT):
+        return None
+    observed, expected, excess = (
+        np.append(0, np.cumsum(values))
+        for values in (cells.observed, cells.expected, cells.excess_variances)
+    )
+
+    def compute_level(first: int, last: int) -> float:
+        return float((observed[last] - observed[first]) / (expected[last] - expected[first]))
+
+    middle = CELL_COUNT // 2
+    earlier_level = min(compute_level(0, middle), compute_level(middle, start))
+    lowest_level = min(compute_level(index - count, index) for index in range(count, start + 1))
+    total = expected[-1] - expected[end]
+    level = compute_level(end, CELL_COUNT) + 0.5 / total
+    error = math.sqrt(earlier_level * total + excess[-1] - excess[end]) / total
+    limits = (
+        MAX_LEVEL_RATIO * earlier_level,
+        MAX_RECURRING_RATIO * lowest_level,
+        earlier_level - 2 * DEVIATION_COUNT * error,  # The position of the step was searched.
+    )
+    return Plateau(start, float(level), earlier_level) if level < min(limits) else None
+
+
+def may_end_in_first_weekend(times: Reals | None) -> bool:
+    """Return whether the logs end on a weekend, and are too short to have shown its level."""
+    if times is None or times[-1] - times[1] > 8 * MICROSECONDS_PER_DAY:
+        return False
+    day = times[-1] / MICROSECONDS_PER_DAY % 7
+    return bool(WEEKEND_DAYS[0] <= day <= WEEKEND_DAYS[1] and day != MONDAY)
+
+
+def _fit_ramp(cells: Cells) -> tuple[int, int]:
+    """Return the bounds of the linear fall between two constant levels that fits the last half best."""
+    first = CELL_COUNT // 2
+    observed, expected = cells.observed[first:], cells.expected[first:]
+    starts, ends = np.triu_indices(len(observed) + 1)
+    positions = np.arange(len(observed)) + 0.5
+    shapes = ((positions - starts[:, None]) / np.maximum(ends - starts, 0.5)[:, None]).clip(0, 1)
+
+    def sum_shapes(values: Reals) -> Reals:
+        return np.cumsum(values, axis=1)[:, -1]
+
+    shapes -= sum_shapes(shapes * expected)[:, None] / sum_values(expected)
+    scores = sum_shapes(shapes * observed) / np.sqrt(sum_shapes(shapes * shapes * expected) + 1e-9)
+    best = np.argmin(scores)
+    return first + int(starts[best]), first + int(ends[best])
