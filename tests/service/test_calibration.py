@@ -91,14 +91,12 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
     assert digests[0] == digests[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the fit knows only the training order"
-)
 def test_shuffled_fit_sees_late_labels():
     rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
     rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
+    rows["time"] = pd.Timestamp(MONDAY) + pd.to_timedelta(rows.index / 1e4, "D")
     job = create_job(rows, [], tune=False)
-    job["data"]["shuffle"] = True
+    job["data"] |= {"shuffle": True, "time": "time"}
     assert scatterfit.train_reference(job).intercept.basis == "mature rows"
 
 
@@ -278,12 +276,7 @@ def test_weighted_downsampled_logs_with_a_timestamp_predict_later_rows(tmp_path,
     assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.05)
 
 
-SHUFFLED = pytest.mark.xfail(strict=True, reason="the fit knows only the training order")
-
-
-@pytest.mark.parametrize(
-    "case", ["hour", pytest.param("trend", marks=SHUFFLED), pytest.param("step", marks=SHUFFLED)]
-)
+@pytest.mark.parametrize("case", ["hour", "trend", "step"])
 def test_real_effect_of_the_last_bin_is_kept(tmp_path, case):
     random = np.random.default_rng(0)
     days = np.linspace(0, 8, 200_000, endpoint=False)

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from scatterfit.core.labels import OpenRows
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 
@@ -27,7 +28,7 @@ class DroppedRowCounter:
         for item in items:
             if isinstance(item, RowBatch):
                 self.skipped_count += item.skipped_row_count
-                self.filtered_count += item.excluded_row_count
+                self.filtered_count += item.excluded_row_count - sum(rows.row_count for rows in item.observations if isinstance(rows, OpenRows))
                 self._has_run |= LABEL_RUN in item.observations
             yield item
 

@@ -40,6 +40,8 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """`InputSummary.class_weight_ratio`."""
     is_split_in_file_order: bool = False
     """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
+    forecast_ratio: float | None = None
+    """`InputSummary.forecast_ratio`."""
 
 
 def get_max_fingerprint_count(part_count: int) -> int:
@@ -74,4 +76,5 @@ def plan_set_aside(
         mean_weight=summary.mean_weight or 1.0,
         class_weight_ratio=summary.class_weight_ratio,
         is_split_in_file_order=True,
+        forecast_ratio=summary.forecast_ratio,
     )

@@ -33,11 +33,15 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     skew: Skew | None = None
     label_counting: LabelCounting | None = None
     """None if `summary` and `order` are final."""
+    has_times: bool = False
+    time_field_index: int | None = None
+    """Like `has_times`, see `Columns`."""
 
     @property
     def columns(self) -> Columns:
         """The feature columns of every row."""
-        return get_columns(self.config, self.options)
+        columns = get_columns(self.config, self.options)
+        return columns._replace(has_times=self.has_times, time_field_index=self.time_field_index)
 
     @property
     def request(self) -> RowRequest:

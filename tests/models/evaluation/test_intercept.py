@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from scatterfit.models.evaluation.intercept import fit_intercept, solve_offset
+from scatterfit.models.evaluation.intercept import NO_FACTS, fit_intercept, solve_offset
 from scatterfit.models.evaluation.logit_sums import LogitSums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
 from scatterfit.models.evaluation.scored_rows import SCORED_ROW
@@ -26,7 +26,7 @@ def sum_rows(logits, labels, weights=None, bin_step=1):
     return sum_totals([sums.encode_sums()])
 
 
-def fit_levels(seed, levels, holdout_level=None, is_separate=True, holdout_count=400_000):
+def fit_levels(seed, levels, holdout_level=None, is_separate=True, holdout_count=400_000, facts=NO_FACTS):
     """`levels` and `holdout_level` are added to the true logits."""
     random = np.random.default_rng(seed)
     rows = np.ones(ROW_COUNT, SCORED_ROW)
@@ -39,7 +39,7 @@ def fit_levels(seed, levels, holdout_level=None, is_separate=True, holdout_count
         logits = random.normal(-3.8, 0.4, holdout_count)
         labels = random.random(len(logits)) < apply_sigmoid(logits + holdout_level)
         holdout = sum_rows(logits + MODEL_ERROR, labels)
-    return fit_intercept(rows, int(rows["stratum_positive_weight"].sum()), holdout, is_separate)
+    return fit_intercept(rows, int(rows["stratum_positive_weight"].sum()), holdout, is_separate, 1, facts)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -67,23 +67,8 @@ def test_offset_reaches_the_level_of_later_rows(seed, levels, holdout_level, bas
     assert basis in (None, fit.basis)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="delayed labels or a long weekend give the same logs"
-)
-@pytest.mark.parametrize(
-    ("levels", "holdout_level"), [(-0.9 * (DAYS >= 13), -0.9), (0.34 * (DAYS >= 11), None)]
-)
-def test_offset_follows_a_lasting_step_in_the_last_days(levels, holdout_level):
-    fit = fit_levels(0, levels, holdout_level)
-    assert fit.offset + MODEL_ERROR == pytest.approx(levels[-1], abs=0.1)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a click rate that really falls gives the same logs"
-)
-def test_offset_ignores_labels_that_mature_over_several_days():
-    levels, holdout_level = (np.log(-np.expm1((days - 15) / 3)) for days in (DAYS, 14.5))
-    assert fit_levels(0, levels, holdout_level).offset + MODEL_ERROR == pytest.approx(0, abs=0.2)
+def test_late_rise_without_a_holdout_counts_as_a_sale():
+    assert fit_levels(0, 0.34 * (DAYS >= 11)).basis == "all rows"
 
 
 @pytest.mark.parametrize("seed", range(5))

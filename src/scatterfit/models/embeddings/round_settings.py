@@ -9,12 +9,13 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
-from scatterfit.models.embeddings.click_count_weights import ClickCountWeights
+from scatterfit.models.embeddings.click_count_weights import MIN_SCALED_ROUND_COUNT, ClickCountWeights
 from scatterfit.models.embeddings.click_rate import estimate_click_rate
 
 MAX_DAMPING = 0.47
 DAMPED_ROUND_FRACTION = 0.2
 MAX_SHIFT = 0.3
+SHUFFLED_DAMPING = 0.75
 
 
 class RoundSettings(NamedTuple):
@@ -77,6 +78,22 @@ def derive_round_settings(
         last, estimate.rate, settings
     )
     return settings._replace(linear_shift=shift / value_sum)
+
+
+def average_rounds(
+    settings: RoundSettings, history: Sequence[Statistics], round_count: int
+) -> RoundSettings:
+    """Damp the whole second half of a shuffled run. See journal/segment-calibration.md.
+
+    Its last rounds are no newer than the others, so a frequent feature should average over all.
+    """
+    ratio = round_count / (2 * len(history))
+    if ratio >= 1 or round_count < MIN_SCALED_ROUND_COUNT or not history[-1].weight_sum:
+        return settings
+    return settings._replace(
+        damping=max(settings.damping, SHUFFLED_DAMPING * (1 - ratio * ratio)),
+        row_ratio=sum_statistics(history).weight_sum / history[-1].weight_sum,
+    )
 
 
 def _compute_logit_shift(last: Statistics, rate: float, settings: RoundSettings) -> float:

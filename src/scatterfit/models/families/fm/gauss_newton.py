@@ -28,7 +28,7 @@ from scatterfit.models.embeddings.click_count_weights import (
     ClickCountWeights,
     derive_click_count_weights,
 )
-from scatterfit.models.embeddings.round_settings import RoundSettings, derive_round_settings
+from scatterfit.models.embeddings.round_settings import RoundSettings, average_rounds, derive_round_settings
 from scatterfit.models.families.fm.settings import FmSettings
 from scatterfit.models.families.fm.shape import FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.families.fm.step_sizes import (
@@ -69,6 +69,7 @@ class GaussNewtonRule:
         self.squared_error_column: int | None = shape.value_count
         self.state_column_count = shape.parameter_count
         self._training = training
+        self._is_shuffled = summary.is_shuffled
         # What a logit gains if every linear weight gains 1. A list of length `n` adds `sqrt(n)`.
         list_value_sum = math.sqrt(summary.list_count * summary.mean_list_value_count)
         self._value_sum = max(summary.field_count + list_value_sum, 1.0)
@@ -100,6 +101,8 @@ class GaussNewtonRule:
         settings = derive_round_settings(
             history, self._positions, self._click_weights, self._value_sum
         )
+        if self._is_shuffled:
+            settings = average_rounds(settings, history, len(self._positions))
         _merge_rows(values, state, totals, self._groups, settings)
 
 

@@ -26,6 +26,8 @@ LINEAR_PRIOR = 1.0
 FACTOR_PRIOR_TIMES_FIELD_COUNT = 8.0
 DECAY_FRACTION = 0.1
 """The sequential learner's steps decay over this last part of the rows, which calibrates it."""
+SHUFFLED_DECAY_FRACTION = 0.5
+"""Shuffled rows have no drift to follow. See journal/segment-calibration.md."""
 MIN_CURVATURE = 1e-4
 
 
@@ -111,6 +113,7 @@ def derive_step_settings(
         return StepSize(np.float32(scale), np.float32(scale * prior), np.float32(limit))
 
     row_count = training.epoch_count * summary.row_count
+    decay_fraction = SHUFFLED_DECAY_FRACTION if summary.is_shuffled else DECAY_FRACTION
     return StepSettings(
         bias=np.float32(compute_bias(summary.positive_rate)),
         is_sequential=is_sequential,
@@ -126,7 +129,7 @@ def derive_step_settings(
         negative_rate=float(training.negative_sampling_rate),
         sampling_key=training.seed,
         decay_end_index=row_count if is_sequential else 2**62,
-        decay_slope=1 / math.ceil(DECAY_FRACTION * row_count),
+        decay_slope=1 / math.ceil(decay_fraction * row_count),
         unit_weight=summary.unit_weight,
         high_weight=np.float32(high_weight),
         class_weight_ratio=summary.class_weight_ratio,

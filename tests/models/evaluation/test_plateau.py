@@ -1,0 +1,79 @@
+"""A final step to a lower click rate needs `data.label_delay_seconds`, and other shapes do not."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
+from scatterfit.errors import InvalidInputError
+from scatterfit.models.evaluation.cells import CELL_COUNT
+from scatterfit.models.evaluation.intercept import LogFacts
+from tests.models.evaluation.test_intercept import DAYS, MODEL_ERROR, WEEKLY, fit_levels
+
+DAILY = 0.3 * np.sin(2 * np.pi * DAYS)
+
+
+def list_times(day_count, first_weekday=0):
+    days = first_weekday + day_count * (np.arange(CELL_COUNT) + 0.5) / CELL_COUNT
+    return parse_instant("2026-03-02") + MICROSECONDS_PER_DAY * days
+
+
+@pytest.mark.parametrize("has_holdout", [False, True])
+@pytest.mark.parametrize("has_cycle", [False, True])
+@pytest.mark.parametrize("day_count", [1, 2, 3, 4])
+@pytest.mark.parametrize("step", [-0.4, -0.9])
+def test_step_is_refused_unless_a_delay_makes_it_real(step, day_count, has_cycle, has_holdout):
+    levels = step * (14 - day_count <= DAYS) + has_cycle * np.roll(DAILY, 500 * day_count)
+    arguments = (day_count, levels, step if has_holdout else None)
+    times = None if has_holdout else list_times(14)
+    with pytest.raises(InvalidInputError, match=r"data\.label_delay_seconds = 0"):
+        fit_levels(*arguments, facts=LogFacts(False, times))
+    fit = fit_levels(*arguments, facts=LogFacts(True, times))
+    assert fit.offset + MODEL_ERROR == pytest.approx(step, abs=0.08)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("are_labels_complete", [False, True])
+@pytest.mark.parametrize(
+    ("levels", "times"),
+    [
+        pytest.param(-0.6 * (DAYS % 7 >= 5), None, id="low weekends"),
+        pytest.param(np.roll(WEEKLY, 4000), None, id="Tuesday after a high weekend"),
+        pytest.param(-0.6 * (DAYS >= 10), list_times(7), id="one week with a low weekend"),
+        pytest.param(-2 * DAILY, list_times(14), id="deep daily cycle"),
+    ],
+)
+def test_cycle_keeps_the_mean_level(levels, times, are_labels_complete, seed):
+    fit = fit_levels(seed, levels, facts=LogFacts(are_labels_complete, times))
+    assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(levels).mean()), abs=0.05)
+
+
+def test_one_undated_week_may_end_in_a_low_weekend():
+    assert fit_levels(0, -0.6 * (DAYS >= 10)).basis == "all rows"
+
+
+@pytest.mark.parametrize("is_daily", [False, True])
+@pytest.mark.parametrize("delay_days", [1, 1.5])
+@pytest.mark.parametrize("distribution", ["exponential", "uniform"])
+def test_gradually_fading_labels_need_no_key(distribution, delay_days, is_daily):
+    ages = (14 - (DAYS // 1 + 0.5 if is_daily else DAYS)) / delay_days
+    shares = -np.expm1(-ages) if distribution == "exponential" else np.minimum(ages / 2, 1)
+    assert fit_levels(0, np.log(shares)).offset + MODEL_ERROR == pytest.approx(0, abs=0.05)
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_job_with_a_real_fall_is_refused_or_follows_it(monkeypatch, tmp_path, shuffle):
+    monkeypatch.setattr("scatterfit.core.set_aside.SAMPLE_ROW_COUNT", 3000)
+    random = np.random.default_rng(0)
+    days = np.linspace(0, 14, 100_000, endpoint=False)
+    rows = pd.DataFrame({"time": pd.Timestamp("2026-03-02") + pd.to_timedelta(days, "D")})
+    rows["site"] = random.integers(0, 10, len(rows))
+    rows["label"] = random.random(len(rows)) < np.where(days < 13, 0.3, 0.12)
+    data = {"train": rows, "time": "time", "categorical": ["site"], "shuffle": shuffle}
+    job = {"data": data, "training": {"tune": False, "shard_count": 2}}
+    with pytest.raises(InvalidInputError, match=r"last 7% .* data\.label_delay_seconds"):
+        scatterfit.train_reference(job)
+    data["label_delay_seconds"] = 0
+    scatterfit.train_reference(job, tmp_path)
+    assert scatterfit.load_model(tmp_path).predict(rows).mean() == pytest.approx(0.12, rel=0.1)
