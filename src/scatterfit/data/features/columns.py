@@ -3,6 +3,8 @@
 from collections.abc import Collection, Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowOptions
@@ -45,6 +47,19 @@ def get_features(config: DataConfig) -> FeatureSpec:
     """Return the spec that inspection resolved, or else the one that release 0.1.0 implies."""
     numeric_count, _ = config.get_field_counts()
     return config.features or create_released_spec(tuple(config.list_field_names()), numeric_count)
+
+
+def remove_fields(config: DataConfig) -> DataConfig:
+    """Return a table that selects the same rows, and decodes no feature."""
+    return replace(
+        config,
+        numeric=(),
+        categorical=tuple(config.list_field_names()[:1]),  # None means Criteo's.
+        crosses=(),
+        segments=(),
+        holdout_fraction=None,
+        features=replace(get_features(config), fields=()),
+    )
 
 
 def get_columns(config: DataConfig, options: RowOptions = DEFAULT_OPTIONS) -> Columns:

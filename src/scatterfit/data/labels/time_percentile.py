@@ -12,7 +12,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.dataset import create_empty_input_error, describe_files
-from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.features.columns import get_columns, remove_fields
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.parquet.footer import read_footer, read_trailer
 from scatterfit.data.order.times import MAX_TIME, exclude_times
@@ -40,6 +40,7 @@ class TimeSample:
         sampler = Sampler(self._files, source)
         config = replace(config, holdout_fraction=None, label_cutoff=None)
         config, _ = inspect_features(sampler, config, options, None)
+        config = config if sampler.layout.is_streamed else remove_fields(config)
         self._request = RowRequest(config, get_columns(config, options)._replace(has_times=True))
         self._samples = sampler.read_samples(self._request)
         self._is_exact = sampler.is_exact

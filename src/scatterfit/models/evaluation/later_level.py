@@ -29,15 +29,20 @@ class HoldoutLevel(NamedTuple):
     positive_count: int
 
 
+def _lacks_last_positives(cells: Cells, cell_count: int) -> bool:
+    quarter = Cells(*(values[-CELL_COUNT // 4 :] for values in cells))
+    level = sum_values(quarter.observed) / sum_values(quarter.expected)
+    _, observed, predicted, excess_variance = (sum_values(values[-cell_count:]) for values in cells)
+    expected = level * predicted
+    share = min(expected, predicted) / sum_values(quarter.expected)
+    variance = expected + level * level * excess_variance
+    variance += share * share * sum_values(quarter.excess_variances)
+    return observed + DEVIATION_COUNT * math.sqrt(variance) <= IMMATURE_RATIO * expected
+
+
 def count_mature_cells(cells: Cells) -> int:
-    """If the last cell lacks positives, leave out the last windows that have an unusual level."""
-    quarter = slice(-CELL_COUNT // 4, None)
-    level = sum_values(cells.observed[quarter]) / sum_values(cells.expected[quarter])
-    expected = level * cells.expected[-1]
-    share = min(expected, cells.expected[-1]) / sum_values(cells.expected[quarter])
-    variance = expected + level * level * cells.excess_variances[-1]
-    variance += share * share * sum_values(cells.excess_variances[quarter])
-    if cells.observed[-1] + DEVIATION_COUNT * math.sqrt(variance) > IMMATURE_RATIO * expected:
+    """If the last cells lack positives, leave out the last windows that have an unusual level."""
+    if not any(_lacks_last_positives(cells, count) for count in (1, WINDOW_CELL_COUNT // 2)):
         return CELL_COUNT
     changes = list_changes(cells)
     low, _ = _get_usual_range(changes)

@@ -16,7 +16,8 @@ MAX_RECURRING_RATIO = 0.8
 """With more than this of the level of an earlier stretch, such as a weekend, it is a cycle."""
 MIN_CELL_COUNT = 3
 MAX_CELL_COUNT = CELL_COUNT // 3
-MAX_TRANSITION_CELL_COUNT = 5
+MIN_LENGTH_RATIO = 1.5
+"""A plateau lasts this many times as long as the fall to it. Late labels keep fading instead."""
 MIN_WEEKEND_CELL_COUNT = CELL_COUNT // 4 + 1
 WEEKEND_DAYS = (1.5, 4.5)
 """In days since Thursday in UTC, the bounds of Saturday and Sunday in all time zones."""
@@ -36,8 +37,7 @@ def find_plateau(cells: Cells) -> Plateau | None:
     """Return the step with which the cells end, unless the fall is small, gradual or recurring."""
     start, end = _fit_ramp(cells)
     count = CELL_COUNT - end
-    is_abrupt = end - start <= min(MAX_TRANSITION_CELL_COUNT, count / 2)
-    if not (is_abrupt and MIN_CELL_COUNT <= count <= MAX_CELL_COUNT):
+    if not max(MIN_CELL_COUNT, MIN_LENGTH_RATIO * (end - start)) <= count <= MAX_CELL_COUNT:
         return None
     observed, expected, excess = (
         np.append(0, np.cumsum(values))
